@@ -184,10 +184,11 @@ impl Simulation<'_> {
         }
         for request in requests {
             self.carriers.request_count += 1;
-            let (id, delay) = (
-                RequestId(self.carriers.request_count),
-                self.draw_network_delay(),
-            );
+            let id = RequestId(self.carriers.request_count);
+            let mut delay = self.draw_network_delay();
+            if let Call::Submit { submission, .. } = &request.call {
+                delay += self.reserve_link(request.node, submission.bytes().len(), false);
+            }
             self.queue
                 .schedule_after(delay, Task::Carrier(CarrierTask::Arrive(id)));
             self.queue

@@ -15,8 +15,6 @@ use crate::{RoundPlan, Scenario};
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 const FIRST_ROUND: u64 = 1;
 
-/// The number of lanes. The last one gets too few bids to be decrypted.
-pub(crate) const LANE_COUNT: u32 = 3;
 pub(crate) const MIN_BIDS: u32 = Manifest::LOWEST_MIN_BIDS;
 
 /// Deriving a key costs a scalar multiplication, so all runs share the same ones.
@@ -85,13 +83,13 @@ pub(crate) fn create_committee(scenario: &Scenario) -> Committee {
 }
 
 pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Timestamp) -> Manifest {
-    let lanes = (0..LANE_COUNT).map(|index| Lane {
+    let lanes = (0..plan.lane_count).map(|index| Lane {
         id: format!("L{index}"),
         origin: String::new(),
         destination: String::new(),
         min_price: Price(100_000),
         price_step: Price(1_000),
-        demand: 2 + index,
+        demand: 2 + index % 3,
     });
     let carriers = (0..plan.carrier_count).map(|index| Carrier {
         id: format!("C{index}"),

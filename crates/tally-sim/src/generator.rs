@@ -56,6 +56,9 @@ impl Scenario {
                 generator.add_congested_close(round_index);
             }
         }
+        if node_count <= 7 && generator.random.random_bool(0.04) {
+            generator.add_overload();
+        }
         generator.scenario
     }
 }
@@ -141,6 +144,7 @@ impl Generator {
             cancellation_ms: random
                 .random_bool(0.1)
                 .then(|| random.random_range(-9_000..=4_500)),
+            ..RoundPlan::default()
         });
         self.scenario.rounds = rounds.collect();
     }
@@ -269,6 +273,28 @@ impl Generator {
         self.scenario
             .faults
             .push(ScheduledFault { start, end, fault });
+    }
+
+    /// Makes the first round large, and the links and workers too slow for it.
+    fn add_overload(&mut self) {
+        self.scenario.enlarge_first_round();
+        let (all_nodes, some_nodes) = (self.scenario.nodes(), self.choose_node_set());
+        let links = Fault::LimitedBandwidth {
+            nodes: self.choose(&[all_nodes, all_nodes, some_nodes]),
+            bytes_per_second: self.random.random_range(300_000..=800_000),
+            buffer_ms: self.choose(&[50, 300, 300, 10_000]),
+        };
+        let workers = Fault::SlowWorkers(
+            self.choose(&[all_nodes, all_nodes, some_nodes]),
+            self.choose(&[200, 1_500, 3_000]),
+        );
+        for fault in [links, workers] {
+            self.scenario.faults.push(ScheduledFault {
+                start: Milestone::Open.offset_by(0),
+                end: FaultEnd::At(Milestone::Shares.offset_by(0)),
+                fault,
+            });
+        }
     }
 
     /// Adds many short faults in quick succession, so that they hit nodes that are recovering.

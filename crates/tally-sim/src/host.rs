@@ -24,6 +24,8 @@ const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
 
 /// Something that happens to one node. `generation` discards what an earlier replica started.
 pub(crate) enum HostTask {
+    /// The message reaches the node's inbound link.
+    EnterLink(NodeId, Envelope),
     Receive(NodeId, Envelope),
     Disconnect(NodeId),
     Poll,
@@ -44,6 +46,8 @@ pub(crate) struct Host {
     pub(crate) is_malicious: bool,
     pub(crate) clock_offset_ms: i64,
     pub(crate) disk: Disk,
+    /// When the inbound link will have carried everything that has reached it.
+    pub(crate) link_idle_time: Duration,
     /// `None` while the node is down.
     pub(crate) replica: Option<Replica>,
     pub(crate) behaviour: Option<Box<dyn Behaviour>>,
@@ -123,7 +127,7 @@ impl Simulation<'_> {
                 ..Policy::default()
             },
             limits,
-            worker_count: 2,
+            worker_count: self.scenario.worker_count,
             backend: if self.scenario.portable_nodes.contains(node) {
                 Backend::PORTABLE
             } else {
@@ -158,6 +162,7 @@ impl Simulation<'_> {
     pub(crate) fn run_host_task(&mut self, node: NodeId, task: HostTask) -> Result<(), Violation> {
         let (time, host) = (self.now(), self.host(node));
         match task {
+            HostTask::EnterLink(sender, envelope) => self.queue_on_link(node, sender, envelope),
             HostTask::Receive(sender, envelope) => {
                 if self.accept_message(node, sender, &envelope)? {
                     self.queue_event(node, Event::Message(sender, envelope));
@@ -360,7 +365,14 @@ impl Simulation<'_> {
             generation: self.host(node).generation,
             job,
         };
-        let delay = self.draw_duration(&self.scenario.job_ms);
+        let mut delay = self.draw_duration(&self.scenario.job_ms);
+        for fault in self.faults.iterate_active(self.scenario) {
+            if let Fault::SlowWorkers(nodes, delay_ms) = *fault
+                && nodes.contains(node)
+            {
+                delay += Duration::from_millis(delay_ms);
+            }
+        }
         self.queue.schedule_after(delay, Task::Host(node, task));
     }
 

@@ -38,6 +38,8 @@ impl Simulation<'_> {
             );
             envelope = decoded.unwrap_or(envelope);
         }
+        self.checker
+            .observe_transmission(self.queue.now(), &envelope);
         for recipient in recipients.iter() {
             let (copy_count, extra_delay_ms) =
                 self.draw_link_faults(sender, recipient, &envelope.message);
@@ -46,12 +48,59 @@ impl Simulation<'_> {
                 if *extra_delay_ms.end() > 0 {
                     delay += self.draw_duration(&extra_delay_ms);
                 }
-                let task = HostTask::Receive(sender, envelope.clone());
+                let task = if self.find_link_limits(recipient).is_some() {
+                    HostTask::EnterLink(sender, envelope.clone())
+                } else {
+                    HostTask::Receive(sender, envelope.clone())
+                };
                 self.queue
                     .schedule_after(delay, Task::Host(recipient, task));
             }
         }
         Ok(())
+    }
+
+    /// Returns the bytes per second and the buffer depth of the inbound link of `node`, if limited.
+    fn find_link_limits(&self, node: NodeId) -> Option<(u64, Duration)> {
+        let mut faults = self.faults.iterate_active(self.scenario);
+        faults.find_map(|fault| match *fault {
+            Fault::LimitedBandwidth {
+                nodes,
+                bytes_per_second,
+                buffer_ms,
+            } if nodes.contains(node) => Some((bytes_per_second, Duration::from_millis(buffer_ms))),
+            _ => None,
+        })
+    }
+
+    /// Adds `byte_count` bytes to the inbound link of `node`, and returns the time until they arrive.
+    pub(crate) fn reserve_link(
+        &mut self,
+        node: NodeId,
+        byte_count: usize,
+        is_bulk: bool,
+    ) -> Duration {
+        let Some((bytes_per_second, buffer)) = self.find_link_limits(node) else {
+            return Duration::ZERO;
+        };
+        let now = self.now();
+        let transfer_time = Duration::from_micros(byte_count as u64 * 1_000_000 / bytes_per_second);
+        let backlog = self.host(node).link_idle_time.saturating_sub(now);
+        self.host_mut(node).link_idle_time = now + backlog + transfer_time;
+        self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);
+        transfer_time
+            + if is_bulk {
+                backlog
+            } else {
+                backlog.min(buffer)
+            }
+    }
+
+    pub(crate) fn queue_on_link(&mut self, node: NodeId, sender: NodeId, envelope: Envelope) {
+        let byte_count = envelope.encode().iter().map(|part| part.len()).sum();
+        let delay = self.reserve_link(node, byte_count, envelope.is_bulk());
+        let task = HostTask::Receive(sender, envelope);
+        self.queue.schedule_after(delay, Task::Host(node, task));
     }
 
     pub(crate) fn draw_network_delay(&mut self) -> Duration {

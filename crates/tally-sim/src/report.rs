@@ -88,6 +88,10 @@ pub struct Report {
     pub admitted_bid_count: u64,
     /// The number of counted bids for which the proviso of P7 held.
     pub guaranteed_bid_count: u64,
+    /// The number of carriers' lanes with a valid bid that no node sent within 500 ms of an admission.
+    pub held_bid_count: u64,
+    /// The longest time that a link of limited bandwidth needed for what had reached it.
+    pub max_link_backlog: Duration,
     /// The number of accepted claims.
     pub claim_count: u64,
     /// The number of items for which a client verified a refusal, by reason.

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub sync_ms: RangeInclusive<u64>,
     /// The duration of a job.
     pub job_ms: RangeInclusive<u64>,
+    /// The number of verification jobs that a node runs at once.
+    pub worker_count: usize,
     /// The probability that a message passes through its wire encoding.
     pub encoding_probability: f64,
     /// The nodes' `Limits::screen_proofs`.
@@ -47,10 +49,14 @@ pub struct Scenario {
 pub struct RoundPlan {
     /// The time from the proposal to the close.
     pub bidding_period_ms: u64,
-    /// The manifest's `claim_period_ms`.
+    /// Half of the carriers bid this long before the close or later, and the others at any time.
+    pub burst_period_ms: u64,
+    /// The manifest's `claim_period_ms`. With 0, no carrier sends a claim.
     pub claim_period_ms: u64,
     /// The size of the roster.
     pub carrier_count: u32,
+    /// The number of lanes, at least 3. The last one gets too few bids to be decrypted.
+    pub lane_count: u32,
     /// The manifest's `step_count`.
     pub step_count: u16,
     /// When the exchange proposes an extension, relative to the close, and the length of it.
@@ -63,8 +69,10 @@ impl Default for RoundPlan {
     fn default() -> Self {
         Self {
             bidding_period_ms: 8_000,
+            burst_period_ms: 300,
             claim_period_ms: 4_000,
             carrier_count: 6,
+            lane_count: 3,
             step_count: 6,
             extension_ms: None,
             cancellation_ms: None,
@@ -178,6 +186,16 @@ pub enum Fault {
     /// Batches of submissions reach the nodes later than other messages, by between half of this
     /// many milliseconds and all of them.
     SlowBulkLinks(NodeSet, u64),
+    /// Everything that one of the nodes receives, from peers and clients, shares one inbound link.
+    LimitedBandwidth {
+        /// The nodes.
+        nodes: NodeSet,
+        /// The capacity of each link.
+        bytes_per_second: u64,
+        /// The depth of the link's FIFO buffer. Bulk messages beyond it wait in their senders'
+        /// queues, where other messages overtake them.
+        buffer_ms: u64,
+    },
     /// Messages in one direction are dropped.
     OneWayPartition {
         /// The senders.
@@ -196,6 +214,8 @@ pub enum Fault {
     },
     /// The nodes finish no job until the fault ends.
     JobBacklog(NodeSet),
+    /// Each job of the nodes takes this many more milliseconds.
+    SlowWorkers(NodeSet, u64),
     /// Each sync of this directory of the nodes takes up to this many more milliseconds.
     SlowDisk(NodeSet, Directory, u64),
     /// About half of the node's stored batches become unreadable, until they are written again.
@@ -251,6 +271,7 @@ impl Scenario {
             delay_ms: 15..=40,
             sync_ms: 1..=5,
             job_ms: 0..=5,
+            worker_count: 2,
             encoding_probability: 0.1,
             screen_proofs: true,
             has_tight_limits: false,
@@ -267,6 +288,22 @@ impl Scenario {
     pub fn with_fault(mut self, start: Trigger, end: FaultEnd, fault: Fault) -> Self {
         self.faults.push(ScheduledFault { start, end, fault });
         self
+    }
+
+    /// Gives the first round about 4,800 bids, most of them in the last 4 s, and each node one
+    /// worker. That is enough for the verification backlog at which a node holds its batches.
+    pub fn enlarge_first_round(&mut self) {
+        self.rounds[0] = RoundPlan {
+            burst_period_ms: 4_000,
+            claim_period_ms: 0,
+            carrier_count: 150,
+            lane_count: 33,
+            step_count: 4,
+            ..self.rounds[0]
+        };
+        self.worker_count = 1;
+        // The portable backend would dominate the time of the run.
+        self.portable_nodes = NodeSet::default();
     }
 
     /// All nodes.

@@ -9,9 +9,10 @@ use tally_protocol::{
     Item, ItemId, ItemKind, LaneIndex, PublishedResult, Reason, Submission, VerifiedRound,
 };
 
+use crate::RoundPlan;
 use crate::carriers::CarrierTask;
 use crate::checker::ItemFacts;
-use crate::fixture::{LANE_COUNT, MIN_BIDS, add_offset, get_carrier_key, get_round_index};
+use crate::fixture::{MIN_BIDS, add_offset, get_carrier_key, get_round_index};
 use crate::simulation::{Simulation, Task};
 
 /// What one carrier does at one time.
@@ -27,6 +28,8 @@ pub(crate) enum Intent {
     Resend(Submission),
 }
 
+/// One bid in each grace period after the close, each on another lane.
+const LATE_BID_COUNT: u32 = 3;
 const DEFECTS: [Reason; 5] = [
     Reason::InvalidProof,
     Reason::Malformed,
@@ -53,23 +56,28 @@ impl Simulation<'_> {
         );
     }
 
-    /// Draws a time before `close_time`. Half of the draws fall into the last 300 ms.
-    fn draw_bid_time(&mut self, close_time: Duration) -> Duration {
+    /// Draws a time before `close_time`. Half of the draws fall into the burst period of `plan`.
+    fn draw_bid_time(&mut self, plan: &RoundPlan, close_time: Duration) -> Duration {
         let period_ms = close_time.saturating_sub(self.now()).as_millis() as u64;
-        let max_lead_ms = if self.random.random() { 300 } else { period_ms };
+        let max_lead_ms = if self.random.random() {
+            plan.burst_period_ms
+        } else {
+            period_ms
+        };
         close_time.saturating_sub(self.draw_duration(&(0..=max_lead_ms)))
     }
 
-    /// Schedules the bids of a round that has just opened. The last carrier is late on every lane.
+    /// Schedules the bids of a round that has just opened. The last carrier is late.
     pub(crate) fn schedule_bids(&mut self, round_index: usize, close_time: Duration) {
-        let late_carrier_index = self.scenario.rounds[round_index].carrier_count - 1;
+        let plan = &self.scenario.rounds[round_index];
+        let late_carrier_index = plan.carrier_count - 1;
         for carrier_index in 0..late_carrier_index {
             let lane_count = if carrier_index + 2 < MIN_BIDS {
-                LANE_COUNT
+                plan.lane_count
             } else {
-                LANE_COUNT - 1
+                plan.lane_count - 1
             };
-            let time = self.draw_bid_time(close_time);
+            let time = self.draw_bid_time(plan, close_time);
             self.schedule_intent(
                 time,
                 round_index,
@@ -83,12 +91,12 @@ impl Simulation<'_> {
                 let defect = *DEFECTS
                     .choose(&mut self.random)
                     .expect("DEFECTS is not empty");
-                let time = self.draw_bid_time(close_time);
+                let time = self.draw_bid_time(plan, close_time);
                 self.schedule_intent(time, round_index, carrier_index, Intent::InvalidBid(defect));
             }
         }
         let grace_ms = i64::from(self.scenario.grace_ms);
-        for lane in 0..LANE_COUNT {
+        for lane in 0..LATE_BID_COUNT {
             let delay_ms = i64::from(lane) * grace_ms + self.random.random_range(0..grace_ms);
             self.schedule_intent(
                 add_offset(close_time, delay_ms),
@@ -102,6 +110,9 @@ impl Simulation<'_> {
     /// Schedules the claims of a round whose result has just been published. Some are late.
     pub(crate) fn schedule_claims(&mut self, round_index: usize) {
         let plan = &self.scenario.rounds[round_index];
+        if plan.claim_period_ms == 0 {
+            return;
+        }
         for carrier_index in 0..plan.carrier_count {
             let time = self.now() + self.draw_duration(&(0..=plan.claim_period_ms * 5 / 4));
             self.schedule_intent(time, round_index, carrier_index, Intent::Claim);
@@ -162,7 +173,7 @@ impl Simulation<'_> {
         match defect {
             // The proof is bound to lane 1.
             Reason::InvalidProof => bid.item.lane = LaneIndex(0),
-            Reason::UnknownLane => bid.item.lane = LaneIndex(LANE_COUNT),
+            Reason::UnknownLane => bid.item.lane = LaneIndex(round.manifest().lanes.len() as u32),
             Reason::Malformed => bid.item.bytes.truncate(100),
             _ => {}
         }

@@ -25,7 +25,7 @@ use tally_protocol::{
     Certificate, Checkpoint, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason, RoundId,
     VerifiedRound,
 };
-use tally_replica::{Batch, BatchId, RequestId};
+use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
 use self::answers::{Admission, OpenRequest};
 pub(crate) use self::liveness::VERDICT_TIMEOUT;
@@ -80,6 +80,8 @@ pub(crate) struct Checker {
     batches: BTreeMap<BatchId, Arc<Batch>>,
     /// The nodes on whose disks each item has been durable.
     holders: BTreeMap<ItemId, NodeSet>,
+    /// When a node first sent each item to a peer.
+    send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
 }
 
@@ -100,6 +102,14 @@ impl Checker {
 
     pub(crate) fn get_round_mut(&mut self, round: RoundId) -> &mut RoundRecord {
         &mut self.rounds[get_round_index(round)]
+    }
+
+    pub(crate) fn observe_transmission(&mut self, time: Duration, envelope: &Envelope) {
+        if let Message::Batch(batch) = &envelope.message {
+            for (id, _) in batch.items() {
+                self.send_times.entry(id).or_insert(time);
+            }
+        }
     }
 
     pub(crate) fn observe_durable_batches(&mut self, node: NodeId, disk: &mut Disk) {

@@ -4,6 +4,7 @@
 mod close;
 mod crashes;
 mod malicious;
+mod overload;
 mod quorum;
 mod rounds;
 mod seeds;
