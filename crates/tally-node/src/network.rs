@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
-/// The input size above which hashing would delay a network thread by more than about 0.2 ms.
-const MAX_INLINE_SIZE: usize = 256 << 10;
+/// The input size above which hashing would delay a network thread by more than about 0.3 ms.
+const MAX_INLINE_SIZE: usize = 1 << 20;
 
 /// Returns the TLS algorithms that a node uses.
 pub fn get_crypto_provider() -> rustls::crypto::CryptoProvider {

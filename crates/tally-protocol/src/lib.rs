@@ -10,6 +10,7 @@ mod certificate;
 mod committee;
 pub mod encoding;
 mod enrolment;
+mod hash_many;
 mod ids;
 pub mod key_file;
 mod manifest;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{PROTOCOL_VERSION, encode, hash};
+use crate::hash_many::hash_many;
 use crate::{
     Committee, Digest, ItemId, LaneIndex, PublicKey, Reason, RoundId, Signature, SigningKey,
     Statement,
@@ -48,6 +49,8 @@ pub struct Item {
 }
 
 impl ItemId {
+    const DOMAIN: &str = "tally v1 item";
+
     /// Returns the id of the item with this content.
     pub fn new(
         kind: ItemKind,
@@ -56,7 +59,7 @@ impl ItemId {
         lane: LaneIndex,
         bytes: &[u8],
     ) -> Self {
-        Self(hash("tally v1 item", &(kind, round, carrier, lane, bytes)).0)
+        Self(hash(Self::DOMAIN, &(kind, round, carrier, lane, bytes)).0)
     }
 }
 
@@ -79,12 +82,16 @@ impl Statement for SubmissionHeader {
 
 impl SubmissionHeader {
     fn new(kind: ItemKind, round: RoundId, carrier: PublicKey, items: &[Item]) -> Self {
-        let get_id = |item: &Item| ItemId::new(kind, round, &carrier, item.lane, &item.bytes);
+        let preimages: Vec<_> = items
+            .iter()
+            .map(|item| (kind, round, &carrier, item.lane, &item.bytes[..]))
+            .collect();
+        let digests = hash_many(ItemId::DOMAIN, &preimages);
         Self {
             kind,
             round,
             carrier,
-            item_ids: items.iter().map(get_id).collect(),
+            item_ids: digests.iter().map(|digest| ItemId(digest.0)).collect(),
         }
     }
 
