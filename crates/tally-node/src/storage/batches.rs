@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{IoSlice, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -11,6 +10,7 @@ use parking_lot::RwLock;
 use tally_protocol::{Digest, ItemKind};
 use tally_replica::{Batch, BatchId, BatchSource};
 
+use super::appender::Appender;
 use super::files::{PathContext, Series, open_or_create, sync_and_evict, sync_parent};
 use super::record::{Header, Record, RecordCodec};
 
@@ -132,9 +132,10 @@ fn scan_segment(
 
 /// The segment that is being written.
 pub(super) struct Segment {
-    pub(super) file: Arc<File>,
+    pub(super) appender: Appender,
+    /// A separate handle, whose reads need no alignment.
+    reader: Arc<File>,
     path: PathBuf,
-    length: u64,
 }
 
 /// Appends batches. It never continues a segment of an earlier run, whose tail may be torn.
@@ -171,26 +172,31 @@ impl BatchWriter {
             .last()
             .map_or(0, |last| last.saturating_add(1));
         let path = self.segments.get_path(number);
-        let file = Arc::new(open_or_create(&path)?);
+        let appender = Appender::new(open_or_create(&path)?);
         sync_parent(&path)?;
         Ok(Segment {
-            file,
+            appender,
+            reader: Arc::new(File::open(&path).with_path("open", &path)?),
             path,
-            length: 0,
         })
     }
 
-    /// Makes the appended batches durable, with vectored writes and one `fdatasync`.
+    /// Makes the appended batches durable, with one `fdatasync`.
     pub fn sync(&mut self) -> Result<()> {
         if self.pending.is_empty() {
             return Ok(());
         }
         let mut segment = match self.segment.take() {
-            Some(segment) if segment.length < SEGMENT_SIZE => segment,
+            Some(segment) if segment.appender.len() < SEGMENT_SIZE => segment,
             _ => self.create_segment()?,
         };
-        let synced_length = segment.length;
-        let (mut headers, mut locations) = (Vec::new(), Vec::new());
+        let Segment {
+            appender,
+            reader,
+            path,
+        } = &mut segment;
+        let synced_length = appender.len();
+        let mut locations = Vec::new();
         for batch in &self.pending {
             let id = batch.id();
             let kind = KINDS
@@ -204,40 +210,19 @@ impl BatchWriter {
                 kind: kind as u8 + 1,
                 digest: id.digest.0,
             };
-            let record = Record {
-                offset: segment.length,
-                header,
-            };
-            headers.push(self.codec.encode_header(&header, record.offset));
-            locations.push((
-                id,
-                Location {
-                    file: segment.file.clone(),
-                    record,
-                },
-            ));
-            segment.length = record.end();
+            let (file, offset) = (reader.clone(), appender.len());
+            appender
+                .append(&self.codec.encode_header(&header, offset))
+                .and_then(|()| appender.append(batch.bytes()))
+                .with_path("write", path)?;
+            let record = Record { offset, header };
+            locations.push((id, Location { file, record }));
         }
-        let mut slices: Vec<_> = (headers.iter().zip(&self.pending))
-            .flat_map(|(header, batch)| [IoSlice::new(header), IoSlice::new(batch.bytes())])
-            .collect();
-        write_all_vectored(&segment.file, &mut slices).with_path("write", &segment.path)?;
-        segment.file.sync_data().with_path("sync", &segment.path)?;
+        appender.flush().with_path("write", path)?;
+        appender.file.sync_data().with_path("sync", path)?;
         self.index.0.write().extend(locations);
         self.pending.clear();
         self.segment = Some(segment);
         Ok(())
     }
-}
-
-fn write_all_vectored(mut file: &File, mut slices: &mut [IoSlice<'_>]) -> std::io::Result<()> {
-    while !slices.is_empty() {
-        match file.write_vectored(slices) {
-            Ok(0) => return Err(std::io::ErrorKind::WriteZero.into()),
-            Ok(byte_count) => IoSlice::advance_slices(&mut slices, byte_count),
-            Err(error) if error.kind() == std::io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
-        }
-    }
-    Ok(())
 }

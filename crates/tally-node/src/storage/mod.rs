@@ -1,5 +1,6 @@
 //! The key directory and the data directory, as specified in `docs/spec/storage.md`.
 
+mod appender;
 mod batches;
 mod files;
 mod keys;

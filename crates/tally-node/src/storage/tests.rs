@@ -275,7 +275,14 @@ fn failed_write_or_sync_is_never_reported_as_synced() {
         let (disk, (batches, _)) = (Disk::new(), create_batches(2));
         let mut round = disk.open_round();
         write_group(&mut round.data_store, [Write::Batch(batches[0].clone())]);
-        round.data_store.batches.segment.as_mut().unwrap().file = Arc::new(open_device());
+        round
+            .data_store
+            .batches
+            .segment
+            .as_mut()
+            .unwrap()
+            .appender
+            .file = open_device();
         let error = run_to_failure(round.data_store, Write::Batch(batches[1].clone()));
         assert!(
             error.contains(expected) && error.contains("batches-0"),
@@ -445,6 +452,7 @@ fn later_committee_cannot_take_over_a_round_with_bids() {
 #[test]
 fn retention_needs_both_the_period_and_an_export() {
     let (disk, (batches, record_size)) = (Disk::new(), create_batches(1));
+    let segment_size = record_size.next_multiple_of(4096);
     for round in 1..=3 {
         disk.store_batches(&[&batches]);
         if round < 3 {
@@ -465,11 +473,11 @@ fn retention_needs_both_the_period_and_an_export() {
             .map(|round| round.batch_bytes)
             .collect()
     };
-    assert_eq!(get_sizes_at(9000), [record_size, record_size]);
+    assert_eq!(get_sizes_at(9000), [segment_size, segment_size]);
     storage.mark_exported(RoundId(2), "elsewhere").unwrap();
     storage.mark_exported(RoundId(3), "still running").unwrap();
-    assert_eq!(get_sizes_at(1999), [record_size, record_size]);
-    assert_eq!(get_sizes_at(2000), [record_size, 0]);
+    assert_eq!(get_sizes_at(1999), [segment_size, segment_size]);
+    assert_eq!(get_sizes_at(2000), [segment_size, 0]);
     assert_eq!(storage.open_round().unwrap().state.batches.len(), 1);
 }
 
