@@ -23,6 +23,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The longest time between the starts of two attempts. They overlap, so that one that was lost in
 /// a partition does not delay the reconnection by [`HANDSHAKE_TIMEOUT`].
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The most that one system call writes. Each call ends in a partial segment, so rustls's default of
+/// 64 KiB sends more packets.
+const TLS_BUFFER_SIZE: usize = 512 << 10;
 
 /// One channel to one peer.
 pub(super) struct Link {
@@ -97,7 +100,9 @@ impl Link {
         socket.set_nodelay(true)?;
         // The verifier checks the pinned key and ignores the name.
         let name = ServerName::from(socket.peer_addr()?.ip());
-        self.connector.connect(name, socket).await
+        let mut stream = self.connector.connect(name, socket).await?;
+        stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE));
+        Ok(stream)
     }
 
     async fn read_keepalives(&self, mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
