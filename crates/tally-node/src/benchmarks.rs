@@ -12,7 +12,7 @@ use crate::inbox::{Inbox, Input};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, Store};
 use crate::test_support::{create_batch, create_committee, create_key};
-use crate::transport::Transport;
+use crate::transport::{PeerThread, Transport};
 
 /// The size of a batch with one submission of 20 bids.
 const BATCH_SIZE: usize = 20 * 3_616;
@@ -26,25 +26,22 @@ fn open_storage(directory: &tempfile::TempDir) -> Storage {
     Storage::open(&keys, &data, &create_committee(&[1, 2], 1), &create_key(1)).unwrap()
 }
 
-/// Sends batches between two transports with one network thread each.
+/// Sends batches between two transports.
 #[test]
 #[ignore = "a measurement"]
 fn measure_transport_throughput() {
     const BATCH_COUNT: usize = 30_000;
     let committee = create_committee(&[1, 2], 1);
     let mut addresses = std::collections::BTreeMap::new();
-    let [(_receiver_runtime, _, inbox), (_sender_runtime, sender, _)] = [1, 2].map(|node| {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .enable_all()
-            .build()
-            .unwrap();
-        let _runtime_guard = runtime.enter();
+    let [(_receiver_thread, _, inbox), (_sender_thread, sender, _)] = [1, 2].map(|node| {
+        let thread = PeerThread::start().unwrap();
+        let _runtime_guard = thread.runtime.enter();
         let listener =
             crate::network::bind_listener("test", "127.0.0.1:0".parse().unwrap()).unwrap();
         addresses.insert(node, listener.local_addr().unwrap().to_string());
         let inbox = Arc::new(Inbox::default());
         let transport = Transport::start(
+            &thread,
             &committee,
             &create_key(node),
             &addresses,
@@ -52,7 +49,7 @@ fn measure_transport_throughput() {
             inbox.clone(),
             &Metrics::new(),
         );
-        (runtime, transport.unwrap(), inbox)
+        (thread, transport.unwrap(), inbox)
     });
     std::thread::sleep(Duration::from_millis(500));
 

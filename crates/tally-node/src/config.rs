@@ -36,7 +36,7 @@ pub struct NodeConfig {
     pub worker_count: Option<usize>,
     /// `auto`, `ifma` or `portable`. The default is `auto`, the fastest of the processor.
     pub arithmetic_backend: Option<String>,
-    /// The number of network threads. The default is half the number of cores, from 1 to 4.
+    /// The number of threads for HTTP. The default is a quarter of the cores, from 1 to 4.
     pub network_thread_count: Option<usize>,
     /// The `host:port` to dial for a node, instead of its `peer_address` in the committee file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -54,7 +54,16 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub fn push(&self, priority: Priority, input: Input) {
+        self.push_deferred(priority, input);
+        self.wake_replica();
+    }
+
+    /// Adds `input`, which the replica may not see before [`wake_replica`](Self::wake_replica).
+    pub fn push_deferred(&self, priority: Priority, input: Input) {
         self.queues.lock()[priority as usize].push_back(input);
+    }
+
+    pub fn wake_replica(&self) {
         self.has_inputs.notify_one();
     }
 

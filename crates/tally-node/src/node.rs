@@ -23,7 +23,7 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
 use crate::storage::Storage;
-use crate::transport::Transport;
+use crate::transport::{PeerThread, Transport};
 use crate::workers::Workers;
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -84,6 +84,7 @@ impl NodeSetup {
 pub struct Node {
     inbox: Arc<Inbox>,
     replica_thread: Option<JoinHandle<Result<()>>>,
+    _peer_thread: PeerThread,
     runtime: Runtime,
 }
 
@@ -112,7 +113,7 @@ impl Node {
             .worker_threads(
                 config
                     .network_thread_count
-                    .unwrap_or((core_count / 2).clamp(1, 4)),
+                    .unwrap_or((core_count / 4).clamp(1, 4)),
             )
             .max_blocking_threads(config.api.max_archive_streams + 16)
             .thread_name("network")
@@ -151,7 +152,9 @@ impl Node {
             storage.clone(),
             config.retention.period_days,
         ));
+        let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
+            &peer_thread,
             &committee,
             &identity,
             &config.peer_addresses,
@@ -193,6 +196,7 @@ impl Node {
         Ok(Self {
             inbox,
             replica_thread,
+            _peer_thread: peer_thread,
             runtime,
         })
     }

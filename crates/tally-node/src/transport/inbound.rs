@@ -11,7 +11,7 @@ use tally_protocol::NodeId;
 use tally_replica::{Envelope, Event};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
@@ -45,6 +45,8 @@ pub(super) struct Receiver {
     acceptor: TlsAcceptor,
     transport: Transport,
     inbox: Arc<Inbox>,
+    /// Signalled when a reader has added to the inbox.
+    has_messages: Notify,
     sources: Mutex<HashMap<(NodeId, Channel), Source>>,
 }
 
@@ -60,11 +62,13 @@ impl Receiver {
             acceptor,
             transport,
             inbox,
+            has_messages: Notify::new(),
             sources: Mutex::default(),
         }
     }
 
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        tokio::spawn(self.clone().wake_replica());
         let mut handshakes = VecDeque::<AbortHandle>::new();
         loop {
             let (socket, address) = accept_connection(&listener).await;
@@ -87,6 +91,14 @@ impl Receiver {
         }
     }
 
+    /// Wakes the replica once for all readers that are ready, since this task is queued behind them.
+    async fn wake_replica(self: Arc<Self>) {
+        loop {
+            self.has_messages.notified().await;
+            self.inbox.wake_replica();
+        }
+    }
+
     /// Returns the connection, and the link that runs the other way.
     async fn authenticate(&self, socket: TcpStream) -> io::Result<(Arc<Link>, Stream)> {
         let socket = BufReader::with_capacity(SOCKET_BUFFER_SIZE, socket);
@@ -102,7 +114,7 @@ impl Receiver {
     }
 
     /// Reads from `stream` instead of the peer's previous connection on the channel.
-    fn start_reader(&self, link: Arc<Link>, stream: Stream) {
+    fn start_reader(self: &Arc<Self>, link: Arc<Link>, stream: Stream) {
         link.peer_is_up.notify_one();
         let key = (link.peer, link.channel);
         let mut sources = self.sources.lock();
@@ -113,7 +125,7 @@ impl Receiver {
             }
             None => Arc::new(Semaphore::new(link.channel.receive_allowance())),
         };
-        let task = read_connection(link, stream, allowance.clone(), self.inbox.clone());
+        let task = read_connection(link, stream, allowance.clone(), self.clone());
         sources.insert(
             key,
             Source {
@@ -128,11 +140,11 @@ async fn read_connection(
     link: Arc<Link>,
     stream: Stream,
     allowance: Arc<Semaphore>,
-    inbox: Arc<Inbox>,
+    receiver: Arc<Receiver>,
 ) {
     let (reader, writer) = tokio::io::split(stream);
     let Err(error) = tokio::select! {
-        result = read_frames(&link, reader, &allowance, &inbox) => result,
+        result = read_frames(&link, reader, &allowance, &receiver) => result,
         result = write_keepalives(writer) => result,
     };
     let (peer, channel) = (link.peer.0, link.channel.name());
@@ -140,7 +152,7 @@ async fn read_connection(
         tracing::warn!(peer, channel, %error, "closed a connection on which a peer sent invalid data");
     }
     if link.channel == Channel::Control {
-        inbox.push(
+        receiver.inbox.push(
             Priority::High,
             Input::Peer(Event::Disconnected(link.peer), None),
         );
@@ -159,7 +171,7 @@ async fn read_frames(
     link: &Link,
     mut reader: impl AsyncRead + Unpin,
     allowance: &Arc<Semaphore>,
-    inbox: &Inbox,
+    receiver: &Receiver,
 ) -> io::Result<Infallible> {
     let invalid_data = |message: String| io::Error::new(io::ErrorKind::InvalidData, message);
     let (channel, max_size) = (link.channel, link.channel.max_message_size());
@@ -195,9 +207,10 @@ async fn read_frames(
         } else {
             Priority::Low
         };
-        inbox.push(
+        receiver.inbox.push_deferred(
             priority,
             Input::Peer(Event::Message(link.peer, envelope), Some(permit)),
         );
+        receiver.has_messages.notify_one();
     }
 }

@@ -8,6 +8,7 @@ mod outbound;
 mod queue;
 #[cfg(test)]
 mod tests;
+mod thread;
 mod tls;
 
 use std::collections::BTreeMap;
@@ -24,6 +25,7 @@ use tokio::sync::Notify;
 use self::inbound::Receiver;
 use self::outbound::Link;
 use self::queue::{Frame, SendQueue};
+pub(crate) use self::thread::PeerThread;
 use self::tls::PeerTls;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -78,12 +80,14 @@ impl Channel {
 pub(crate) struct Transport {
     links: Arc<BTreeMap<(NodeId, Channel), Arc<Link>>>,
     failed_handshakes: Counter,
+    thread: std::thread::Thread,
 }
 
 impl Transport {
-    /// Starts to dial and accept peers on the current runtime. Their messages go to `inbox`.
+    /// Starts to dial and accept peers on `thread`. Their messages go to `inbox`.
     /// `address_overrides` replaces addresses of the committee file.
     pub fn start(
+        thread: &PeerThread,
         committee: &Committee,
         identity: &SigningKey,
         address_overrides: &BTreeMap<u8, String>,
@@ -91,6 +95,9 @@ impl Transport {
         inbox: Arc<Inbox>,
         metrics: &Metrics,
     ) -> Result<Self> {
+        let _runtime_guard = thread.runtime.enter();
+        // A socket belongs to the runtime that registered it.
+        let listener = TcpListener::from_std(listener.into_std()?)?;
         let tls = PeerTls::new(committee, identity)?;
         let (mut links, mut peers) = (BTreeMap::new(), NodeSet::default());
         for (peer, member) in committee.nodes().iter().zip(&committee.file().members) {
@@ -119,6 +126,7 @@ impl Transport {
         let transport = Self {
             links: Arc::new(links),
             failed_handshakes,
+            thread: thread.thread.clone(),
         };
         let acceptor = Arc::new(tls.create_server_config(peers)?).into();
         tokio::spawn(
@@ -145,6 +153,7 @@ impl Transport {
                 .filter_map(|peer| self.get_link(peer, channel))
                 .for_each(|link| link.queue.flush());
         }
+        self.thread.unpark();
     }
 
     /// Encodes `envelope` once, and queues it for each of `peers` whose queue is not full.

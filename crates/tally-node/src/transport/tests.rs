@@ -22,6 +22,7 @@ struct Endpoint {
     transport: Transport,
     inbox: Arc<Inbox>,
     address: SocketAddr,
+    _thread: PeerThread,
 }
 
 async fn bind_loopback() -> TcpListener {
@@ -47,7 +48,9 @@ impl Endpoint {
             .collect();
         let (inbox, address) = (Arc::new(Inbox::default()), listener.local_addr().unwrap());
         let committee = create_committee(&KEY_NUMBERS, 1);
+        let thread = PeerThread::start().unwrap();
         let transport = Transport::start(
+            &thread,
             &committee,
             &create_key(node),
             &addresses,
@@ -59,6 +62,7 @@ impl Endpoint {
             transport: transport.unwrap(),
             inbox,
             address,
+            _thread: thread,
         }
     }
 
