@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 
 use super::outbound::Link;
+use super::socket::DelayedAckSocket;
 use super::tls::PeerTls;
 use super::{Channel, HANDSHAKE_TIMEOUT, KEEPALIVE_INTERVAL, SILENCE_TIMEOUT, Transport};
 use crate::inbox::{Inbox, Input, Priority};
@@ -31,7 +32,7 @@ const SOCKET_BUFFER_SIZE: usize = 128 << 10;
 /// messages that one peer can put ahead of the others'.
 const MESSAGE_OVERHEAD: usize = 8 << 10;
 
-type Stream = TlsStream<BufReader<TcpStream>>;
+type Stream = TlsStream<BufReader<DelayedAckSocket>>;
 
 /// What outlives the connections of one channel from one peer.
 struct Source {
@@ -101,7 +102,7 @@ impl Receiver {
 
     /// Returns the connection, and the link that runs the other way.
     async fn authenticate(&self, socket: TcpStream) -> io::Result<(Arc<Link>, Stream)> {
-        let socket = BufReader::with_capacity(SOCKET_BUFFER_SIZE, socket);
+        let socket = BufReader::with_capacity(SOCKET_BUFFER_SIZE, DelayedAckSocket(socket));
         let mut stream = self.acceptor.accept(socket).await?;
         let client = self.tls.identify_client(stream.get_ref().1);
         let link = client.and_then(|(peer, channel)| self.transport.get_link(peer, channel));

@@ -6,6 +6,7 @@
 mod inbound;
 mod outbound;
 mod queue;
+mod socket;
 #[cfg(test)]
 mod tests;
 mod thread;
