@@ -78,6 +78,15 @@ impl PublicScalar {
         })
     }
 
+    /// Returns the largest bit length of `scalars`, or 0 if there are none.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) fn find_max_bit_length<'a>(scalars: impl Iterator<Item = &'a Self>) -> u32 {
+        let merge = |union: Words, scalar: &Self| {
+            std::array::from_fn(|index| union[index] | scalar.0[index])
+        };
+        Self(scalars.fold([0; 4], merge)).get_bit_length()
+    }
+
     /// Returns the value if it is less than 2^128.
     pub(crate) fn to_u128(self) -> Option<u128> {
         let [low, high, 0, 0] = self.0 else {

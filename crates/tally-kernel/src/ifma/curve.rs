@@ -75,6 +75,17 @@ impl Extended {
         }
     }
 
+    /// Returns `replacement` in the lanes of `mask`, and `self` in the others.
+    #[inline(always)]
+    pub(super) fn replace_lanes(&self, mask: Mask, replacement: &Self) -> Self {
+        Self {
+            x: self.x.replace_lanes(mask, replacement.x),
+            y: self.y.replace_lanes(mask, replacement.y),
+            z: self.z.replace_lanes(mask, replacement.z),
+            t: self.t.replace_lanes(mask, replacement.t),
+        }
+    }
+
     #[inline(always)]
     pub(super) fn to_addend(self) -> Addend {
         let t = self.t.reduce();

@@ -56,6 +56,7 @@ macro_rules! map_limbs {
         [$({ let $index: usize = $value; $limb }),*]
     };
 }
+#[cfg(test)]
 pub(super) use map_limbs;
 
 impl Field {
@@ -183,7 +184,7 @@ fn compute_product_column(left: &[Vector; 5], right: &[Vector; 5], column: usize
             sum = sum.add_high_product(left[index], right[column - index - 1]);
         }
     }
-    sum = sum + sum;
+    sum = sum.double();
     for index in 0..5 {
         if index <= column && column - index < 5 {
             sum = sum.add_low_product(left[index], right[column - index]);
@@ -202,7 +203,7 @@ fn compute_square_column(limbs: &[Vector; 5], column: usize) -> Vector {
             sum = sum.add_high_product(limbs[index], limbs[column - index - 1]);
         }
     }
-    sum = sum + sum;
+    sum = sum.double();
     for index in 0..4 {
         if 2 * index < column && column - index < 5 {
             sum = sum.add_low_product(limbs[index], limbs[column - index]);
@@ -210,9 +211,9 @@ fn compute_square_column(limbs: &[Vector; 5], column: usize) -> Vector {
     }
     if column % 2 == 1 {
         sum = sum.add_high_product(middle, middle);
-        sum + sum
+        sum.double()
     } else {
-        (sum + sum).add_low_product(middle, middle)
+        sum.double().add_low_product(middle, middle)
     }
 }
 
@@ -226,6 +227,14 @@ fn fold_columns(lower: [Vector; 5], upper: [Vector; 5]) -> Unreduced {
 }
 
 impl Unreduced {
+    /// Returns `replacement` in the lanes of `mask`, and `self` in the others.
+    #[inline(always)]
+    pub(super) fn replace_lanes(self, mask: Mask, replacement: Self) -> Self {
+        Field(self.0)
+            .replace_lanes(mask, Field(replacement.0))
+            .widen()
+    }
+
     /// Carries all limbs in parallel. Each carry has at most 13 bits.
     #[inline(always)]
     pub(super) fn reduce(self) -> Field {

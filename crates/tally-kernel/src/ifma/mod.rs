@@ -10,6 +10,7 @@
 
 #![allow(clippy::needless_range_loop)]
 
+mod buckets;
 mod combination;
 mod curve;
 mod elementwise;
@@ -17,6 +18,7 @@ mod encoding;
 mod field;
 mod multiscalar;
 mod rows;
+mod schedule;
 #[allow(unsafe_code)]
 mod simd;
 #[cfg(test)]

@@ -92,6 +92,16 @@ impl Ifma {
         transpose_halves(pairs)
     }
 
+    /// Starts to load `elements[index]` into the cache. `index` may be out of bounds.
+    #[inline(always)]
+    pub(super) fn prefetch<T>(self, elements: &[T], index: usize) {
+        let address = elements.as_ptr().wrapping_add(index).cast::<i8>();
+        for offset in (0..size_of::<T>()).step_by(64) {
+            // SAFETY: a prefetch has no effect on the program and never faults, at any address.
+            unsafe { _mm_prefetch::<_MM_HINT_T0>(address.wrapping_add(offset)) };
+        }
+    }
+
     /// Stores each lane into one group of `rows[indices[lane]]`. Lanes with equal indices must hold
     /// equal data.
     #[inline(always)]
@@ -194,16 +204,9 @@ impl Vector {
         Self(intrinsic!(_mm512_srli_epi64::<BITS>(self.0)))
     }
 
-    /// Shifts each lane by the count in the same lane of `bits`.
     #[inline(always)]
-    pub(super) fn shift_right_by(self, bits: Self) -> Self {
-        Self(intrinsic!(_mm512_srlv_epi64(self.0, bits.0)))
-    }
-
-    /// Returns the absolute value and the sign of each lane as a signed integer.
-    #[inline(always)]
-    pub(super) fn split_sign(self) -> (Self, Mask) {
-        intrinsic!((Self(_mm512_abs_epi64(self.0)), _mm512_movepi64_mask(self.0)))
+    pub(super) fn double(self) -> Self {
+        self + self
     }
 
     /// Returns the lanes in which `self & other` is not zero.

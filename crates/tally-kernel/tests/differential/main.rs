@@ -72,6 +72,47 @@ fn multiscalar_multiplication_is_correct_at_every_window_width() {
     }
 }
 
+/// Long sums are split into chunks of at most 16,384 terms, also inside a part. Scalars that are
+/// equal or mostly zero put all points in one bucket, and the lanes far out of step.
+#[test]
+fn multiscalar_multiplication_is_correct_for_long_and_unbalanced_sums() {
+    let mut rng = ChaCha20Rng::seed_from_u64(2);
+    let backend = Backend::detect();
+    let points = list_multiples(backend, 32_769);
+    let random: Vec<_> = (0..points.len())
+        .map(|_| Scalar::random(&mut rng))
+        .collect();
+    let patterns: [&dyn Fn(usize) -> Scalar; 5] = [
+        &|index| random[index],
+        &|_| random[0],
+        &|_| Scalar::ZERO,
+        &|index| {
+            if index % 1_000 == 999 {
+                random[index]
+            } else {
+                Scalar::ZERO
+            }
+        },
+        &|index| random[index % 3] + Scalar::from(index as u64),
+    ];
+    for (pattern_index, pattern) in patterns.into_iter().enumerate() {
+        let scalars: Vec<PublicScalar> = (0..points.len())
+            .map(|index| pattern(index).into())
+            .collect();
+        let counts = [32_769, 0, 16_384, 5, 16_385];
+        let sums = counts.map(|count| {
+            [0..count / 3, count / 3..count / 3, count / 3..count]
+                .map(|range| Terms::new(points.slice(range.clone()), &scalars[range]))
+        });
+        let expected = counts.map(|count| {
+            let products = (0..count).map(|index| Scalar::from(index as u64) * pattern(index));
+            RistrettoPoint::mul_base(&products.sum()).compress().0
+        });
+        let actual = backend.sum_products(&sums).compress();
+        assert_eq!(actual, expected, "pattern {pattern_index}");
+    }
+}
+
 #[test]
 fn fingerprints_distinguish_small_multiples() {
     for backend in Backend::list_supported() {

@@ -1,0 +1,117 @@
+//! The sums of eight windows, without storing any bucket.
+//!
+//! The sum of a window is Σ magnitude · bucket, which equals the sum over all magnitudes `m` of the
+//! buckets from `m` upwards. Each lane therefore keeps one running sum of its points in the order of
+//! a [`Schedule`], and adds it to its total whenever a bucket ends. Buckets end at different steps
+//! in different lanes, so the running sums wait in a queue until eight can be added at once.
+
+use super::curve::{Addend, Extended};
+use super::field::Field;
+use super::rows::{AffineRow, Indices, list_blocks, load_affine};
+use super::schedule::{LOOKAHEAD, Schedule};
+use super::simd::{Ifma, LANE_COUNT, Mask, Row};
+
+/// The number of buckets by which one lane can be ahead of another at no extra cost.
+const QUEUE_CAPACITY: usize = 8;
+
+/// The canonical words of each field of an [`Addend`]: 96 bytes.
+pub(super) type AddendRow = Row<3>;
+
+/// Appends the addend of each of `rows` to `table`.
+pub(super) fn append_addends(cpu: Ifma, rows: &[AffineRow], table: &mut Vec<AddendRow>) {
+    let start = table.len();
+    table.resize(start + rows.len(), Row([[0; 4]; 3]));
+    let output = &mut table[start..];
+    cpu.run(
+        #[inline(always)]
+        || {
+            for indices in list_blocks(rows.len()) {
+                let addend = load_affine(cpu, rows, &indices).to_addend();
+                cpu.scatter(addend.sum.to_words(), output, &indices, 0);
+                cpu.scatter(addend.difference.to_words(), output, &indices, 1);
+                cpu.scatter(addend.scaled_t.to_words(), output, &indices, 2);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+fn load_addend(cpu: Ifma, table: &[AddendRow], indices: &Indices) -> Addend {
+    Addend {
+        sum: Field::from_words(cpu.gather(table, indices, 0)),
+        difference: Field::from_words(cpu.gather(table, indices, 1)),
+        scaled_t: Field::from_words(cpu.gather(table, indices, 2)),
+    }
+}
+
+/// A sum in each lane, whose addends arrive one lane at a time.
+struct QueuedSum {
+    total: Extended,
+    /// A ring buffer. The `lengths[lane]` entries from `head` hold the waiting addends of `lane`.
+    queue: [Extended; QUEUE_CAPACITY],
+    head: usize,
+    lengths: [usize; LANE_COUNT],
+}
+
+impl QueuedSum {
+    #[inline(always)]
+    fn push_lane(&mut self, points: &Extended, lane: usize) {
+        if self.lengths[lane] == QUEUE_CAPACITY {
+            self.add_head();
+        }
+        let entry = &mut self.queue[(self.head + self.lengths[lane]) % QUEUE_CAPACITY];
+        *entry = entry.replace_lanes(1 << lane, points);
+        self.lengths[lane] += 1;
+    }
+
+    /// Adds the oldest addend of every lane that has one.
+    #[inline(always)]
+    fn add_head(&mut self) {
+        let mut occupied_mask: Mask = 0;
+        for (lane, length) in self.lengths.iter_mut().enumerate() {
+            occupied_mask |= Mask::from(*length > 0) << lane;
+            *length = length.saturating_sub(1);
+        }
+        let sum = self.total.add(&self.queue[self.head]);
+        self.total = self.total.replace_lanes(occupied_mask, &sum);
+        self.head = (self.head + 1) % QUEUE_CAPACITY;
+    }
+}
+
+/// Returns Σ digit · point for the window of each lane. `table` has the terms of `schedule`.
+pub(super) fn sum_windows(cpu: Ifma, table: &[AddendRow], schedule: &mut Schedule) -> Extended {
+    cpu.run(
+        #[inline(always)]
+        || {
+            let mut running_sum = Extended::identity(cpu);
+            let mut sum = QueuedSum {
+                total: running_sum,
+                queue: [running_sum; _],
+                head: 0,
+                lengths: [0; _],
+            };
+            let mut negation_mask = 0;
+            for step in 0..schedule.transitions.len() - 1 {
+                for index in schedule.get_indices(step + LOOKAHEAD) {
+                    cpu.prefetch(table, index);
+                }
+                negation_mask ^= schedule.transitions[step].sign_mask;
+                let addend = load_addend(cpu, table, &schedule.get_indices(step));
+                running_sum = running_sum.add_affine(addend, negation_mask).to_extended();
+
+                let mut boundary_mask = schedule.transitions[step + 1].boundary_mask;
+                while boundary_mask != 0 {
+                    let lane = boundary_mask.trailing_zeros() as usize;
+                    while schedule.pop_bucket(lane, step + 1) {
+                        sum.push_lane(&running_sum, lane);
+                    }
+                    boundary_mask &= boundary_mask - 1;
+                }
+            }
+            while sum.lengths != [0; LANE_COUNT] {
+                sum.add_head();
+            }
+            sum.total
+        },
+    )
+}
