@@ -1,6 +1,6 @@
 //! Operations that treat each point of a sequence independently.
 
-use super::field::invert_all;
+use super::power::invert_all;
 use super::rows::{Rows, list_blocks, load_affine, load_extended, store_completed};
 use super::simd::{Ifma, LANE_COUNT, Mask};
 

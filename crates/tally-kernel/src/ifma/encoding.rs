@@ -4,13 +4,14 @@
 //! vectors are processed together to keep the multipliers busy.
 
 use super::curve::CURVE_D;
-use super::field::{Field, Limbs, ONE, SQRT_MINUS_ONE, ZERO, raise_to_p58};
+use super::field::{Field, Limbs, ONE, SQRT_MINUS_ONE, ZERO};
+use super::power::raise_to_p58;
 use super::rows::{AFFINE_IDENTITY, AffineRow, Rows, get_block_indices, store_affine};
 use super::simd::{Ifma, LANE_COUNT, Mask, Row};
 use crate::PointBytes;
 
 /// The number of vectors whose square roots are computed together.
-const INTERLEAVE: usize = 3;
+const INTERLEAVE: usize = 4;
 /// 1/√(−1 − d).
 const INVERSE_SQRT_A_MINUS_D: Limbs = [
     0xfdaa805d40ea,

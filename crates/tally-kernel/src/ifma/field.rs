@@ -56,7 +56,6 @@ macro_rules! map_limbs {
         [$({ let $index: usize = $value; $limb }),*]
     };
 }
-#[cfg(test)]
 pub(super) use map_limbs;
 
 impl Field {
@@ -287,67 +286,5 @@ impl Sub for Unreduced {
     }
 }
 
-/// Returns `bases[i]^(2^count) · factors[i]`. The `N` independent chains hide each other's latency.
-#[inline(never)]
-fn square_and_multiply<const N: usize>(
-    bases: &[Field; N],
-    count: u32,
-    factors: &[Field; N],
-) -> [Field; N] {
-    bases[0].get_cpu().run(
-        #[inline(always)]
-        || {
-            let mut powers = *bases;
-            for _ in 0..count {
-                for index in 0..N {
-                    powers[index] = powers[index].square().reduce();
-                }
-            }
-            for index in 0..N {
-                powers[index] = powers[index].multiply(factors[index]);
-            }
-            powers
-        },
-    )
-}
-
-/// Raises to the power (p − 5)/8 = 2^252 − 3, with 251 squarings and 11 multiplications.
-pub(super) fn raise_to_p58<const N: usize>(bases: &[Field; N]) -> [Field; N] {
-    // `ones_k` is the power whose exponent is k one bits.
-    let ones_2 = square_and_multiply(bases, 1, bases);
-    let ones_4 = square_and_multiply(&ones_2, 2, &ones_2);
-    let ones_5 = square_and_multiply(&ones_4, 1, bases);
-    let ones_10 = square_and_multiply(&ones_5, 5, &ones_5);
-    let ones_20 = square_and_multiply(&ones_10, 10, &ones_10);
-    let ones_25 = square_and_multiply(&ones_20, 5, &ones_5);
-    let ones_50 = square_and_multiply(&ones_25, 25, &ones_25);
-    let ones_100 = square_and_multiply(&ones_50, 50, &ones_50);
-    let ones_200 = square_and_multiply(&ones_100, 100, &ones_100);
-    let ones_250 = square_and_multiply(&ones_200, 50, &ones_50);
-    square_and_multiply(&ones_250, 2, bases)
-}
-
-/// Replaces each element by its inverse, with one exponentiation for all (Montgomery's trick).
-/// No element may be zero.
-pub(super) fn invert_all(cpu: Ifma, elements: &mut [Field]) {
-    cpu.run(
-        #[inline(always)]
-        || {
-            let mut prefixes = Vec::with_capacity(elements.len());
-            let mut product = Field::splat(cpu, ONE);
-            for element in elements.iter() {
-                prefixes.push(product);
-                product = product.multiply(*element);
-            }
-            // p − 2 = 8 · (2^252 − 3) + 3.
-            let cube = square_and_multiply(&[product], 1, &[product]);
-            let [mut inverse] = square_and_multiply(&raise_to_p58(&[product]), 3, &cube);
-            for (element, prefix) in elements.iter_mut().zip(prefixes).rev() {
-                (*element, inverse) = (inverse.multiply(prefix), inverse.multiply(*element));
-            }
-        },
-    );
-}
-
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;

@@ -1,8 +1,8 @@
 //! The AVX-512 IFMA backend: eight independent field elements or points in each vector.
 //!
-//! From the bottom up: [`simd`] wraps the instructions, [`field`] and [`curve`] give arithmetic on
-//! vectors, [`rows`] moves points between memory and vectors, and the other modules each implement
-//! one batch operation.
+//! From the bottom up: [`simd`] wraps the instructions, [`field`], [`power`] and [`curve`] give
+//! arithmetic on vectors, [`rows`] moves points between memory and vectors, [`schedule`] and
+//! [`buckets`] serve [`multiscalar`], and the other modules each implement one batch operation.
 //!
 //! All vector code is `#[inline(always)]` and runs inside [`Ifma::run`], the only function compiled
 //! with the target features. A closure passed to `array::map` or an iterator adapter may be
@@ -17,6 +17,7 @@ mod elementwise;
 mod encoding;
 mod field;
 mod multiscalar;
+mod power;
 mod rows;
 mod schedule;
 #[allow(unsafe_code)]

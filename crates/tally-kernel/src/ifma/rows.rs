@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use super::curve::{Completed, Extended};
-use super::field::{Field, Unreduced, invert_all};
+use super::field::{Field, Unreduced};
+use super::power::invert_all;
 use super::simd::{Ifma, LANE_COUNT, Row, Vector};
 
 /// The canonical words of x and y: 64 bytes.

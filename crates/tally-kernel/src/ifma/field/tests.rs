@@ -4,6 +4,7 @@ use num_bigint::BigUint;
 use proptest::prelude::*;
 
 use super::*;
+use crate::ifma::power::{invert_all, raise_to_p58};
 use crate::ifma::simd::LANE_COUNT;
 
 type Lanes = [Limbs; LANE_COUNT];
@@ -12,7 +13,7 @@ const MAX_REDUCED_LIMB: u64 = (1 << 51) + (1 << 18) - 1;
 const MAX_PRODUCT_LIMB: u64 = (1 << 59) - 1;
 
 /// Checks a precondition of the arithmetic. Every unit test of the crate runs with these checks.
-pub(super) fn assert_at_most(value: Unreduced, bounds: Limbs) {
+pub(in crate::ifma) fn assert_at_most(value: Unreduced, bounds: Limbs) {
     for (limb, bound) in value.0.into_iter().zip(bounds) {
         let lanes = limb.to_array();
         assert!(
@@ -34,11 +35,11 @@ fn evaluate_limbs(limbs: Limbs) -> BigUint {
         % get_modulus()
 }
 
-fn load_lanes(cpu: Ifma, lanes: Lanes) -> [Vector; 5] {
+pub(in crate::ifma) fn load_lanes(cpu: Ifma, lanes: Lanes) -> [Vector; 5] {
     map_limbs!(|index| cpu.load(lanes.map(|limbs| limbs[index])))
 }
 
-fn assert_equals(actual: Field, expected: impl Fn(usize) -> BigUint) {
+pub(in crate::ifma) fn assert_equals(actual: Field, expected: impl Fn(usize) -> BigUint) {
     assert_at_most(actual.widen(), [MAX_REDUCED_LIMB; 5]);
     let words = actual.to_words().map(Vector::to_array);
     for lane in 0..LANE_COUNT {
