@@ -1,6 +1,7 @@
 //! A simulated wide-area network on loopback: one TCP proxy per directed link.
 
 mod proxy;
+mod relay;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -15,7 +16,20 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::conditions::Conditions;
-use proxy::LinkState;
+use relay::Relay;
+
+/// How long a target has to accept a connection, and to close one that its dialler has closed. A
+/// paused node does neither, and its peers' redials would use up the proxy's file descriptors.
+const TARGET_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct LinkState {
+    /// The one-way delay.
+    delay: Duration,
+    is_blocked: bool,
+}
+
+type LinkReceiver = watch::Receiver<LinkState>;
 
 /// The range from which each link's round trip time is drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,8 +70,9 @@ struct Link {
 pub struct Network {
     /// Keyed by the lower endpoint, then the higher one.
     links: BTreeMap<(Endpoint, Endpoint), Link>,
-    /// The proxies have their own threads, so that the load generator's work cannot delay them.
+    /// Opens connections on its own thread, so that the load generator's work cannot delay them.
     runtime: Option<Runtime>,
+    relays: Vec<Relay>,
 }
 
 impl Network {
@@ -79,12 +94,15 @@ impl Network {
             }
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(crate::get_core_count().div_ceil(4))
+            .worker_threads(1)
             .thread_name("proxy")
             .enable_all()
             .build()?;
+        let relay_count = crate::get_core_count().div_ceil(4).min(node_count.into());
+        let relays = (0..relay_count).map(|_| Relay::start());
         Ok(Self {
             links,
+            relays: relays.collect::<io::Result<_>>()?,
             runtime: Some(runtime),
         })
     }
@@ -96,6 +114,8 @@ impl Network {
         destination: NodeId,
         target: SocketAddr,
     ) -> io::Result<SocketAddr> {
+        // One thread writes everything that a node receives in a tick, so the node wakes once.
+        let relay = self.relays[usize::from(destination.0) % self.relays.len()].clone();
         let destination = Endpoint::Node(destination);
         let link = self
             .links
@@ -114,6 +134,7 @@ impl Network {
             listener,
             target,
             link.state.subscribe(),
+            relay,
         ));
         Ok(address)
     }
