@@ -187,6 +187,7 @@ impl Replay<'_> {
             workload: self.workload,
             options: &self.options.round,
             shard,
+            preparation_s: self.options.preparation_s,
             local_node_count: self.local.map_or(0, |_| committee.node_count()),
             progress: self.progress,
         };

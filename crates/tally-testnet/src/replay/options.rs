@@ -21,6 +21,9 @@ pub struct ReplayOptions {
     /// How long to wait for the keys or the result while the committee makes no progress.
     #[arg(long, default_value_t = 300)]
     pub timeout_s: u32,
+    /// The time reserved for key generation and encryption [default: an estimate].
+    #[arg(long)]
+    pub preparation_s: Option<u32>,
     /// The local committee.
     #[command(flatten, next_help_heading = "Local committee")]
     pub local: LocalOptions,

@@ -1,6 +1,6 @@
 //! Encrypts and signs a workload's rows ahead of time.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
 
@@ -11,12 +11,18 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tally_client::{prepare_bid, sign_submissions};
 use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid};
-use tally_protocol::{CarrierIndex, Item, ItemKind, Submission, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Item, ItemKind, PublicKey, SigningKey, Submission, VerifiedRound,
+};
 
 use super::RoundOptions;
 use crate::create_rng;
 use crate::progress::Progress;
 use crate::workload::{BidKind, Workload};
+
+/// Consecutive submissions share an allocation of at least this size. An allocator returns such a
+/// large one to the system once they are answered, and local nodes on a tmpfs need that memory.
+const BLOCK_SIZE: usize = 48 << 20;
 
 /// The carriers of one load generator: every `count`-th of the roster, from position `number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,76 +98,123 @@ pub(super) fn prepare_submissions(
     shard: Shard,
     progress: &Progress,
 ) -> Result<Vec<ScheduledSubmission>> {
-    let mut carrier_rows = vec![Vec::new(); workload.carrier_ids.len()];
-    for (index, row) in workload.rows.iter().enumerate() {
-        if shard.contains(row.carrier) {
-            carrier_rows[row.carrier.0 as usize].push(index);
+    let rows = &workload.rows;
+    let mut row_indices: Vec<_> = (0..rows.len())
+        .filter(|index| shard.contains(rows[*index].carrier))
+        .collect();
+    // `sign_submissions` orders items by lane, and keeps the order within a lane.
+    let get_group = |index: &usize| (rows[*index].send_at_ms, rows[*index].carrier);
+    row_indices.par_sort_by_key(|index| (get_group(index), rows[*index].lane));
+
+    let mut encryptor = Encryptor {
+        workload,
+        round,
+        options,
+        progress,
+        resent_items: HashMap::new(),
+    };
+    let resent_indices: HashSet<_> = (row_indices.iter())
+        .filter(|index| rows[**index].kind == BidKind::Resend)
+        .map(|index| workload.get_source_index(*index))
+        .collect();
+    let encrypt_source = |index: usize| {
+        let carrier = encryptor.derive_key(index).public_key();
+        Ok((index, encryptor.encrypt_row(index, &carrier)?))
+    };
+    let resent_items = resent_indices.into_par_iter().map(encrypt_source);
+    encryptor.resent_items = resent_items.collect::<Result<_>>()?;
+
+    let mut groups = row_indices.chunk_by(|left, right| get_group(left) == get_group(right));
+    let mut scheduled = Vec::new();
+    loop {
+        let (mut block_groups, mut block_size) = (Vec::new(), 0);
+        while block_size < BLOCK_SIZE
+            && let Some(group) = groups.next()
+        {
+            block_size += group.len() * round.layout().bid_size();
+            block_groups.push(group);
         }
+        if block_groups.is_empty() {
+            return Ok(scheduled);
+        }
+        let block: Vec<_> = (block_groups.into_par_iter())
+            .map(|group| encryptor.prepare_group(group))
+            .collect::<Result<_>>()?;
+        let mut block: Vec<_> = block.into_iter().flatten().collect();
+        move_to_one_allocation(&mut block)?;
+        scheduled.append(&mut block);
     }
-    carrier_rows.retain(|row_indices| !row_indices.is_empty());
-    let submissions: Vec<_> = carrier_rows
-        .into_par_iter()
-        .map(|row_indices| prepare_carrier(workload, round, options, row_indices, progress))
-        .collect::<Result<_>>()?;
-    let mut submissions: Vec<_> = submissions.into_iter().flatten().collect();
-    submissions.sort_by_key(|submission| submission.send_at_ms);
-    Ok(submissions)
 }
 
-fn prepare_carrier(
-    workload: &Workload,
-    round: &VerifiedRound,
-    options: &RoundOptions,
-    mut row_indices: Vec<usize>,
-    progress: &Progress,
-) -> Result<Vec<ScheduledSubmission>> {
-    let rows = &workload.rows;
-    let carrier_id = &workload.carrier_ids[rows[row_indices[0]].carrier.0 as usize];
-    let key = options.derive_carrier_key(carrier_id);
-    let public_key = key.public_key();
-    let encrypt_row = |index: usize| -> Result<(usize, Item)> {
-        let (row, step) = (&rows[index], workload.get_step(index));
-        let mut item = prepare_bid(round, &public_key, row.lane, step, &mut create_rng()?)?.item;
+fn move_to_one_allocation(block: &mut [ScheduledSubmission]) -> Result<()> {
+    let encodings = block.iter().map(|entry| &entry.submission.bytes()[..]);
+    let mut bytes = Bytes::from(encodings.collect::<Vec<_>>().concat());
+    let parts: Vec<_> = (block.iter())
+        .map(|entry| bytes.split_to(entry.submission.bytes().len()))
+        .collect();
+    (block.par_iter_mut().zip(parts)).try_for_each(|(entry, part)| {
+        entry.submission = Submission::parse(part)?;
+        Ok(())
+    })
+}
+
+struct Encryptor<'a> {
+    workload: &'a Workload,
+    round: &'a VerifiedRound,
+    options: &'a RoundOptions,
+    progress: &'a Progress,
+    /// The items of the rows that a `resend` row repeats.
+    resent_items: HashMap<usize, Item>,
+}
+
+impl Encryptor<'_> {
+    /// Returns the key of the carrier of row `index`.
+    fn derive_key(&self, index: usize) -> SigningKey {
+        let carrier = self.workload.rows[index].carrier;
+        (self.options).derive_carrier_key(&self.workload.carrier_ids[carrier.0 as usize])
+    }
+
+    fn encrypt_row(&self, index: usize, carrier: &PublicKey) -> Result<Item> {
+        let (row, step) = (&self.workload.rows[index], self.workload.get_step(index));
+        let mut item = prepare_bid(self.round, carrier, row.lane, step, &mut create_rng()?)?.item;
         if row.kind == BidKind::InvalidProof {
             // The last field is a little-endian scalar, which stays canonical.
             let mut bytes = item.bytes.to_vec();
             bytes[item.bytes.len() - 32] ^= 1;
             item.bytes = bytes.into();
         }
-        progress.update_state(|state| state.prepared_count += 1);
-        Ok((index, item))
-    };
-    let is_source = |index: &usize| rows[*index].kind != BidKind::Resend;
-    let sources = row_indices.par_iter().copied().filter(is_source);
-    let items: HashMap<_, _> = sources.map(encrypt_row).collect::<Result<_>>()?;
-    progress.update_state(|state| state.prepared_count += row_indices.len() - items.len());
-
-    // `sign_submissions` orders items by lane, and keeps the order within a lane.
-    row_indices.sort_by_key(|index| (rows[*index].send_at_ms, rows[*index].lane));
-    let mut scheduled = Vec::new();
-    for group in
-        row_indices.chunk_by(|left, right| rows[*left].send_at_ms == rows[*right].send_at_ms)
-    {
-        let get_item = |index: &usize| items[&workload.get_source_index(*index)].clone();
-        let group_items: Vec<_> = group.iter().map(get_item).collect();
-        let mut remaining_rows = group.iter().copied();
-        for submission in sign_submissions(
-            round.committee(),
-            &key,
-            ItemKind::Bid,
-            round.id(),
-            &group_items,
-        )? {
-            scheduled.push(ScheduledSubmission {
-                send_at_ms: rows[group[0]].send_at_ms,
-                row_indices: remaining_rows
-                    .by_ref()
-                    .take(submission.items().len())
-                    .collect(),
-                // The encoder's buffer has spare capacity, up to as much again.
-                submission: Submission::parse(Bytes::copy_from_slice(submission.bytes()))?,
-            });
-        }
+        self.progress
+            .update_state(|state| state.prepared_count += 1);
+        Ok(item)
     }
-    Ok(scheduled)
+
+    /// Encrypts and signs the rows of one carrier and time.
+    fn prepare_group(&self, row_indices: &[usize]) -> Result<Vec<ScheduledSubmission>> {
+        let (rows, round) = (&self.workload.rows, self.round);
+        let key = self.derive_key(row_indices[0]);
+        let create_item = |index: &usize| {
+            if rows[*index].kind == BidKind::Resend {
+                self.progress
+                    .update_state(|state| state.prepared_count += 1);
+            }
+            let source_index = self.workload.get_source_index(*index);
+            match self.resent_items.get(&source_index) {
+                Some(item) => Ok(item.clone()),
+                None => self.encrypt_row(*index, &key.public_key()),
+            }
+        };
+        let items: Vec<_> = (row_indices.par_iter().map(create_item)).collect::<Result<_>>()?;
+        let submissions =
+            sign_submissions(round.committee(), &key, ItemKind::Bid, round.id(), &items)?;
+        let mut remaining_rows = row_indices.iter().copied();
+        let schedule_submission = |submission: Submission| ScheduledSubmission {
+            send_at_ms: rows[row_indices[0]].send_at_ms,
+            row_indices: (remaining_rows
+                .by_ref()
+                .take(submission.header().item_ids.len()))
+            .collect(),
+            submission,
+        };
+        Ok(submissions.into_iter().map(schedule_submission).collect())
+    }
 }

@@ -42,6 +42,8 @@ pub(super) struct Scheduler<'a> {
     pub(super) workload: &'a Arc<Workload>,
     pub(super) options: &'a RoundOptions,
     pub(super) shard: Shard,
+    /// Replaces the estimate of the time until every bid is encrypted.
+    pub(super) preparation_s: Option<u32>,
     /// How many of the nodes share this machine's cores.
     pub(super) local_node_count: usize,
     pub(super) progress: &'a Progress,
@@ -57,7 +59,10 @@ impl Scheduler<'_> {
         let node_cost =
             (node_count * node_count) as f64 / 2.0 + manifest.carriers.len() as f64 / 200.0;
         let cost = ENCRYPTION_MARGIN * row_count as f64 + node_cost * self.local_node_count as f64;
-        let close_time = self.choose_close_time(KEY_GENERATION_LATENCY_MS + cost / rate * 1e3);
+        let close_time = self.choose_close_time(match self.preparation_s {
+            Some(seconds) => f64::from(seconds) * 1e3,
+            None => KEY_GENERATION_LATENCY_MS + cost / rate * 1e3,
+        });
 
         self.progress.set_stage(Stage::KeyGeneration);
         let start = Instant::now();
