@@ -14,7 +14,7 @@ use tally_replica::{Action, Config, Directory, Event, Now, Replica, RequestId, W
 use crate::clock::get_now;
 use crate::inbox::{Inbox, Input, Responder};
 use crate::metrics::Metrics;
-use crate::storage::{Storage, Store, run_writer};
+use crate::storage::{Storage, Store, is_urgent, run_writer};
 use crate::transport::Transport;
 use crate::workers::{RoundBatches, SYSTEM_RNG, Workers, spawn_thread};
 
@@ -55,8 +55,15 @@ impl Writer {
     }
 
     fn queue_write(&self, write: Write) {
+        let Some((sender, thread)) = &self.0 else {
+            return;
+        };
+        let is_urgent = is_urgent(&write);
         // This fails only after the thread has failed, which stops the node.
-        let _ = self.0.as_ref().map(|(sender, _)| sender.send(write));
+        let _ = sender.send(write);
+        if is_urgent {
+            thread.thread().unpark();
+        }
     }
 }
 

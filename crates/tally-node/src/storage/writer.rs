@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use crossbeam_channel::Receiver;
 use prometheus_client::metrics::histogram::Histogram;
-use tally_replica::Write;
+use tally_replica::{Directory, Write};
 
 use super::batches::BatchWriter;
 use super::keys::KeyStore;
@@ -18,7 +18,8 @@ const MAX_GROUP_SIZE: usize = 8 << 20;
 
 /// One round's files in one of the two directories.
 pub(crate) trait Store: Send {
-    /// The shortest time between the starts of two groups that are not full.
+    /// The shortest time between the starts of two groups that are not full, unless the writer's
+    /// thread is unparked.
     const MIN_GROUP_INTERVAL: Duration = Duration::ZERO;
 
     /// Applies `write`, which must be for this directory.
@@ -37,8 +38,8 @@ pub(crate) struct DataStore {
 
 impl Store for DataStore {
     /// A sync costs the kernel about as much CPU as verifying a batch, and acknowledgements wait
-    /// longer than this for the next vote anyway.
-    const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(20);
+    /// for the next vote anyway. That vote follows a commit, which [`is_urgent`].
+    const MIN_GROUP_INTERVAL: Duration = Duration::from_millis(50);
 
     fn apply(&mut self, write: Write) -> Result<()> {
         match write {
@@ -75,6 +76,14 @@ impl Store for KeyStore {
     }
 }
 
+/// Returns whether `write` is worth a sync before [`Store::MIN_GROUP_INTERVAL`] is over.
+pub(crate) fn is_urgent(write: &Write) -> bool {
+    match write {
+        Write::Batch(batch) => batch.record().is_some(),
+        _ => write.directory() == Directory::Data,
+    }
+}
+
 /// Applies `writes` until the channel closes, and calls `report_synced` with the number that are
 /// durable after each group. It returns at the first failure, without reporting that group.
 pub(crate) fn run_writer<S: Store>(
@@ -86,6 +95,8 @@ pub(crate) fn run_writer<S: Store>(
     let mut write_count = 0;
     for first in writes {
         let start = Instant::now();
+        // This group takes the writes for which the thread has been unparked so far.
+        std::thread::park_timeout(Duration::ZERO);
         let mut group_size = 0;
         for write in std::iter::once(first).chain(writes.try_iter().take(writes.len())) {
             if let Write::Batch(batch) = &write {
@@ -101,7 +112,7 @@ pub(crate) fn run_writer<S: Store>(
         group_seconds.observe(start.elapsed().as_secs_f64());
         report_synced(write_count);
         if group_size < MAX_GROUP_SIZE {
-            std::thread::sleep(S::MIN_GROUP_INTERVAL.saturating_sub(start.elapsed()));
+            std::thread::park_timeout(S::MIN_GROUP_INTERVAL.saturating_sub(start.elapsed()));
         }
     }
     Ok(())
