@@ -55,13 +55,16 @@ pub(super) fn sync_parent(path: &Path) -> Result<()> {
 
 /// Creates a private directory unless it exists, and makes it and its entries durable.
 pub(super) fn create_directory(path: &Path) -> Result<()> {
+    let is_missing = |ancestor: &&Path| !ancestor.as_os_str().is_empty() && !ancestor.exists();
+    let missing_ancestors: Vec<_> = path.ancestors().skip(1).take_while(is_missing).collect();
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(path)
         .with_path("create", path)?;
     sync_directory(path)?;
-    sync_parent(path)
+    sync_parent(path)?;
+    missing_ancestors.into_iter().try_for_each(sync_parent)
 }
 
 /// Syncs a file of an earlier run and drops it from the page cache. A killed process leaves dirty
