@@ -12,7 +12,7 @@ use crate::inbox::{Inbox, Input};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, Store};
 use crate::test_support::{create_batch, create_committee, create_key};
-use crate::transport::{PeerThread, Transport};
+use crate::transport::{PeerThread, PeerTls, Transport};
 
 /// The size of a batch with one submission of 20 bids.
 const BATCH_SIZE: usize = 20 * 3_616;
@@ -33,7 +33,7 @@ fn measure_transport_throughput() {
     const BATCH_COUNT: usize = 30_000;
     let committee = create_committee(&[1, 2], 1);
     let mut addresses = std::collections::BTreeMap::new();
-    let [(_receiver_thread, _, inbox), (_sender_thread, sender, _)] = [1, 2].map(|node| {
+    let [(_receiver_thread, _, inbox), (_sender_thread, sender, _)] = [2, 1].map(|node| {
         let thread = PeerThread::start().unwrap();
         let _runtime_guard = thread.runtime.enter();
         let listener =
@@ -42,8 +42,7 @@ fn measure_transport_throughput() {
         let inbox = Arc::new(Inbox::default());
         let transport = Transport::start(
             &thread,
-            &committee,
-            &create_key(node),
+            PeerTls::new(&committee, &create_key(node)).unwrap(),
             &addresses,
             listener,
             inbox.clone(),
@@ -62,7 +61,7 @@ fn measure_transport_throughput() {
         (Instant::now(), 0, 0, Vec::new());
     while received_count < BATCH_COUNT {
         while sent_count < received_count + 100 {
-            sender.send(NodeId(1).into(), &envelope);
+            sender.send(NodeId(2).into(), &envelope);
             sent_count += 1;
         }
         inbox.take_inputs(Duration::from_secs(1), &mut inputs);

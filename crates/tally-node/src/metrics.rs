@@ -88,7 +88,7 @@ impl Metrics {
                 "Time to the start of a response",
                 create_histograms()
             ),
-            connected_links: add!("peer_connected", "Whether the outbound connection is up"),
+            connected_links: add!("peer_connected", "Whether this node can send to the peer"),
             sent_bytes: add!("peer_sent_bytes", "Bytes sent to a peer"),
             received_bytes: add!("peer_received_bytes", "Bytes received from a peer"),
             dropped_messages: add!(

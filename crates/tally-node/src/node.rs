@@ -23,7 +23,7 @@ use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
 use crate::storage::Storage;
-use crate::transport::{PeerThread, Transport};
+use crate::transport::{PeerThread, PeerTls, Transport};
 use crate::workers::Workers;
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
@@ -155,8 +155,7 @@ impl Node {
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
             &peer_thread,
-            &committee,
-            &identity,
+            PeerTls::new(&committee, &identity)?,
             &config.peer_addresses,
             peer_listener,
             inbox.clone(),

@@ -1,10 +1,11 @@
 //! Authenticated, lossy links to the other nodes.
 //!
-//! A node dials each peer twice, so that a vote never waits behind a batch, and sends only on the
-//! connections that it dialled. Nothing is retransmitted here: the replica repairs losses.
+//! Each pair of nodes has two connections, so that a vote never waits behind a batch. Nothing is
+//! retransmitted here: the replica repairs losses.
 
-mod inbound;
-mod outbound;
+mod acceptor;
+mod frames;
+mod link;
 mod queue;
 mod socket;
 #[cfg(test)]
@@ -18,16 +19,16 @@ use std::time::Duration;
 
 use anyhow::Result;
 use prometheus_client::metrics::counter::Counter;
-use tally_protocol::{Committee, NodeId, NodeSet, SigningKey};
+use tally_protocol::{NodeId, NodeSet};
 use tally_replica::Envelope;
 use tokio::net::TcpListener;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, mpsc};
 
-use self::inbound::Receiver;
-use self::outbound::Link;
+use self::acceptor::Acceptor;
+use self::link::Link;
 use self::queue::{Frame, SendQueue};
 pub(crate) use self::thread::PeerThread;
-use self::tls::PeerTls;
+pub(crate) use self::tls::PeerTls;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
@@ -76,6 +77,15 @@ impl Channel {
     }
 }
 
+/// The directions in which a connection carries messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    /// Both, so that TCP acknowledgements travel with messages. The node with the lower number dials.
+    Duplex,
+    /// Only from the dialler, and both nodes dial. Version 0.1.0 has no other mode.
+    Simplex,
+}
+
 /// Sends messages to peers. Clones share the links.
 #[derive(Clone)]
 pub(crate) struct Transport {
@@ -89,8 +99,7 @@ impl Transport {
     /// `address_overrides` replaces addresses of the committee file.
     pub fn start(
         thread: &PeerThread,
-        committee: &Committee,
-        identity: &SigningKey,
+        tls: PeerTls,
         address_overrides: &BTreeMap<u8, String>,
         listener: TcpListener,
         inbox: Arc<Inbox>,
@@ -99,14 +108,17 @@ impl Transport {
         let _runtime_guard = thread.runtime.enter();
         // A socket belongs to the runtime that registered it.
         let listener = TcpListener::from_std(listener.into_std()?)?;
-        let tls = PeerTls::new(committee, identity)?;
+        let (tls, has_messages) = (Arc::new(tls), Arc::new(Notify::new()));
+        tokio::spawn(wake_replica(has_messages.clone(), inbox.clone()));
         let (mut links, mut peers) = (BTreeMap::new(), NodeSet::default());
+        let committee = &tls.committee;
         for (peer, member) in committee.nodes().iter().zip(&committee.file().members) {
-            if member.public_key == identity.public_key() {
+            if Some(peer) == tls.node {
                 continue;
             }
             peers.insert(peer);
             for channel in Channel::ALL {
+                let (accepted, accepted_receiver) = mpsc::channel(1);
                 let link = Arc::new(Link {
                     peer,
                     channel,
@@ -116,10 +128,15 @@ impl Transport {
                         .clone(),
                     connector: Arc::new(tls.create_client_config(peer, channel)?).into(),
                     queue: SendQueue::new(channel.send_queue_size()),
+                    tls: tls.clone(),
+                    accepted,
                     peer_is_up: Notify::new(),
+                    allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
+                    inbox: inbox.clone(),
+                    has_messages: has_messages.clone(),
                     metrics: metrics.get_link_metrics(peer, channel.name()),
                 });
-                tokio::spawn(link.clone().run());
+                tokio::spawn(link.clone().run(accepted_receiver));
                 links.insert((peer, channel), link);
             }
         }
@@ -129,10 +146,8 @@ impl Transport {
             failed_handshakes,
             thread: thread.thread.clone(),
         };
-        let acceptor = Arc::new(tls.create_server_config(peers)?).into();
-        tokio::spawn(
-            Arc::new(Receiver::new(tls, acceptor, transport.clone(), inbox)).run(listener),
-        );
+        let acceptor = Acceptor::new(tls, peers, transport.clone())?;
+        tokio::spawn(Arc::new(acceptor).run(listener));
         Ok(transport)
     }
 
@@ -179,5 +194,13 @@ impl Transport {
             .iter()
             .filter_map(|peer| self.get_link(peer, Channel::Bulk));
         links.any(|link| !link.queue.is_full())
+    }
+}
+
+/// Wakes the replica once for all readers that are ready, since this task is queued behind them.
+async fn wake_replica(has_messages: Arc<Notify>, inbox: Arc<Inbox>) {
+    loop {
+        has_messages.notified().await;
+        inbox.wake_replica();
     }
 }

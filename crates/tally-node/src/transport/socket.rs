@@ -1,16 +1,26 @@
-//! A socket that is mostly read, and that sends fewer TCP acknowledgements.
+//! The layers between TLS and a TCP socket, which save system calls and TCP acknowledgements.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::TcpStream;
+
+/// rustls asks the socket for only a few kilobytes at a time. See `journal/transport.md`.
+const SOCKET_BUFFER_SIZE: usize = 128 << 10;
+
+/// A connection to a peer.
+pub(super) type Stream = tokio_rustls::TlsStream<BufReader<DelayedAckSocket>>;
+
+pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
+    BufReader::with_capacity(SOCKET_BUFFER_SIZE, DelayedAckSocket(socket))
+}
 
 /// Linux acknowledges a small segment as soon as it is read, unless the connection carries replies.
 /// Clearing `TCP_QUICKACK` lets two messages share an acknowledgement. The kernel sets the option
 /// again by itself, so it is cleared before each read. See `journal/host-costs.md`.
-pub(super) struct DelayedAckSocket(pub TcpStream);
+pub(super) struct DelayedAckSocket(TcpStream);
 
 impl AsyncRead for DelayedAckSocket {
     fn poll_read(

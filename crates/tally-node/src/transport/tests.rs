@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 
 use rustls::pki_types::ServerName;
-use tally_protocol::RoundId;
+use tally_protocol::{Committee, RoundId};
 use tally_replica::{Event, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -42,17 +42,27 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
 
 impl Endpoint {
     fn start(node: u8, listener: TcpListener, peers: &[(u8, SocketAddr)]) -> Self {
+        Self::start_with_modes(node, listener, peers, &[Mode::Duplex, Mode::Simplex])
+    }
+
+    fn start_with_modes(
+        node: u8,
+        listener: TcpListener,
+        peers: &[(u8, SocketAddr)],
+        modes: &'static [Mode],
+    ) -> Self {
         let addresses = peers
             .iter()
             .map(|(peer, address)| (*peer, address.to_string()))
             .collect();
         let (inbox, address) = (Arc::new(Inbox::default()), listener.local_addr().unwrap());
         let committee = create_committee(&KEY_NUMBERS, 1);
+        let mut tls = PeerTls::new(&committee, &create_key(node)).unwrap();
+        tls.modes = modes;
         let thread = PeerThread::start().unwrap();
         let transport = Transport::start(
             &thread,
-            &committee,
-            &create_key(node),
+            tls,
             &addresses,
             listener,
             inbox.clone(),
@@ -124,11 +134,11 @@ impl Endpoint {
     }
 }
 
-/// Returns node 1, and node 2 once it can send to node 1.
+/// Returns node 2, and node 1 once it can send to node 2.
 async fn start_pair() -> (Endpoint, Endpoint) {
-    let receiver = Endpoint::start(1, bind_loopback().await, &[]);
-    let sender = Endpoint::start(2, bind_loopback().await, &[(1, receiver.address)]);
-    sender.wait_for_connections(1).await;
+    let receiver = Endpoint::start(2, bind_loopback().await, &[]);
+    let sender = Endpoint::start(1, bind_loopback().await, &[(2, receiver.address)]);
+    sender.wait_for_connections(2).await;
     (receiver, sender)
 }
 
@@ -145,16 +155,16 @@ async fn messages_arrive_in_order_with_their_sender() {
     let batch = create_batch(&vec![7; 3 << 20]);
     sender
         .transport
-        .send(NodeId(1).into(), &wrap(Message::Batch(batch.clone())));
+        .send(NodeId(2).into(), &wrap(Message::Batch(batch.clone())));
     for height in 0..100 {
         sender
             .transport
-            .send(NodeId(1).into(), &wrap(Message::GetCommit(height)));
+            .send(NodeId(2).into(), &wrap(Message::GetCommit(height)));
     }
     let (mut heights, mut batch_ids) = (Vec::new(), Vec::new());
     for (event, _) in receiver.receive_events(101).await {
-        let Event::Message(NodeId(2), envelope) = event else {
-            panic!("expected a message of node 2")
+        let Event::Message(NodeId(1), envelope) = event else {
+            panic!("expected a message of node 1")
         };
         match envelope.message {
             Message::GetCommit(height) => heights.push(height),
@@ -168,47 +178,47 @@ async fn messages_arrive_in_order_with_their_sender() {
 
 #[tokio::test]
 async fn only_the_pinned_keys_and_committee_complete_a_handshake() {
-    let node = Endpoint::start(1, bind_loopback().await, &[]);
+    let node = Endpoint::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);
     assert!(
-        node.connect_as(9, &committee, 1).await.is_err(),
+        node.connect_as(9, &committee, 2).await.is_err(),
         "a client outside the committee"
     );
     assert!(
-        node.connect_as(1, &committee, 1).await.is_err(),
+        node.connect_as(2, &committee, 2).await.is_err(),
         "the node's own key"
     );
     assert!(
-        node.connect_as(2, &committee, 3).await.is_err(),
+        node.connect_as(1, &committee, 3).await.is_err(),
         "another server than the one dialled"
     );
     assert!(
-        node.connect_as(2, &create_committee(&KEY_NUMBERS, 2), 1)
+        node.connect_as(1, &create_committee(&KEY_NUMBERS, 2), 2)
             .await
             .is_err(),
         "another committee"
     );
-    assert!(node.connect_as(2, &committee, 1).await.is_ok());
+    assert!(node.connect_as(1, &committee, 2).await.is_ok());
 }
 
 #[tokio::test]
 async fn public_key_without_its_private_key_is_refused() {
-    let node = Endpoint::start(1, bind_loopback().await, &[]);
+    let node = Endpoint::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);
     let [honest, mut impostor] =
-        [2, 9].map(|number| PeerTls::new(&committee, &create_key(number)).unwrap());
+        [1, 9].map(|number| PeerTls::new(&committee, &create_key(number)).unwrap());
     Arc::make_mut(&mut impostor.key).cert = honest.key.cert.clone();
-    assert!(node.connect_with(&impostor, 1).await.is_err());
-    assert!(node.connect_with(&honest, 1).await.is_ok());
+    assert!(node.connect_with(&impostor, 2).await.is_err());
+    assert!(node.connect_with(&honest, 2).await.is_ok());
 }
 
 #[tokio::test]
 async fn oversize_or_undecodable_frame_closes_the_connection() {
-    let node = Endpoint::start(1, bind_loopback().await, &[]);
+    let node = Endpoint::start(2, bind_loopback().await, &[]);
     let oversize = (Envelope::MAX_CONTROL_SIZE as u32 + 1).to_le_bytes();
     for bytes in [&oversize[..], &[3, 0, 0, 0, 9, 9, 9]] {
         let mut stream = node
-            .connect_as(2, &create_committee(&KEY_NUMBERS, 1), 1)
+            .connect_as(1, &create_committee(&KEY_NUMBERS, 1), 2)
             .await
             .unwrap();
         stream.write_all(bytes).await.unwrap();
@@ -219,7 +229,7 @@ async fn oversize_or_undecodable_frame_closes_the_connection() {
         timeout(TEST_TIMEOUT, send_keepalives).await.unwrap();
         assert!(matches!(
             node.receive_events(1).await[..],
-            [(Event::Disconnected(NodeId(2)), _)]
+            [(Event::Disconnected(NodeId(1)), _)]
         ));
     }
 }
@@ -228,19 +238,19 @@ async fn oversize_or_undecodable_frame_closes_the_connection() {
 async fn stalled_replica_bounds_both_ends_and_does_not_block_control_messages() {
     let (receiver, sender) = start_pair().await;
     let envelope = wrap(Message::Batch(create_batch(&vec![7; 1 << 20])));
-    let link = sender.transport.get_link(NodeId(1), Channel::Bulk).unwrap();
+    let link = sender.transport.get_link(NodeId(2), Channel::Bulk).unwrap();
     let mut held = Vec::new();
     while held.len() < 7 || link.metrics.dropped_messages.get() < 100 {
-        sender.transport.send(NodeId(1).into(), &envelope);
+        sender.transport.send(NodeId(2).into(), &envelope);
         held.extend(receiver.receive_events(0).await);
         sleep(Duration::from_millis(1)).await;
     }
     assert_eq!(held.len(), 7, "the allowance of 8 MiB holds 7 batches");
-    assert!(!sender.transport.has_bulk_capacity(NodeId(1).into()));
+    assert!(!sender.transport.has_bulk_capacity(NodeId(2).into()));
 
     sender
         .transport
-        .send(NodeId(1).into(), &wrap(Message::GetCommit(5)));
+        .send(NodeId(2).into(), &wrap(Message::GetCommit(5)));
     let events = receiver.receive_events(1).await;
     assert!(matches!(
         events[..],
@@ -263,12 +273,12 @@ async fn stalled_replica_bounds_both_ends_and_does_not_block_control_messages() 
 
 #[tokio::test]
 async fn link_is_replaced_after_a_partition_that_closes_no_socket() {
-    let receiver = Endpoint::start(1, bind_loopback().await, &[]);
+    let receiver = Endpoint::start(2, bind_loopback().await, &[]);
     let proxy = bind_loopback().await;
     let sender = Endpoint::start(
-        2,
+        1,
         bind_loopback().await,
-        &[(1, proxy.local_addr().unwrap())],
+        &[(2, proxy.local_addr().unwrap())],
     );
     let (partition, is_partitioned) = tokio::sync::watch::channel(false);
     let target = receiver.address;
@@ -287,25 +297,72 @@ async fn link_is_replaced_after_a_partition_that_closes_no_socket() {
             });
         }
     });
-    sender.wait_for_connections(1).await;
+    sender.wait_for_connections(2).await;
 
     partition.send_replace(true);
     assert!(matches!(
         receiver.receive_events(1).await[..],
-        [(Event::Disconnected(NodeId(2)), _)]
+        [(Event::Disconnected(NodeId(1)), _)]
     ));
     let link = sender
         .transport
-        .get_link(NodeId(1), Channel::Control)
+        .get_link(NodeId(2), Channel::Control)
         .unwrap();
     wait_until(|| link.metrics.is_connected.get() == 0).await;
     partition.send_replace(false);
-    sender.wait_for_connections(1).await;
+    sender.wait_for_connections(2).await;
     sender
         .transport
-        .send(NodeId(1).into(), &wrap(Message::GetCommit(1)));
+        .send(NodeId(2).into(), &wrap(Message::GetCommit(1)));
     assert!(matches!(
         receiver.receive_events(1).await[..],
-        [(Event::Message(NodeId(2), _), _)]
+        [(Event::Message(NodeId(1), _), _)]
     ));
+}
+
+/// Checks that a message arrives in each direction.
+async fn exchange_messages(first: &Endpoint, second: &Endpoint) {
+    for (sender, receiver, [from, to]) in [(first, second, [1, 2]), (second, first, [2, 1])] {
+        sender.wait_for_connections(to).await;
+        let envelope = wrap(Message::GetCommit(1));
+        sender.transport.send(NodeId(to).into(), &envelope);
+        let events = receiver.receive_events(1).await;
+        assert!(matches!(events[..], [(Event::Message(peer, _), _)] if peer == NodeId(from)));
+    }
+}
+
+#[tokio::test]
+async fn one_dialled_connection_carries_both_directions() {
+    let (acceptor, dialler) = start_pair().await;
+    exchange_messages(&dialler, &acceptor).await;
+}
+
+#[tokio::test]
+async fn every_mix_of_modes_connects_and_reconnects_after_a_restart() {
+    const BOTH: &[Mode] = &[Mode::Duplex, Mode::Simplex];
+    const SIMPLEX: &[Mode] = &[Mode::Simplex];
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let peers = [0, 1].map(|index| (index as u8 + 1, listeners[index].local_addr().unwrap()));
+    let start_node = |index: usize, modes| {
+        let listener = listeners[index].try_clone().unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let listener = TcpListener::from_std(listener).unwrap();
+        Endpoint::start_with_modes(index as u8 + 1, listener, &peers, modes)
+    };
+    let mut nodes = vec![start_node(0, SIMPLEX), start_node(1, SIMPLEX)];
+    exchange_messages(&nodes[0], &nodes[1]).await;
+    for (index, modes) in [(0, BOTH), (1, BOTH), (1, BOTH), (0, BOTH), (0, SIMPLEX)] {
+        drop(nodes.remove(index));
+        let events = nodes[0].receive_events(1).await;
+        assert!(matches!(events[..], [(Event::Disconnected(_), _)]));
+        let get_link = |channel| {
+            nodes[0]
+                .transport
+                .get_link(NodeId(index as u8 + 1), channel)
+        };
+        let is_down = |channel| get_link(channel).unwrap().metrics.is_connected.get() == 0;
+        wait_until(|| Channel::ALL.into_iter().all(is_down)).await;
+        nodes.insert(index, start_node(index, modes));
+        exchange_messages(&nodes[0], &nodes[1]).await;
+    }
 }

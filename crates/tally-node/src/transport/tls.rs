@@ -15,14 +15,14 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, ServerConnection};
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
+    ServerConfig, SignatureScheme,
 };
 use tally_protocol::encoding::PROTOCOL_VERSION;
 use tally_protocol::{Committee, NodeId, NodeSet, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
-use super::Channel;
+use super::{Channel, Mode};
 use crate::network::get_crypto_provider;
 
 /// The DER encodings of Ed25519 keys (RFC 8410), up to the 32 bytes of the key.
@@ -31,10 +31,14 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// One node's TLS credentials.
-pub(super) struct PeerTls {
-    committee: Committee,
+pub(crate) struct PeerTls {
+    pub(super) committee: Committee,
+    /// `None` for a key outside the committee.
+    pub(super) node: Option<NodeId>,
     provider: Arc<CryptoProvider>,
     pub(super) key: Arc<CertifiedKey>,
+    /// In order of preference.
+    pub(super) modes: &'static [Mode],
 }
 
 impl PeerTls {
@@ -48,19 +52,43 @@ impl PeerTls {
         };
         Ok(Self {
             committee: committee.clone(),
+            node: committee.find_node(&identity.public_key()),
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![public_key.into()], signer)),
+            modes: &[Mode::Duplex, Mode::Simplex],
         })
     }
 
     /// The ALPN name. A peer with another protocol version or committee fails the handshake.
-    fn get_protocol_name(&self, channel: Channel) -> Vec<u8> {
+    fn get_protocol_name(&self, channel: Channel, mode: Mode) -> Vec<u8> {
+        let suffix = match mode {
+            Mode::Duplex => "/duplex",
+            Mode::Simplex => "",
+        };
         format!(
-            "tally/{PROTOCOL_VERSION}/{}/{}",
+            "tally/{PROTOCOL_VERSION}/{}/{}{suffix}",
             channel.name(),
             self.committee.id()
         )
         .into_bytes()
+    }
+
+    /// Returns the ALPN names of `channels` in this node's modes, in order of preference.
+    fn list_protocol_names(&self, channels: &[Channel]) -> Vec<Vec<u8>> {
+        let get_names = |mode: &Mode| -> Vec<_> {
+            let get_name = |channel: &Channel| self.get_protocol_name(*channel, *mode);
+            channels.iter().map(get_name).collect()
+        };
+        self.modes.iter().flat_map(get_names).collect()
+    }
+
+    /// Returns the channel and the mode that a completed handshake has agreed on.
+    pub(super) fn get_protocol(&self, connection: &CommonState) -> Option<(Channel, Mode)> {
+        let name = connection.alpn_protocol()?;
+        Channel::ALL
+            .into_iter()
+            .flat_map(|channel| self.modes.iter().map(move |mode| (channel, *mode)))
+            .find(|(channel, mode)| self.get_protocol_name(*channel, *mode) == name)
     }
 
     fn create_verifier(&self, allowed: NodeSet) -> Arc<PinnedKeys> {
@@ -73,7 +101,11 @@ impl PeerTls {
     }
 
     /// Returns a configuration that accepts only `peer` as the server.
-    pub fn create_client_config(&self, peer: NodeId, channel: Channel) -> Result<ClientConfig> {
+    pub(super) fn create_client_config(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+    ) -> Result<ClientConfig> {
         let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -81,7 +113,7 @@ impl PeerTls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.key.clone(),
             )));
-        config.alpn_protocols = vec![self.get_protocol_name(channel)];
+        config.alpn_protocols = self.list_protocol_names(&[channel]);
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
         Ok(config)
@@ -95,21 +127,14 @@ impl PeerTls {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
                 self.key.clone(),
             )));
-        config.alpn_protocols = Channel::ALL
-            .map(|channel| self.get_protocol_name(channel))
-            .into();
+        config.alpn_protocols = self.list_protocol_names(&Channel::ALL);
         config.send_tls13_tickets = 0;
         Ok(config)
     }
 
-    /// Returns the client and the channel of a completed handshake.
-    pub fn identify_client(&self, connection: &ServerConnection) -> Option<(NodeId, Channel)> {
-        let peer = find_node(&self.committee, connection.peer_certificates()?.first()?)?;
-        let name = connection.alpn_protocol()?;
-        let channel = Channel::ALL
-            .into_iter()
-            .find(|c| self.get_protocol_name(*c) == name)?;
-        Some((peer, channel))
+    /// Returns the client of a completed handshake.
+    pub fn identify_client(&self, connection: &ServerConnection) -> Option<NodeId> {
+        find_node(&self.committee, connection.peer_certificates()?.first()?)
     }
 }
 

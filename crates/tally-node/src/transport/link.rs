@@ -1,0 +1,177 @@
+//! One channel to one peer: it gets a connection, serves it, and gets another when that one fails.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::ServerName;
+use tally_protocol::NodeId;
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsConnector;
+
+use super::frames::{read_keepalives, read_opening_frame};
+use super::queue::SendQueue;
+use super::socket::{Stream, wrap_socket};
+use super::tls::PeerTls;
+use super::{Channel, HANDSHAKE_TIMEOUT, Mode};
+use crate::inbox::Inbox;
+use crate::metrics::LinkMetrics;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+/// The longest time between the starts of two attempts. They overlap, so that one that was lost in
+/// a partition does not delay the reconnection by [`HANDSHAKE_TIMEOUT`].
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The most that one system call writes. Each call ends in a partial segment, so rustls's default of
+/// 64 KiB sends more packets.
+const TLS_BUFFER_SIZE: usize = 512 << 10;
+
+/// A connection on which this node can send.
+enum Connection {
+    Dialled(Stream, Mode),
+    /// A duplex connection whose opening frame has been read.
+    Accepted(Stream),
+}
+
+pub(super) struct Link {
+    pub peer: NodeId,
+    pub channel: Channel,
+    pub address: String,
+    pub connector: TlsConnector,
+    pub queue: SendQueue,
+    pub tls: Arc<PeerTls>,
+    /// Takes the duplex connections that the peer has dialled. Each replaces the previous one.
+    pub accepted: mpsc::Sender<Stream>,
+    /// Signalled when the peer has connected to this node, and so is worth dialling at once.
+    pub peer_is_up: Notify,
+    /// The received bytes that can wait for the replica. It outlives connections.
+    pub allowance: Arc<Semaphore>,
+    pub inbox: Arc<Inbox>,
+    /// Signalled after a message is added to `inbox`.
+    pub has_messages: Arc<Notify>,
+    pub metrics: LinkMetrics,
+}
+
+impl Link {
+    /// Returns whether the pair's duplex connection is the one that this node dials.
+    pub fn is_duplex_dialler(&self) -> bool {
+        self.tls.node < Some(self.peer)
+    }
+
+    /// Keeps the link connected for ever. `accepted` is the other end of [`Link::accepted`].
+    pub async fn run(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+        let mut first_connection = None;
+        loop {
+            let serve_connections = async {
+                if let Some(stream) = first_connection.take() {
+                    self.serve_connection(Connection::Accepted(stream)).await;
+                }
+                loop {
+                    match self.connect().await {
+                        // The handshake has told the peer to dial.
+                        Connection::Dialled(stream, Mode::Duplex) if !self.is_duplex_dialler() => {
+                            drop(stream);
+                            sleep(MAX_RETRY_DELAY).await;
+                        }
+                        connection => self.serve_connection(connection).await,
+                    }
+                }
+            };
+            first_connection = tokio::select! {
+                stream = accepted.recv() => stream,
+                never = serve_connections => never,
+            };
+        }
+    }
+
+    /// Returns once `connection` has failed and it is time to dial again.
+    async fn serve_connection(&self, connection: Connection) {
+        let (peer, channel, start) = (self.peer.0, self.channel.name(), Instant::now());
+        let (mut stream, mode, is_opened) = match connection {
+            Connection::Dialled(stream, mode) => (stream, mode, false),
+            Connection::Accepted(stream) => (stream, Mode::Duplex, true),
+        };
+        match &mut stream {
+            Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
+            Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
+        }
+        let (mut reader, writer) = tokio::io::split(stream);
+        let read_connection = async {
+            match mode {
+                Mode::Duplex if is_opened => {}
+                Mode::Duplex => {
+                    timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??
+                }
+                Mode::Simplex => drop(timeout(HANDSHAKE_TIMEOUT, reader.read_u8()).await??),
+            }
+            self.metrics.is_connected.set(1);
+            tracing::info!(peer, channel, "connected to a peer");
+            match mode {
+                Mode::Duplex => self.read_frames(reader).await,
+                Mode::Simplex => read_keepalives(reader).await,
+            }
+        };
+        let Err(error) = tokio::select! {
+            result = read_connection => result,
+            result = self.write_frames(writer) => result,
+        };
+        if self.metrics.is_connected.set(0) == 1 {
+            tracing::info!(peer, channel, %error, "lost the connection to a peer");
+            if mode == Mode::Duplex {
+                self.report_disconnection(&error);
+            }
+        } else {
+            // In TLS 1.3, a client learns only after its handshake that its key was refused.
+            tracing::debug!(peer, channel, %error, "a peer refused the connection");
+            sleep_until(start + MAX_RETRY_DELAY).await;
+        }
+        sleep(MIN_RETRY_DELAY).await;
+    }
+
+    /// Dials until a handshake succeeds. Each new attempt drops the frames queued before it.
+    async fn connect(self: &Arc<Self>) -> Connection {
+        let mut attempts = JoinSet::new();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        let mut last_error = String::new();
+        loop {
+            if attempts.is_empty() || self.queue.is_full() || retry_delay == MAX_RETRY_DELAY {
+                self.metrics
+                    .dropped_messages
+                    .inc_by(self.queue.clear() as u64);
+            }
+            attempts.spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().dial()));
+            tokio::select! {
+                Some(Ok(result)) = attempts.join_next() => {
+                    let error = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                        Ok(connection) => return connection,
+                        Err(error) => error.to_string(),
+                    };
+                    if error != last_error && self.channel == Channel::Control {
+                        let (peer, address) = (self.peer.0, &self.address);
+                        tracing::info!(peer, address, error, "cannot connect to a peer");
+                    }
+                    last_error = error;
+                    if attempts.is_empty() {
+                        let _ = timeout(retry_delay, self.peer_is_up.notified()).await;
+                    }
+                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                }
+                () = sleep(MAX_RETRY_DELAY) => retry_delay = MAX_RETRY_DELAY,
+            }
+        }
+    }
+
+    async fn dial(self: Arc<Self>) -> io::Result<Connection> {
+        let socket = TcpStream::connect(&self.address).await?;
+        socket.set_nodelay(true)?;
+        // The verifier checks the pinned key and ignores the name.
+        let name = ServerName::from(socket.peer_addr()?.ip());
+        let stream = self.connector.connect(name, wrap_socket(socket)).await?;
+        let protocol = self.tls.get_protocol(stream.get_ref().1);
+        let (_, mode) = protocol.ok_or_else(|| io::Error::other("the server named no channel"))?;
+        Ok(Connection::Dialled(stream.into(), mode))
+    }
+}
