@@ -46,12 +46,19 @@ pub fn create_key_file(path: &Path, key: &SigningKey) -> io::Result<()> {
             std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
             std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
         }
-        builder.recursive(true).create(directory)?;
+        let directory = std::path::absolute(directory)?;
+        let missing_count = directory
+            .ancestors()
+            .take_while(|path| !path.exists())
+            .count();
+        builder.recursive(true).create(&directory)?;
         let mut file = options.write(true).create_new(true).open(path)?;
         file.write_all(encode_key(key).as_bytes())?;
         file.sync_all()?;
         if cfg!(unix) {
-            File::open(directory)?.sync_all()
+            // Each new directory is an entry of its parent.
+            let mut changed = directory.ancestors().take(missing_count + 1);
+            changed.try_for_each(|path| File::open(path)?.sync_all())
         } else {
             Ok(())
         }
