@@ -76,8 +76,8 @@ node cannot make an honest archive fail.
 replay, and caps proposals and conflicting votes. It trusts the host for certificates, and `is_authentic`
 checks them. **rustls** makes client authentication mandatory by default, and no tickets are issued.
 **redb** is not in `Cargo.lock`. **Files:** every creation and rename is followed by a sync of the
-directory, and a failed sync stops the node. That was checked against known POSIX behaviour, not against
-a file system's source.
+directory, and a failed sync stops the node. [A later review](file-system-assumptions.md) checked that against
+manuals and file system source.
 
 ## Findings
 
