@@ -59,6 +59,8 @@ pub(crate) enum Answer {
     },
     /// Indices into [`History::refusals`].
     Refusals(Reason, Vec<usize>),
+    /// An acceptance or a refusal that the client verified, and whose evidence it did not keep.
+    WithoutEvidence(Option<Reason>),
 }
 
 impl Answer {
@@ -74,11 +76,12 @@ impl Answer {
             Self::Unknown => None,
             Self::Receipt { receipt, .. } => receipt.outcome.refusal,
             Self::Refusals(reason, _) => Some(*reason),
+            Self::WithoutEvidence(refusal) => *refusal,
         }
     }
 
     pub fn is_accepted(&self) -> bool {
-        self.get_receipt().is_some() && self.get_reason().is_none()
+        !matches!(self, Self::Unknown) && self.get_reason().is_none()
     }
 }
 
@@ -92,6 +95,9 @@ pub struct History {
     pub timeline: Timeline,
     /// When a client first had the result, and its summary.
     pub result: Option<(i64, ResultSummary)>,
+    /// When a node first reported that the set is closed. It is not stored.
+    #[borsh(skip)]
+    pub closed_set_ms: Option<i64>,
     /// The nodes that served the result when the run ended.
     pub result_holders: NodeSet,
     /// When the run ended.
@@ -115,6 +121,7 @@ impl History {
             manifest,
             timeline: Timeline::default(),
             result: None,
+            closed_set_ms: None,
             result_holders: NodeSet::default(),
             end_ms: 0,
             sends: Vec::new(),
@@ -158,6 +165,11 @@ impl History {
         self.sends.push((send, answer));
     }
 
+    /// Records `send` as accepted, or as refused with `refusal`, for [`crate::check_verdicts`].
+    pub fn add_send_without_evidence(&mut self, send: SendRecord, refusal: Option<Reason>) {
+        self.sends.push((send, Answer::WithoutEvidence(refusal)));
+    }
+
     fn add_receipts(&mut self, receipt: &Receipt, first: Option<&Receipt>) -> Answer {
         let mut compact = |Receipt {
                                outcome,
@@ -195,7 +207,7 @@ impl History {
         );
         for (send, mut answer) in other.sends {
             match &mut answer {
-                Answer::Unknown => {}
+                Answer::Unknown | Answer::WithoutEvidence(_) => {}
                 Answer::Receipt { receipt, first } => {
                     for receipt in first.iter_mut().chain([receipt]) {
                         receipt.root_index += self.roots.len();
@@ -234,6 +246,7 @@ impl History {
         let history: Self = read_value(path, MAGIC)?;
         let is_consistent = history.sends.iter().all(|(_, answer)| match answer {
             Answer::Unknown => true,
+            Answer::WithoutEvidence(_) => false,
             Answer::Receipt { receipt, first } => first
                 .iter()
                 .chain([receipt])

@@ -8,17 +8,25 @@
 //! | [`History`] | What clients sent, when and where, the evidence that they got, and the faults |
 //! | [`Inventory`] | A summary of one node's directories: bids, blocks, votes, shares and secrets |
 //! | [`Archive`] | The counted bids, the shares and the result of the public record |
+//!
+//! [`check_verdicts`] runs the checks that need no evidence and no disks, which every replay does.
 
 mod archive;
 mod checks;
 mod file;
 mod history;
 mod inventory;
+mod promise;
 mod shares;
 mod timeline;
+mod totals;
 
 pub use archive::Archive;
-pub use checks::{Check, CheckOptions, ERASURE_TIMEOUT, Report, Statistics, check_promises};
+pub use checks::{
+    Check, CheckOptions, ERASURE_TIMEOUT, Report, Statistics, check_promises, check_verdicts,
+};
 pub use history::{History, SendRecord};
 pub use inventory::Inventory;
+pub use promise::{Promise, Violation};
 pub use timeline::{NodeState, Timeline};
+pub use totals::LaneBounds;

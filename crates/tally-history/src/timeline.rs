@@ -1,7 +1,10 @@
 //! The faults that were in force at each time.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{Committee, NodeId, NodeSet};
+
+/// How long a restarted node may take to recover while it is connected to a quorum.
+const RECOVERY_TIME_MS: i64 = 5_000;
 
 /// The faults that are in force on one node. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -54,11 +57,52 @@ impl Timeline {
         })
     }
 
-    /// Returns the state of `node` after the last change.
-    pub(crate) fn get_final_state(&self, node: NodeId) -> NodeState {
-        self.get_states(node, i64::MAX, i64::MAX)
+    /// Returns the state of `node` at `time_ms`.
+    pub(crate) fn get_state(&self, node: NodeId, time_ms: i64) -> NodeState {
+        self.get_states(node, time_ms, time_ms)
             .next()
             .unwrap_or_default()
+    }
+
+    /// Returns the first time from `start_ms` on at which `node` is up.
+    pub(crate) fn find_first_uptime_ms(&self, node: NodeId, start_ms: i64) -> Option<i64> {
+        let change_times_ms = self.0.iter().map(|(time_ms, _)| *time_ms);
+        std::iter::once(start_ms)
+            .chain(change_times_ms.filter(|time_ms| *time_ms > start_ms))
+            .find(|time_ms| !self.get_state(node, *time_ms).is_down)
+    }
+
+    /// Returns whether `node` was connected to a quorum for [`RECOVERY_TIME_MS`] between its last
+    /// downtime and `time_ms`. A restarted node admits no bid until a quorum has answered it.
+    pub(crate) fn could_recover(&self, node: NodeId, committee: &Committee, time_ms: i64) -> bool {
+        let has_quorum = |start_ms: i64| {
+            let interval = (start_ms, start_ms.saturating_add(RECOVERY_TIME_MS));
+            let group = self.find_connected_nodes(node, committee.nodes(), interval, |_, _| true);
+            interval.1 <= time_ms && group.len() >= committee.threshold()
+        };
+        let change_times_ms = self.0.iter().rev().map(|(start_ms, _)| *start_ms);
+        change_times_ms
+            .filter(|start_ms| *start_ms <= time_ms)
+            .chain([i64::MIN])
+            .take_while(|start_ms| !self.get_state(node, *start_ms).is_down)
+            .any(has_quorum)
+    }
+
+    /// Returns the highest value of `get_value` that `witness_threshold` nodes each reach in some
+    /// state from `start_ms` on.
+    pub(crate) fn get_witnessed_maximum(
+        &self,
+        committee: &Committee,
+        start_ms: i64,
+        get_value: impl Fn(NodeState) -> i64,
+    ) -> i64 {
+        let get_maximum = |node| {
+            let states = self.get_states(node, start_ms, i64::MAX);
+            states.map(&get_value).max().unwrap_or(0)
+        };
+        let mut values: Vec<_> = committee.nodes().iter().map(get_maximum).collect();
+        values.sort_unstable();
+        values[values.len() - committee.witness_threshold()]
     }
 
     /// Returns those of `nodes` that were up and on the side of `node` from `start_ms` to `end_ms`,

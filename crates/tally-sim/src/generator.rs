@@ -1,5 +1,7 @@
 //! Derives a random scenario from a seed, inside the fault bound of the promises.
 
+use std::ops::Range;
+
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use tally_protocol::{NodeId, NodeSet};
@@ -235,17 +237,23 @@ impl Generator {
             .push(ScheduledFault { start, end, fault });
     }
 
-    /// Separates some nodes from before the last bids until all nodes could have sealed.
-    fn add_split_across_close(&mut self, round_index: usize) {
-        let start = Trigger {
+    fn choose_period_across_close(
+        &mut self,
+        round_index: usize,
+        start_offsets_ms: Range<i64>,
+        end_offsets_ms: Range<i64>,
+    ) -> (Trigger, FaultEnd) {
+        let [start, end] = [start_offsets_ms, end_offsets_ms].map(|offsets_ms| Trigger {
             round_index,
             milestone: Milestone::Close,
-            offset_ms: self.random.random_range(-3_000..0),
-        };
-        let end = FaultEnd::At(Trigger {
-            offset_ms: self.random.random_range(2_000..9_000),
-            ..start
+            offset_ms: self.random.random_range(offsets_ms),
         });
+        (start, FaultEnd::At(end))
+    }
+
+    /// Separates some nodes from before the last bids until all nodes could have sealed.
+    fn add_split_across_close(&mut self, round_index: usize) {
+        let (start, end) = self.choose_period_across_close(round_index, -3_000..0, 2_000..9_000);
         let nodes = self.choose_node_set();
         let fault = self.choose(&[Fault::Partition(nodes), Fault::BulkPartition(nodes)]);
         self.scenario
@@ -255,15 +263,7 @@ impl Generator {
 
     /// Delays batches from before the last bids on, so that nodes hold theirs until the close.
     fn add_congested_close(&mut self, round_index: usize) {
-        let start = Trigger {
-            round_index,
-            milestone: Milestone::Close,
-            offset_ms: self.random.random_range(-6_000..0),
-        };
-        let end = FaultEnd::At(Trigger {
-            offset_ms: self.random.random_range(0..9_000),
-            ..start
-        });
+        let (start, end) = self.choose_period_across_close(round_index, -6_000..0, 0..9_000);
         let (some_nodes, max_delay_ms) =
             (self.choose_node_set(), self.choose(&[700, 1_400, 5_000]));
         let fault = Fault::SlowBulkLinks(

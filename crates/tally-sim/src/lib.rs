@@ -32,11 +32,12 @@ mod workload;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use malicious::MaliciousBehaviour;
-pub use report::{Promise, Report, Violation};
+pub use report::Report;
 pub use scenario::{
     Damage, Fault, FaultEnd, Milestone, RoundPlan, Scenario, ScheduledFault, SyncSide, Trigger,
     select_nodes,
 };
+pub use tally_history::{Promise, Violation};
 
 type Random = rand_chacha::ChaCha8Rng;
 

@@ -7,50 +7,6 @@ use tally_protocol::{NodeSet, Reason};
 
 use crate::Milestone;
 
-/// A promise of `docs/threat-model.md`, or a property that the promises rest on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Promise {
-    /// An acknowledged bid is on a quorum of disks, and is counted.
-    P1,
-    /// Late, duplicate and invalid bids are refused with the right reason, and never counted.
-    P2,
-    /// Only the totals of one closed set are decrypted, after the close.
-    P3,
-    /// The archive passes the audit.
-    P4,
-    /// The result is right, and a quorum of honest share holders reaches it.
-    P5,
-    /// No invalid proof is accepted, and no single node gets a client to use its keys.
-    P6,
-    /// A bid that a connected honest node admitted in time is counted.
-    P7,
-    /// There is one log, and an honest node signs one block per view and step.
-    Agreement,
-    /// A replica keeps to its interface, and does not panic.
-    HostContract,
-}
-
-/// A broken promise.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Violation {
-    /// The promise.
-    pub promise: Promise,
-    /// What was observed.
-    pub message: String,
-}
-
-impl std::fmt::Display for Violation {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "{:?} is violated: {}",
-            self.promise, self.message
-        )
-    }
-}
-
-impl std::error::Error for Violation {}
-
 /// What happened in a run that kept every promise.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {

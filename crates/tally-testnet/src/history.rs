@@ -17,7 +17,7 @@ use tally_protocol::{Committee, NodeId, RoundId};
 use crate::conditions::{Conditions, ProcessState};
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
 use crate::replay::ARCHIVE_FILE_NAME;
-use crate::run::Run;
+use crate::run::{RowOutcome, Run, RunRecord};
 use crate::workload::{Action, Anchor, BidKind, Fault, NodeName, Workload};
 
 /// The name of the clients' history in an output directory.
@@ -45,6 +45,35 @@ fn list_states(conditions: &Conditions) -> Vec<NodeState> {
     states.collect()
 }
 
+/// Returns the send of row `index`, without its uploads. An unanswered one ends at `stop_ms`.
+pub(crate) fn create_send(
+    workload: &Workload,
+    index: usize,
+    outcome: &RowOutcome,
+    stop_ms: f64,
+) -> SendRecord {
+    let row = &workload.rows[index];
+    SendRecord {
+        id: outcome.bid_id,
+        carrier: row.carrier,
+        lane: row.lane,
+        step: workload.get_step(index),
+        is_valid: row.kind != BidKind::InvalidProof,
+        sent_at_ms: outcome.sent_at_ms.floor() as i64,
+        ended_at_ms: outcome.answer.map_or(stop_ms, |answer| answer.at_ms).ceil() as i64,
+        uploads: Vec::new(),
+    }
+}
+
+/// Returns the faults of `record`, timed from the close.
+pub(crate) fn convert_timeline(record: &RunRecord) -> Timeline {
+    let (mut timeline, close_time_ms) = (Timeline::default(), record.close_time.0 as f64);
+    for (time_ms, conditions) in record.timeline.iter().flat_map(|applied| &applied.changes) {
+        timeline.add_change((time_ms - close_time_ms) as i64, list_states(conditions));
+    }
+    timeline
+}
+
 /// Returns the history of `run`, whose clients stopped at `stop_ms` and which ends now.
 pub(crate) fn create_history(
     workload: &Workload,
@@ -60,29 +89,13 @@ pub(crate) fn create_history(
     );
     for (index, (outcome, evidence)) in run.outcomes.iter().zip(evidence).enumerate() {
         let Some(outcome) = outcome else { continue };
-        let row = &workload.rows[index];
         let send = SendRecord {
-            id: outcome.bid_id,
-            carrier: row.carrier,
-            lane: row.lane,
-            step: workload.get_step(index),
-            is_valid: row.kind != BidKind::InvalidProof,
-            sent_at_ms: outcome.sent_at_ms.floor() as i64,
-            ended_at_ms: outcome.answer.map_or(stop_ms, |answer| answer.at_ms).ceil() as i64,
             uploads: evidence.uploads.clone(),
+            ..create_send(workload, index, outcome, stop_ms)
         };
         history.add_send(send, evidence.verdict.as_ref().unwrap_or(&Verdict::Unknown));
     }
-    for (time_ms, conditions) in run
-        .record
-        .timeline
-        .iter()
-        .flat_map(|timeline| &timeline.changes)
-    {
-        history
-            .timeline
-            .add_change((time_ms - close_time_ms) as i64, list_states(conditions));
-    }
+    history.timeline = convert_timeline(&run.record);
     let result = run.record.close_to_result_ms.zip(run.result.as_ref());
     history.result = result.map(|(time_ms, result)| (time_ms as i64, result.certificate.statement));
     history.end_ms = (crate::get_wall_time_ms() - close_time_ms) as i64;

@@ -6,14 +6,13 @@ use serde::Serialize;
 use tally_protocol::RoundId;
 use tally_protocol::api::ItemStatus;
 
-use crate::check::{Audit, Violation, check_run};
+use crate::check::{Audit, MAX_LISTED_VIOLATIONS, Violation, check_run};
 use crate::local::NodeUsage;
 use crate::run::{RowOutcome, Run};
 use crate::timeline::Liveness;
 use crate::workload::{BidKind, BidRow, Workload};
 
 const WINDOW_SECONDS: i64 = 10;
-const MAX_LISTED_VIOLATIONS: usize = 100;
 
 /// The on-time rows that were scheduled in one second.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -242,7 +241,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
             .map(|usage| usage.cpu_seconds)
             .reduce(f64::max),
         node_peak_rss_bytes_max: usage.map(|usage| usage.peak_rss_bytes).max(),
-        violation_count: findings.violations.len(),
+        violation_count: findings.violations.len() + findings.unlisted_violation_count,
         violations: findings
             .violations
             .into_iter()

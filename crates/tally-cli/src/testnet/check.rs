@@ -58,6 +58,7 @@ pub(super) fn run(arguments: Arguments, output: &Output) -> Result<ExitStatus> {
         faults: arguments.faults.as_deref().map(read_faults).transpose()?,
         options: CheckOptions {
             clock_tolerance_ms: arguments.clock_skew_ms,
+            ..CheckOptions::default()
         },
     })?;
     output.print_result(&report, || format_report(&report));
@@ -101,7 +102,7 @@ fn format_report(report: &Report) -> String {
         let [cases, violations] =
             [check.case_count, check.violation_count].map(|count| count.to_string());
         [
-            check.promise.to_owned(),
+            check.promise.to_string(),
             check.name.to_owned(),
             cases,
             violations,

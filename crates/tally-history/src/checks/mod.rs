@@ -16,24 +16,28 @@ use serde::Serialize;
 use tally_protocol::{CarrierIndex, Committee, ItemId, LaneIndex, NodeId, NodeSet};
 
 pub use self::privacy::ERASURE_TIMEOUT;
+use crate::Promise::{self, P1, P2, P3, P4, P5, P6, P7};
 use crate::history::Answer;
 use crate::inventory::get_valid_signers;
 use crate::{Archive, History, Inventory, SendRecord};
-
-/// The number of violations that a [`Check`] describes.
-const MAX_EXAMPLE_COUNT: usize = 3;
 
 /// What the checks may assume about the measurement.
 #[derive(Clone, Copy, Debug)]
 pub struct CheckOptions {
     /// The largest unrecorded difference between the clocks of a load generator and a node.
     pub clock_tolerance_ms: u32,
+    /// The longest delay of a link without a `slow` fault.
+    pub link_delay_ms: u32,
+    /// The number of violations that each [`Check`] describes.
+    pub max_example_count: usize,
 }
 
 impl Default for CheckOptions {
     fn default() -> Self {
         Self {
             clock_tolerance_ms: 2,
+            link_delay_ms: 200,
+            max_example_count: 3,
         }
     }
 }
@@ -42,7 +46,7 @@ impl Default for CheckOptions {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Check {
     /// The promise, from `P1` to `P7`.
-    pub promise: &'static str,
+    pub promise: Promise,
     /// The stable name of the clause.
     pub name: &'static str,
     /// The number of cases to which the clause applied.
@@ -51,6 +55,8 @@ pub struct Check {
     pub violation_count: u64,
     /// The first violations.
     pub examples: Vec<String>,
+    #[serde(skip)]
+    max_example_count: usize,
 }
 
 impl Check {
@@ -58,7 +64,7 @@ impl Check {
         self.case_count += 1;
         if !is_satisfied {
             self.violation_count += 1;
-            if self.examples.len() < MAX_EXAMPLE_COUNT {
+            if self.examples.len() < self.max_example_count {
                 self.examples.push(describe_violation());
             }
         }
@@ -110,84 +116,52 @@ struct Run<'a> {
     inventories: BTreeMap<NodeId, &'a Inventory>,
     /// The archive, if it has a result.
     archive: Option<&'a Archive>,
+    /// The bids of the closed set, if they are known.
+    counted_bids: Option<&'a HashSet<ItemId>>,
     options: CheckOptions,
     /// The valid signers of each of `history.roots`.
     root_signers: Vec<NodeSet>,
     sends_by_id: HashMap<ItemId, Vec<&'a (SendRecord, Answer)>>,
-    /// The carriers and lanes that have a counted bid.
-    counted_slots: HashSet<(CarrierIndex, LaneIndex)>,
+    /// The carriers and lanes that have a counted bid or, without `counted_bids`, an accepted one.
+    filled_slots: HashSet<(CarrierIndex, LaneIndex)>,
 }
 
 type CheckFunction = fn(&Run, &mut Check);
 
-const CHECKS: [(&str, &str, CheckFunction); 23] = [
-    ("P1", "receipt_has_quorum", receipts::check_evidence),
-    (
-        "P1",
-        "receipted_bid_is_on_signer_disks",
-        receipts::check_disks,
-    ),
-    (
-        "P1",
-        "accepted_bid_is_counted",
-        receipts::check_accepted_bids,
-    ),
-    (
-        "P1",
-        "result_holder_has_every_bid",
-        receipts::check_result_holders,
-    ),
-    ("P2", "refusal_is_justified", verdicts::check_refusals),
-    (
-        "P2",
-        "refused_bid_is_not_counted",
-        verdicts::check_refused_bids,
-    ),
-    (
-        "P2",
-        "bid_has_one_verdict",
-        verdicts::check_repeated_verdicts,
-    ),
-    (
-        "P2",
-        "carrier_has_one_bid_per_lane",
-        verdicts::check_duplicates,
-    ),
-    ("P2", "late_bid_is_not_counted", verdicts::check_late_bids),
-    (
-        "P2",
-        "late_bid_is_refused_as_late",
-        verdicts::check_late_reasons,
-    ),
-    (
-        "P2",
-        "bid_is_not_dropped_silently",
-        verdicts::check_unknown_verdicts,
-    ),
-    ("P3", "nodes_have_one_log", log::check_blocks),
-    ("P3", "votes_do_not_conflict", log::check_votes),
-    ("P3", "round_has_one_closed_set", log::check_closed_set),
-    (
-        "P3",
-        "set_closes_after_the_grace_period",
-        privacy::check_close_time,
-    ),
-    ("P3", "shares_follow_the_close", privacy::check_share_order),
-    (
-        "P3",
-        "shares_are_for_the_closed_set",
-        privacy::check_share_totals,
-    ),
-    ("P3", "secrets_are_erased", privacy::check_erasure),
-    ("P4", "archive_passes_the_audit", result::check_audit),
-    ("P5", "result_equals_the_plaintext", result::check_curves),
-    ("P5", "quorum_finishes_the_round", result::check_liveness),
-    ("P6", "counted_bid_is_valid", verdicts::check_validity),
-    (
-        "P7",
-        "admitted_bid_is_counted",
-        inclusion::check_admitted_bids,
-    ),
+/// What a check reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Input {
+    /// The sends, their verdicts, the faults and the counted bids suffice.
+    Verdicts,
+    /// It needs evidence, upload targets, inventories or the archive's shares and result.
+    All,
+}
+
+#[rustfmt::skip]
+const CHECKS: [(Promise, &str, Input, CheckFunction); 23] = [
+    (P1, "receipt_has_quorum", Input::All, receipts::check_evidence),
+    (P1, "receipted_bid_is_on_signer_disks", Input::All, receipts::check_disks),
+    (P1, "accepted_bid_is_counted", Input::Verdicts, receipts::check_accepted_bids),
+    (P1, "result_holder_has_every_bid", Input::All, receipts::check_result_holders),
+    (P2, "refusal_is_justified", Input::Verdicts, verdicts::check_refusals),
+    (P2, "refused_bid_is_not_counted", Input::Verdicts, verdicts::check_refused_bids),
+    (P2, "bid_has_one_verdict", Input::Verdicts, verdicts::check_repeated_verdicts),
+    (P2, "carrier_has_one_bid_per_lane", Input::Verdicts, verdicts::check_duplicates),
+    (P2, "late_bid_is_not_counted", Input::Verdicts, verdicts::check_late_bids),
+    (P2, "late_bid_is_refused_as_late", Input::All, verdicts::check_late_reasons),
+    (P2, "bid_is_not_dropped_silently", Input::Verdicts, verdicts::check_unknown_verdicts),
+    (P3, "nodes_have_one_log", Input::All, log::check_blocks),
+    (P3, "votes_do_not_conflict", Input::All, log::check_votes),
+    (P3, "round_has_one_closed_set", Input::All, log::check_closed_set),
+    (P3, "set_closes_after_the_grace_period", Input::Verdicts, privacy::check_close_time),
+    (P3, "shares_follow_the_close", Input::All, privacy::check_share_order),
+    (P3, "shares_are_for_the_closed_set", Input::All, privacy::check_share_totals),
+    (P3, "secrets_are_erased", Input::All, privacy::check_erasure),
+    (P4, "archive_passes_the_audit", Input::All, result::check_audit),
+    (P5, "result_equals_the_plaintext", Input::All, result::check_curves),
+    (P5, "quorum_finishes_the_round", Input::All, result::check_liveness),
+    (P6, "counted_bid_is_valid", Input::Verdicts, verdicts::check_validity),
+    (P7, "admitted_bid_is_counted", Input::Verdicts, inclusion::check_admitted_bids),
 ];
 
 /// Checks every promise. `archive` is `None` if the round published no result.
@@ -198,38 +172,46 @@ pub fn check_promises(
     archive: Option<&Archive>,
     options: CheckOptions,
 ) -> Result<Report> {
-    let run = Run::new(committee, history, inventories, archive, options)?;
-    let checks = CHECKS.map(|(promise, name, function)| {
-        let mut check = Check {
-            promise,
-            name,
-            case_count: 0,
-            violation_count: 0,
-            examples: Vec::new(),
-        };
-        function(&run, &mut check);
-        check
-    });
+    ensure!(
+        history.committee == *committee.id(),
+        "the history is of committee {:.16}, but the committee file is {:.16}",
+        history.committee,
+        committee.id()
+    );
+    let archive = archive.filter(|archive| archive.result.is_some());
+    let counted_bids = archive.map(|archive| &archive.counted_bids);
+    let mut run = Run {
+        archive,
+        ..Run::new(committee, history, counted_bids, options)
+    };
+    inventories
+        .iter()
+        .try_for_each(|inventory| run.add_inventory(inventory))?;
     Ok(Report {
-        checks: checks.into(),
+        checks: run.apply_checks(|_| true),
         statistics: run.get_statistics(),
     })
+}
+
+/// Checks the verdicts of `history`, which needs no evidence and can be one load generator's.
+/// `counted_bids` are the archive's bids on those carriers' lanes for which `history` has a send.
+pub fn check_verdicts(
+    committee: &Committee,
+    history: &History,
+    counted_bids: Option<&HashSet<ItemId>>,
+    options: CheckOptions,
+) -> Vec<Check> {
+    Run::new(committee, history, counted_bids, options)
+        .apply_checks(|input| input == Input::Verdicts)
 }
 
 impl<'a> Run<'a> {
     fn new(
         committee: &'a Committee,
         history: &'a History,
-        inventories: &'a [Inventory],
-        archive: Option<&'a Archive>,
+        counted_bids: Option<&'a HashSet<ItemId>>,
         options: CheckOptions,
-    ) -> Result<Self> {
-        ensure!(
-            history.committee == *committee.id(),
-            "the history is of committee {:.16}, but the committee file is {:.16}",
-            history.committee,
-            committee.id()
-        );
+    ) -> Self {
         let get_signers = |root: &std::sync::Arc<tally_protocol::Certificate<_>>| {
             get_valid_signers(committee, &root.statement, &root.signatures)
         };
@@ -237,40 +219,83 @@ impl<'a> Run<'a> {
             committee,
             history,
             inventories: BTreeMap::new(),
-            archive: archive.filter(|archive| archive.result.is_some()),
+            archive: None,
+            counted_bids,
             options,
             root_signers: history.roots.iter().map(get_signers).collect(),
-            sends_by_id: HashMap::new(),
-            counted_slots: HashSet::new(),
+            sends_by_id: HashMap::with_capacity(history.sends.len()),
+            filled_slots: HashSet::new(),
         };
-        for inventory in inventories {
-            let node = inventory.node;
-            ensure!(
-                (inventory.committee, inventory.round) == (history.committee, history.round),
-                "the inventory of node {node} is of another committee or round than the history"
-            );
-            ensure!(
-                run.inventories.insert(node, inventory).is_none(),
-                "node {node} has two inventories"
-            );
-        }
-        for entry @ (send, _) in &history.sends {
-            run.sends_by_id.entry(send.id).or_default().push(entry);
-            if run.is_counted(send) {
-                run.counted_slots.insert((send.carrier, send.lane));
+        for entry @ (send, answer) in &history.sends {
+            run.sends_by_id
+                .entry(send.id)
+                .or_insert_with(|| Vec::with_capacity(1))
+                .push(entry);
+            if run.is_counted(send) || counted_bids.is_none() && answer.is_accepted() {
+                run.filled_slots.insert((send.carrier, send.lane));
             }
         }
-        Ok(run)
+        run
+    }
+
+    fn add_inventory(&mut self, inventory: &'a Inventory) -> Result<()> {
+        let (node, history) = (inventory.node, self.history);
+        ensure!(
+            (inventory.committee, inventory.round) == (history.committee, history.round),
+            "the inventory of node {node} is of another committee or round than the history"
+        );
+        ensure!(
+            self.inventories.insert(node, inventory).is_none(),
+            "node {node} has two inventories"
+        );
+        Ok(())
+    }
+
+    fn apply_checks(&self, is_available: impl Fn(Input) -> bool) -> Vec<Check> {
+        let entries = CHECKS
+            .into_iter()
+            .filter(|(_, _, input, _)| is_available(*input));
+        let apply_check = |(promise, name, _, function): (_, _, _, CheckFunction)| {
+            let mut check = Check {
+                promise,
+                name,
+                case_count: 0,
+                violation_count: 0,
+                examples: Vec::new(),
+                max_example_count: self.options.max_example_count,
+            };
+            function(self, &mut check);
+            check
+        };
+        entries.map(apply_check).collect()
     }
 
     fn is_counted(&self, send: &SendRecord) -> bool {
-        self.archive
-            .is_some_and(|archive| archive.counted_bids.contains(&send.id))
+        self.counted_bids.is_some_and(|ids| ids.contains(&send.id))
     }
 
-    /// Returns whether the bid or another one of its carrier on its lane is counted.
-    fn is_slot_counted(&self, send: &SendRecord) -> bool {
-        self.counted_slots.contains(&(send.carrier, send.lane))
+    /// Returns the nodes that `send` was uploaded to, or all nodes if they are not known.
+    fn get_entry_nodes(&self, send: &SendRecord) -> NodeSet {
+        match send.uploads.is_empty() {
+            true => self.committee.nodes(),
+            false => send.uploads.iter().copied().collect(),
+        }
+    }
+
+    /// Iterates over the times at which a client saw that the set is closed: from a node's status,
+    /// the result, or the refusal of a bid as absent.
+    fn list_closed_set_times_ms(&self) -> impl Iterator<Item = i64> {
+        let sends = self.history.sends.iter();
+        sends
+            .filter(|(_, answer)| answer.get_reason().is_some_and(verdicts::means_absent))
+            .map(|(send, _)| send.ended_at_ms)
+            .chain(self.history.result.map(|(time_ms, _)| time_ms))
+            .chain(self.history.closed_set_ms)
+    }
+
+    /// Returns whether the bid or another one of its carrier on its lane is known to count.
+    fn is_slot_filled(&self, send: &SendRecord) -> bool {
+        self.filled_slots.contains(&(send.carrier, send.lane))
     }
 
     /// Iterates over one send per bid, in the order of the history.
@@ -280,7 +305,10 @@ impl<'a> Run<'a> {
     }
 
     fn has_lost_data(&self, node: NodeId) -> bool {
-        self.history.timeline.get_final_state(node).has_lost_data
+        self.history
+            .timeline
+            .get_state(node, i64::MAX)
+            .has_lost_data
     }
 
     fn get_grace_ms(&self) -> i64 {
@@ -301,7 +329,7 @@ impl<'a> Run<'a> {
             .get_bids()
             .filter(|send| send.is_valid && send.sent_at_ms < 0)
         {
-            if !self.is_slot_counted(send) {
+            if self.counted_bids.is_none() || !self.is_slot_filled(send) {
                 let time_ms = send.sent_at_ms;
                 let (first_ms, last_ms) = statistics
                     .uncounted_interval_ms
@@ -321,7 +349,7 @@ impl<'a> Run<'a> {
             .iter()
             .filter(|node| !self.inventories.contains_key(node));
         Statistics {
-            counted_bid_count: self.archive.map_or(0, |archive| archive.counted_bids.len()),
+            counted_bid_count: self.counted_bids.map_or(0, HashSet::len),
             close_to_result_ms: self.history.result.map(|(time_ms, _)| time_ms),
             share_signers: share_signers.iter().collect(),
             result_holders: self.history.result_holders.iter().collect(),
@@ -333,8 +361,12 @@ impl<'a> Run<'a> {
 
 fn describe_send(send: &SendRecord) -> String {
     let uploads: Vec<_> = send.uploads.iter().map(|node| node.0).collect();
+    let targets = match uploads.is_empty() {
+        true => String::new(),
+        false => format!(" to nodes {uploads:?}"),
+    };
     format!(
-        "bid {:.12} (carrier {}, lane {}, sent at {} ms to nodes {uploads:?})",
+        "bid {:.12} (carrier {}, lane {}, sent at {} ms{targets})",
         send.id, send.carrier, send.lane, send.sent_at_ms
     )
 }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use tally_protocol::LANES_PER_CHUNK;
 
 use super::log::{find_close_height, find_closing_seal};
-use super::verdicts::means_absent;
 use super::{Check, Run};
 use crate::inventory::{RecordContent, StoredRecord};
 use crate::shares::{ShareSummary, interpolate_fingerprint};
@@ -32,25 +31,15 @@ pub(super) fn list_shares<'a>(
     })
 }
 
-/// A result, or a refusal of a bid as absent, shows that the set is closed. That takes the end of
-/// the grace period on the clocks of `witness_threshold` nodes.
+/// The set closes only after the grace period has ended on the clocks of `witness_threshold` nodes.
 pub(super) fn check_close_time(run: &Run, check: &mut Check) {
-    let history = run.history;
-    let get_lead_ms = |node| {
-        let states = history.timeline.get_states(node, i64::MIN, i64::MAX);
-        states.map(|state| state.clock_offset_ms).max().unwrap_or(0)
-    };
-    let mut leads_ms: Vec<_> = run.committee.nodes().iter().map(get_lead_ms).collect();
-    leads_ms.sort_unstable();
-    let lead_ms = leads_ms[leads_ms.len() - run.committee.witness_threshold()];
+    let lead_ms = run
+        .history
+        .timeline
+        .get_witnessed_maximum(run.committee, i64::MIN, |state| state.clock_offset_ms);
     let earliest_ms =
         (run.get_grace_ms() - i64::from(run.options.clock_tolerance_ms)).saturating_sub(lead_ms);
-    let refusal_times_ms = history
-        .sends
-        .iter()
-        .filter(|(_, answer)| answer.get_reason().is_some_and(means_absent))
-        .map(|(send, _)| send.ended_at_ms);
-    for time_ms in refusal_times_ms.chain(history.result.map(|(time_ms, _)| time_ms)) {
+    for time_ms in run.list_closed_set_times_ms() {
         check.add_case(time_ms >= earliest_ms, || {
             format!(
                 "a client saw the closed set at {time_ms} ms; expected {earliest_ms} ms or later"

@@ -57,7 +57,11 @@ pub(super) fn check_disks(run: &Run, check: &mut Check) {
 }
 
 pub(super) fn check_accepted_bids(run: &Run, check: &mut Check) {
-    let sends = run.history.sends.iter().filter(|_| run.archive.is_some());
+    let sends = run
+        .history
+        .sends
+        .iter()
+        .filter(|_| run.counted_bids.is_some());
     for (send, _) in sends.filter(|(_, answer)| answer.is_accepted()) {
         check.add_case(run.is_counted(send), || {
             format!(

@@ -1,6 +1,7 @@
 //! P4 and P5: the result is verifiable, right, and published whenever a quorum can.
 
 use super::{Check, Run};
+use crate::LaneBounds;
 
 /// How long a connected quorum of key share holders may take to finish, after the close.
 const RESULT_TIMEOUT_MS: i64 = 60_000;
@@ -37,33 +38,16 @@ pub(super) fn check_curves(run: &Run, check: &mut Check) {
     };
     let manifest = &run.history.manifest;
     for (index, (lane, steps)) in manifest.lanes.iter().zip(run.get_plaintexts()).enumerate() {
-        let step_count = if steps.len() < manifest.min_bids as usize {
-            0
-        } else {
-            manifest.step_count
+        let difference = match result.lanes.get(index) {
+            Some(actual) => LaneBounds::from_steps(manifest.step_count, steps).find_difference(
+                manifest,
+                lane.demand,
+                actual,
+            ),
+            None => Some("the result lacks it".to_owned()),
         };
-        let count_supply = |step| {
-            steps
-                .iter()
-                .flatten()
-                .filter(|lowest| **lowest <= step)
-                .count() as u32
-        };
-        let supply: Vec<_> = (0..step_count).map(count_supply).collect();
-        let clearing_step = (0..step_count).find(|step| supply[usize::from(*step)] >= lane.demand);
-        let is_equal = result.lanes.get(index).is_some_and(|actual| {
-            (
-                actual.bids.bid_count as usize,
-                &actual.supply,
-                actual.clearing_step,
-            ) == (steps.len(), &supply, clearing_step)
-        });
-        check.add_case(is_equal, || {
-            format!(
-                "the result of lane {:?} differs from the sum of its {} counted bids",
-                lane.id,
-                steps.len()
-            )
+        check.add_case(difference.is_none(), || {
+            format!("lane {:?}: {}", lane.id, difference.unwrap_or_default())
         });
     }
 }

@@ -299,7 +299,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 32] = [
+const VIOLATIONS: [(&str, Change); 33] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -393,6 +393,10 @@ const VIOLATIONS: [(&str, Change); 32] = [
         run.history.sends[LATE].0.sent_at_ms = -1_000
     }),
     ("admitted_bid_is_counted", |run| {
+        run.history.sends[LATE].0.sent_at_ms = -10;
+        run.history.sends[LATE].1 = Answer::Refusals(Reason::NotRecordedBeforeClose, vec![0, 1]);
+    }),
+    ("admitted_bid_is_counted", |run| {
         for inventory in &mut run.inventories[..2] {
             inventory.bids = BidFilter::new(
                 inventory.node,
@@ -427,7 +431,7 @@ fn consistent_run_passes_and_every_check_applies() {
 
 #[test]
 fn every_check_can_fail() {
-    for (_, name, _) in CHECKS {
+    for (_, name, _, _) in CHECKS {
         assert!(
             VIOLATIONS.iter().any(|(expected, _)| *expected == name),
             "{name} has no violation"
@@ -493,6 +497,69 @@ fn faults_excuse_only_what_the_promises_allow() {
         let mut fixture = Fixture::new();
         apply_change(&mut fixture);
         assert_eq!(fixture.get_failed_names(), [""; 0], "change {index}");
+    }
+}
+
+/// The set closes at 20,500 ms, and node 1 gets the lost bid at -3,000 ms.
+#[test]
+fn proviso_of_p7_ends_three_grace_periods_after_the_close() {
+    let up = NodeState::default();
+    let down = NodeState {
+        is_down: true,
+        ..up
+    };
+    let wiped = NodeState {
+        has_lost_data: true,
+        ..up
+    };
+    let split = NodeState { side: 1, ..up };
+    let cases = [
+        (vec![(6_001, [down; 4]), (9_000, [up; 4])], true),
+        (vec![(6_000, [down; 4]), (9_000, [up; 4])], false),
+        (
+            vec![(6_001, [down; 4]), (9_000, [wiped, up, up, up])],
+            false,
+        ),
+        (
+            vec![(6_001, [down; 4]), (9_000, [up, up, wiped, wiped])],
+            true,
+        ),
+        // A node that lost its data earlier is covered if it stays up until the set is closed.
+        (
+            vec![(-30_000, [wiped, up, up, up]), (20_501, [down; 4])],
+            true,
+        ),
+        // Node 1 recovers from its restart only if it is connected to a quorum afterwards.
+        (
+            vec![
+                (-30_000, [down, up, up, up]),
+                (-20_000, [split, split, up, up]),
+                (6_001, [down; 4]),
+            ],
+            false,
+        ),
+        (
+            vec![
+                (-30_000, [down, up, up, up]),
+                (-20_000, [up; 4]),
+                (-10_000, [split, split, up, up]),
+                (6_001, [down; 4]),
+            ],
+            true,
+        ),
+    ];
+    for (index, (changes, is_covered)) in cases.into_iter().enumerate() {
+        let mut fixture = Fixture::new();
+        let history = &mut fixture.history;
+        history.sends[LATE].0.sent_at_ms = -3_000;
+        history.result.as_mut().unwrap().0 = 30_000;
+        for (time_ms, states) in changes {
+            history.timeline.add_change(time_ms, states.into());
+        }
+        let has_violation = fixture
+            .get_failed_names()
+            .contains(&"admitted_bid_is_counted");
+        assert_eq!(has_violation, is_covered, "case {index}");
     }
 }
 

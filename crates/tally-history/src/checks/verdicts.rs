@@ -1,13 +1,13 @@
 //! P2 and P6: late, duplicate and invalid bids are refused with the true reason, and never counted.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use tally_protocol::{ItemKind, NodeSet, Reason, Refusal, RefusalScope};
+use tally_protocol::{ItemKind, NodeId, NodeSet, Reason, Refusal, RefusalScope};
 
 use super::receipts::is_certified;
 use super::{Check, Run, describe_send};
-use crate::SendRecord;
 use crate::history::Answer;
+use crate::{NodeState, SendRecord};
 
 /// How long after the result a client that keeps asking must have a verdict.
 const VERDICT_TIMEOUT_MS: i64 = 15_000;
@@ -34,12 +34,26 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             refusal.statement.round == run.history.round && refusal.verify(run.committee).is_ok()
         })
         .collect();
+    let unknown_slots: HashSet<_> = run
+        .history
+        .sends
+        .iter()
+        .filter(|(_, answer)| run.counted_bids.is_none() && matches!(answer, Answer::Unknown))
+        .map(|(send, _)| (send.carrier, send.lane))
+        .collect();
     for (send, answer) in &run.history.sends {
         let Some(reason) = answer.get_reason() else {
             continue;
         };
         let is_justified = match (answer, reason) {
-            (Answer::Receipt { .. }, Reason::InvalidProof) => !send.is_valid,
+            (Answer::Receipt { .. } | Answer::WithoutEvidence(_), Reason::InvalidProof) => {
+                !send.is_valid
+            }
+            (Answer::WithoutEvidence(_), Reason::Duplicate) => {
+                run.is_slot_filled(send) || unknown_slots.contains(&(send.carrier, send.lane))
+            }
+            // `set_closes_after_the_grace_period` checks the time of the refusal.
+            (Answer::WithoutEvidence(_), reason) => means_absent(reason),
             (
                 Answer::Receipt {
                     first: Some(first), ..
@@ -51,9 +65,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
                     && (outcome.carrier, outcome.lane, outcome.refusal)
                         == (send.carrier, send.lane, None)
                     && outcome.id != send.id
-                    && run
-                        .archive
-                        .is_none_or(|archive| archive.counted_bids.contains(&outcome.id))
+                    && run.counted_bids.is_none_or(|ids| ids.contains(&outcome.id))
             }
             (Answer::Refusals(_, indices), reason) if means_absent(reason) => {
                 let valid = indices
@@ -76,7 +88,12 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
 }
 
 pub(super) fn check_refused_bids(run: &Run, check: &mut Check) {
-    for (send, answer) in run.history.sends.iter().filter(|_| run.archive.is_some()) {
+    for (send, answer) in run
+        .history
+        .sends
+        .iter()
+        .filter(|_| run.counted_bids.is_some())
+    {
         let Some(reason) = answer.get_reason() else {
             continue;
         };
@@ -98,14 +115,22 @@ pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
         .iter()
         .filter(|(_, answer)| !matches!(answer, Answer::Unknown))
     {
-        let verdict = answer.get_receipt().map(|receipt| {
+        let position = answer.get_receipt().map(|receipt| {
             let height = run.history.roots[receipt.root_index].statement.height;
-            (receipt.outcome.refusal, height, receipt.index)
+            (height, receipt.index)
         });
+        // Nodes need not agree on why a bid is absent.
+        let reason = answer
+            .get_reason()
+            .map(|reason| match means_absent(reason) {
+                true => Reason::Late,
+                false => reason,
+            });
+        let verdict = (reason, position);
         if let Some(first) = first_verdicts.insert(send.id, verdict) {
             check.add_case(first == verdict, || {
                 format!(
-                    "{} has (reason, height, index) {first:?} and {verdict:?}",
+                    "{} has (reason, (height, index)) {first:?} and {verdict:?}",
                     describe_send(send)
                 )
             });
@@ -140,33 +165,29 @@ pub(super) fn check_duplicates(run: &Run, check: &mut Check) {
     }
 }
 
+fn get_lag_ms(state: NodeState) -> i64 {
+    state.clock_offset_ms.saturating_neg()
+}
+
+fn get_max_lag_ms(run: &Run, node: NodeId) -> i64 {
+    let states = run.history.timeline.get_states(node, 0, i64::MAX);
+    states.map(get_lag_ms).max().unwrap_or(0)
+}
+
 /// A bid is late if it was sent after the close on the clock of every node that got it. Whatever
-/// those clocks say, it is late after `grace` plus the largest lag that is within `grace`.
-fn list_late_bids<'a>(run: &Run<'a>) -> Vec<&'a SendRecord> {
-    let (timeline, grace_ms) = (&run.history.timeline, run.get_grace_ms());
-    let get_lag_ms = |node| {
-        let states = timeline.get_states(node, 0, i64::MAX);
-        states
-            .map(|state| state.clock_offset_ms.saturating_neg())
-            .max()
-            .unwrap_or(0)
-    };
-    let honest_lags = run
-        .committee
-        .nodes()
-        .iter()
-        .map(get_lag_ms)
-        .filter(|lag_ms| *lag_ms <= grace_ms);
-    let limit_ms = grace_ms + honest_lags.max().unwrap_or(0);
+/// those clocks say, it is late after `limit_ms`.
+fn list_late_bids<'a>(run: &Run<'a>, limit_ms: i64) -> Vec<&'a SendRecord> {
+    let nodes = run.committee.nodes().iter();
+    let lags_ms: HashMap<_, _> = nodes
+        .map(|node| (node, get_max_lag_ms(run, node)))
+        .collect();
+    let max_lag_ms = lags_ms.values().copied().fold(0, i64::max);
     let is_late = |send: &SendRecord| {
-        let deadline_ms = send
+        let entry_lags_ms = send
             .uploads
             .iter()
-            .copied()
-            .map(get_lag_ms)
-            .max()
-            .unwrap_or(limit_ms)
-            .min(limit_ms);
+            .filter_map(|node| lags_ms.get(node).copied());
+        let deadline_ms = entry_lags_ms.max().unwrap_or(max_lag_ms).min(limit_ms);
         send.sent_at_ms > deadline_ms.saturating_add(run.options.clock_tolerance_ms.into())
     };
     run.get_bids()
@@ -178,8 +199,13 @@ fn list_late_bids<'a>(run: &Run<'a>) -> Vec<&'a SendRecord> {
         .collect()
 }
 
+/// A bid counts only if `witness_threshold` nodes, each by its own clock, see it within `grace`.
 pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
-    for send in list_late_bids(run) {
+    let lag_ms = run
+        .history
+        .timeline
+        .get_witnessed_maximum(run.committee, 0, get_lag_ms);
+    for send in list_late_bids(run, run.get_grace_ms().saturating_add(lag_ms)) {
         let sends = &run.sends_by_id[&send.id];
         let is_accepted = sends.iter().any(|(_, answer)| answer.is_accepted());
         check.add_case(!is_accepted && !run.is_counted(send), || {
@@ -189,9 +215,17 @@ pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
 }
 
 /// Any other reason says that a node admitted the bid: `not_recorded_before_close` by its meaning,
-/// and `duplicate` or `invalid_proof` because the bid is then in the log.
+/// and `duplicate` or `invalid_proof` because the bid is then in the log. No node admits a bid
+/// after `grace` plus the largest lag that is within `grace`.
 pub(super) fn check_late_reasons(run: &Run, check: &mut Check) {
-    let sends = list_late_bids(run)
+    let grace_ms = run.get_grace_ms();
+    let lags_ms = run
+        .committee
+        .nodes()
+        .iter()
+        .map(|node| get_max_lag_ms(run, node));
+    let lag_ms = lags_ms.filter(|lag_ms| *lag_ms <= grace_ms).max();
+    let sends = list_late_bids(run, grace_ms + lag_ms.unwrap_or(0))
         .into_iter()
         .flat_map(|send| &run.sends_by_id[&send.id]);
     for (send, answer) in sends {
@@ -228,7 +262,7 @@ pub(super) fn check_unknown_verdicts(run: &Run, check: &mut Check) {
 
 /// Every counted bid was sent by a recorded client, and no invalid bid is accepted or counted.
 pub(super) fn check_validity(run: &Run, check: &mut Check) {
-    for id in run.archive.iter().flat_map(|archive| &archive.counted_bids) {
+    for id in run.counted_bids.into_iter().flatten() {
         let is_valid = run
             .sends_by_id
             .get(id)

@@ -5,6 +5,7 @@ use tally_crypto::bid::LaneTotal;
 use tally_crypto::threshold::{
     DkgParameters, EncodedTotal, PublicKeySet, verify_decryption_shares,
 };
+use tally_history::LaneBounds;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, ItemId, ItemKind, LaneIndex,
@@ -129,29 +130,14 @@ impl RoundRecord {
             "the result is not for the log's closed set"
         );
         for ((index, lane), actual) in (0..).zip(&round.manifest().lanes).zip(&result.lanes) {
-            let steps: Vec<_> = self
-                .iterate_bids(LaneIndex(index))
-                .map(|facts| facts.content.secret.step())
-                .collect();
-            let count_yes = |price_step| {
-                steps
-                    .iter()
-                    .flatten()
-                    .filter(|step| **step <= price_step)
-                    .count() as u32
-            };
-            let step_count = if steps.len() < MIN_BIDS as usize {
-                0
-            } else {
-                round.manifest().step_count
-            };
-            let supply: Vec<_> = (0..step_count).map(count_yes).collect();
-            let clearing_step = (0..step_count).find(|step| count_yes(*step) >= lane.demand);
-            let is_right = (&actual.supply, actual.clearing_step) == (&supply, clearing_step);
+            let bids = self.iterate_bids(LaneIndex(index));
+            let steps = bids.map(|facts| facts.content.secret.step());
+            let difference = LaneBounds::from_steps(round.manifest().step_count, steps)
+                .find_difference(round.manifest(), lane.demand, actual);
             require!(
                 Promise::P5,
-                is_right,
-                "lane {index} is {actual:?}, but its bids are at {steps:?}"
+                difference.is_none(),
+                "lane {index}: {difference:?}"
             );
         }
         Ok(())

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use rand::RngExt;
 use tally_crypto::threshold::{DkgParameters, TransportSecret};
 use tally_protocol::{
-    Committee, Digest, Item, ItemKind, LaneIndex, NodeId, NodeSet, Record, RecordBody, RoundId,
-    Signed, Statement, Submission, Timestamp,
+    Committee, Item, ItemKind, LaneIndex, NodeId, NodeSet, Record, RecordBody, RoundId, Signed,
+    Statement, Submission, Timestamp,
 };
 use tally_replica::{
     Acknowledgement, Batch, BatchId, BlockProposal, ConsensusMessage, Message, Replica, Vote,
@@ -116,14 +116,10 @@ impl Context<'_> {
         );
     }
 
-    /// Sends a prevote and a precommit.
-    pub(super) fn send_votes(
-        &mut self,
-        recipients: NodeSet,
-        height: u64,
-        view: u32,
-        block: Option<Digest>,
-    ) {
+    /// Sends a prevote and a precommit for `proposal`.
+    pub(super) fn send_votes(&mut self, recipients: NodeSet, proposal: &BlockProposal) {
+        let (height, view) = (proposal.block.height, proposal.view);
+        let block = Some(proposal.block.get_id());
         for kind in [VoteKind::Prevote, VoteKind::Precommit] {
             let vote = self.sign(Vote {
                 round: self.round,
@@ -138,16 +134,12 @@ impl Context<'_> {
 
     /// Sends `proposal` with this node's votes for it.
     pub(super) fn send_proposal(&mut self, recipients: NodeSet, proposal: BlockProposal) {
-        let (height, view, id) = (
-            proposal.block.height,
-            proposal.view,
-            proposal.block.get_id(),
-        );
+        let signed = self.sign(proposal.clone());
         self.send_forgery(
             recipients,
-            Message::Consensus(ConsensusMessage::Proposal(self.sign(proposal))),
+            Message::Consensus(ConsensusMessage::Proposal(signed)),
         );
-        self.send_votes(recipients, height, view, Some(id));
+        self.send_votes(recipients, &proposal);
     }
 
     /// Returns the content of `message` if it is a record of this node.

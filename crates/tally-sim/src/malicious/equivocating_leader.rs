@@ -18,12 +18,7 @@ impl Behaviour for EquivocatingLeader {
             let block = &proposal.statement.block;
             let half =
                 context.split_peers(block.height)[usize::from(block.unresponsive.contains(sender))];
-            context.send_votes(
-                half,
-                block.height,
-                proposal.statement.view,
-                Some(block.get_id()),
-            );
+            context.send_votes(half, &proposal.statement);
         }
         true
     }

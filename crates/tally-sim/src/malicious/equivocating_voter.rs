@@ -20,12 +20,7 @@ impl Behaviour for EquivocatingVoter {
         if let Message::Consensus(ConsensusMessage::Proposal(proposal)) = message {
             let block = &proposal.statement.block;
             let [half, _] = context.split_peers(block.height);
-            context.send_votes(
-                half,
-                block.height,
-                proposal.statement.view,
-                Some(block.get_id()),
-            );
+            context.send_votes(half, &proposal.statement);
         }
         true
     }

@@ -1,21 +1,24 @@
 //! Checks every replay against the promises, from what its clients saw.
 //!
 //! This needs no evidence, disks or archive, so it also covers one generator's share of a benchmark.
-//! [`crate::history`] records those for the separately written checks of `tally-history`.
+//! The rules for verdicts and curves are those of `tally-history`. [`crate::history`] records what
+//! its other checks need.
 
 mod promises;
 #[cfg(test)]
 mod tests;
-mod totals;
 
 use std::time::Duration;
 
 use tally_audit::{Finding, Report};
+pub use tally_history::{Promise, Violation};
 
 use self::promises::{CountedSet, Findings, Observations};
-pub use self::promises::{Promise, Violation};
 use crate::run::Run;
 use crate::workload::Workload;
+
+/// The number of violations that a summary describes.
+pub(crate) const MAX_LISTED_VIOLATIONS: usize = 100;
 
 /// The audit of a run's archive.
 pub(crate) struct Audit {
@@ -41,10 +44,11 @@ pub(crate) fn check_run(
     let observations = Observations {
         workload,
         committee: run.round.committee(),
-        manifest: run.round.manifest(),
+        round: run.round.id(),
+        manifest: &run.round.certified().manifest,
         record: &run.record,
         outcomes: &run.outcomes,
-        result: lanes,
+        result: run.result.as_deref(),
         counted_set: counted_set.as_ref(),
     };
     let mut findings = observations.check_promises();

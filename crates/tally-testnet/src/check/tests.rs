@@ -1,8 +1,8 @@
 //! Plants one fault at a time in a correct run, and expects the check to name it.
 
 use tally_protocol::{
-    Committee, CommitteeFile, Digest, ItemId, LaneResult, LaneSet, Member, NodeId, NodeSet, Reason,
-    RoundId, SigningKey, Timestamp,
+    Certificate, Committee, CommitteeFile, Digest, ItemId, LaneResult, LaneSet, Member, NodeId,
+    NodeSet, PublishedResult, Reason, ResultSummary, RoundId, SigningKey, Timestamp,
 };
 
 use super::*;
@@ -148,13 +148,27 @@ impl Fixture {
             min_bids: 3,
             ..RoundOptions::default()
         };
+        let digest = Digest([0; 32]);
+        let result = self.result.clone().map(|lanes| PublishedResult {
+            lanes,
+            certificate: Certificate {
+                statement: ResultSummary {
+                    round: RoundId(1),
+                    closed_set: digest,
+                    lanes: digest,
+                    seed: digest,
+                },
+                signatures: Vec::new(),
+            },
+        });
         let observations = Observations {
             workload: &self.workload,
             committee: &self.committee,
-            manifest: &options.create_manifest(&self.workload).unwrap(),
+            round: RoundId(1),
+            manifest: &options.create_manifest(&self.workload).unwrap().into(),
             record: &self.record,
             outcomes: &self.outcomes,
-            result: self.result.as_deref(),
+            result: result.as_ref(),
             counted_set: self.counted_set.as_ref(),
         };
         observations.check_promises()
@@ -198,32 +212,32 @@ fn each_planted_fault_is_reported() {
         (
             |run| run.set_refusal(3, None),
             Promise::P2,
-            "row 4: it is accepted, but so is another",
+            "are accepted or counted",
         ),
         (
             |run| run.set_refusal(7, None),
             Promise::P2,
-            "row 8: it counts, but was sent 500 ms",
+            "sent at 500 ms) is late but is accepted",
         ),
         (
             |run| run.set_refusal(6, Some(Reason::Late)),
             Promise::P2,
-            "row 7: it is refused as late",
+            "sent at 500 ms) was refused as late",
         ),
         (
             |run| run.set_refusal(2, Some(Reason::Duplicate)),
             Promise::P2,
-            "the same bid counts",
+            "refused as duplicate but is in the archive",
         ),
         (
             |run| run.set_refusal(7, Some(Reason::Duplicate)),
             Promise::P2,
-            "does not apply",
+            "sent at 500 ms) as duplicate",
         ),
         (
             |run| run.set_refusal(3, Some(Reason::InvalidProof)),
             Promise::P2,
-            "does not apply",
+            "sent at -800 ms) as invalid_proof",
         ),
         (
             |run| run.outcomes[7].as_mut().unwrap().answer = None,
@@ -238,7 +252,7 @@ fn each_planted_fault_is_reported() {
         (
             |run| run.record.close_to_closed_set_ms = Some(-5.0),
             Promise::P3,
-            "before the close",
+            "the closed set at -5 ms",
         ),
         (|run| run.result = None, Promise::P5, "no result"),
         (
@@ -246,8 +260,16 @@ fn each_planted_fault_is_reported() {
             Promise::P5,
             "no quorum",
         ),
-        (|run| run.set_refusal(4, None), Promise::P6, "row 5"),
-        (Fixture::lose_bid, Promise::P7, "row 6"),
+        (
+            |run| run.set_refusal(4, None),
+            Promise::P6,
+            "sent at -700 ms) is invalid",
+        ),
+        (
+            Fixture::lose_bid,
+            Promise::P7,
+            "sent at -600 ms) was admitted",
+        ),
     ];
     for (plant_fault, promise, text) in cases {
         let mut run = Fixture::new();

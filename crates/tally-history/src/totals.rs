@@ -3,8 +3,8 @@
 use tally_protocol::{LaneResult, Manifest};
 
 /// The lowest and highest possible totals of one lane. They are equal when every outcome is known.
-#[derive(Clone)]
-pub(super) struct LaneBounds {
+#[derive(Clone, Debug)]
+pub struct LaneBounds {
     min_count: u32,
     max_count: u32,
     min_histogram: Vec<u32>,
@@ -12,7 +12,8 @@ pub(super) struct LaneBounds {
 }
 
 impl LaneBounds {
-    pub(super) fn new(step_count: u16) -> Self {
+    /// Returns the bounds of a lane without bids.
+    pub fn new(step_count: u16) -> Self {
         let histogram = vec![0; step_count.into()];
         Self {
             min_count: 0,
@@ -22,8 +23,17 @@ impl LaneBounds {
         }
     }
 
+    /// Returns the one possible total of a lane whose counted bids have `steps`.
+    pub fn from_steps(step_count: u16, steps: impl IntoIterator<Item = Option<u16>>) -> Self {
+        let mut bounds = Self::new(step_count);
+        steps
+            .into_iter()
+            .for_each(|step| bounds.add_carrier(&[step], true));
+        bounds
+    }
+
     /// Adds a carrier whose counted bid has one of `steps`. Unless `is_certain`, it may have none.
-    pub(super) fn add_carrier(&mut self, steps: &[Option<u16>], is_certain: bool) {
+    pub fn add_carrier(&mut self, steps: &[Option<u16>], is_certain: bool) {
         let indices = || {
             steps
                 .iter()
@@ -43,12 +53,12 @@ impl LaneBounds {
     }
 
     /// Returns whether there is only one possible curve.
-    pub(super) fn is_exact(&self) -> bool {
+    pub fn is_exact(&self) -> bool {
         self.min_count == self.max_count && self.min_histogram == self.max_histogram
     }
 
     /// Returns how `result` differs from every possible result of a lane with `demand`.
-    pub(super) fn find_difference(
+    pub fn find_difference(
         &self,
         manifest: &Manifest,
         demand: u32,
