@@ -12,7 +12,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tally_client::Client;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::{Manifest, NodeSet, RoundId};
 use tokio::sync::watch;
@@ -36,7 +35,7 @@ pub use prepare::Shard;
 use round::POLL_INTERVAL;
 pub use round::{Exchange, RoundOptions};
 use schedule::{PreparedRound, Scheduler};
-use send::Sender;
+use send::{Sender, create_clients};
 
 /// The context of an error of the committee, as opposed to one of the input.
 #[derive(Debug, thiserror::Error)]
@@ -262,7 +261,7 @@ impl Replay<'_> {
         };
         let sender = Sender {
             evidence: Arc::new(Mutex::new(vec![RowEvidence::default(); evidence_count])),
-            client: Client::new(self.exchange.deployment.committee.clone())?,
+            clients: create_clients(&self.exchange.deployment.committee, &submissions)?,
             close_time,
             outcomes: Arc::new(Mutex::new(vec![None; self.workload.rows.len()])),
             progress: self.progress.clone(),
@@ -270,7 +269,9 @@ impl Replay<'_> {
         let result = std::sync::OnceLock::new();
         let fetch_result = async {
             monitor.wait_for_phase(round.id(), Phase::Claiming).await;
-            let published = sender.client.wait_for_result(&round, Duration::MAX).await?;
+            let published = sender.clients[0]
+                .wait_for_result(&round, Duration::MAX)
+                .await?;
             result.get_or_init(|| (Arc::new(published), get_wall_time_ms() - close_time_ms));
             anyhow::Ok(())
         };

@@ -3,9 +3,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tally_client::{Client, SubmitOptions};
-use tally_protocol::Timestamp;
+use tally_client::{Client, ClientError, SubmitOptions};
 use tally_protocol::api::ItemStatus;
+use tally_protocol::{Committee, Timestamp};
 use tokio::task::JoinSet;
 
 use super::prepare::ScheduledSubmission;
@@ -17,9 +17,30 @@ use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
 /// The replay, not the client, decides when to stop waiting for a verdict.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 
+/// The peak rate that one client's connections carry. A connection is one task, and among too many
+/// waiting submissions it is polled too rarely to keep up (`journal/scale.md`).
+const SUBMISSIONS_PER_CLIENT_SECOND: usize = 1_500;
+/// Each client probes every node, and needs file descriptors for each.
+const MAX_CLIENT_COUNT: usize = 32;
+
+/// Returns enough clients for the busiest second of `submissions`, and at least one.
+pub(super) fn create_clients(
+    committee: &Committee,
+    submissions: &[ScheduledSubmission],
+) -> Result<Arc<[Client]>, ClientError> {
+    let get_second = |scheduled: &ScheduledSubmission| scheduled.send_at_ms.div_euclid(1_000);
+    let seconds = submissions.chunk_by(|left, right| get_second(left) == get_second(right));
+    let peak_rate = seconds.map(<[_]>::len).max().unwrap_or(1);
+    let client_count = peak_rate.div_ceil(SUBMISSIONS_PER_CLIENT_SECOND);
+    (0..client_count.min(MAX_CLIENT_COUNT))
+        .map(|_| Client::new(committee.clone()))
+        .collect()
+}
+
 #[derive(Clone)]
 pub(super) struct Sender {
-    pub(super) client: Client,
+    /// They take submissions in turn.
+    pub(super) clients: Arc<[Client]>,
     pub(super) close_time: Timestamp,
     /// One entry per workload row, which is `None` until the row is sent.
     pub(super) outcomes: Arc<Mutex<Vec<Option<RowOutcome>>>>,
@@ -35,11 +56,14 @@ impl Sender {
         submissions: Vec<ScheduledSubmission>,
     ) -> JoinSet<()> {
         // A carrier has fetched the round before it bids, so its connection is open.
-        let (mut tasks, client) = (JoinSet::new(), self.client.clone());
-        tokio::spawn(async move { client.get_statuses().await });
-        for scheduled in submissions {
+        for client in self.clients.iter() {
+            let client = client.clone();
+            tokio::spawn(async move { client.get_statuses().await });
+        }
+        let mut tasks = JoinSet::new();
+        for (scheduled, client) in submissions.into_iter().zip(self.clients.iter().cycle()) {
             sleep_until_wall_time(self.close_time.0 as f64 + scheduled.send_at_ms as f64).await;
-            tasks.spawn(self.clone().send_submission(scheduled));
+            tasks.spawn(self.clone().send_submission(client.clone(), scheduled));
             while tasks.try_join_next().is_some() {}
         }
         tasks
@@ -49,7 +73,7 @@ impl Sender {
         get_wall_time_ms() - self.close_time.0 as f64
     }
 
-    async fn send_submission(self, scheduled: ScheduledSubmission) {
+    async fn send_submission(self, client: Client, scheduled: ScheduledSubmission) {
         let ScheduledSubmission {
             submission,
             row_indices,
@@ -73,29 +97,25 @@ impl Sender {
             deadline: Some(self.close_time),
             first_node: None,
         };
-        let delivery = self
-            .client
-            .submit_with_progress(submission, options, |index, item| {
-                let answer = RowAnswer {
-                    at_ms: self.get_time_ms(),
-                    refusal: item.verdict.reason(),
-                };
-                match item.verdict.status() {
-                    ItemStatus::Accepted => self
-                        .progress
-                        .update_state(|state| state.accepted_count += 1),
-                    ItemStatus::Refused => {
-                        self.progress.update_state(|state| state.refused_count += 1)
-                    }
-                    ItemStatus::Unknown => return,
-                }
-                if let Some(outcome) = &mut lock_mutex(&self.outcomes)[row_indices[index]] {
-                    outcome.answer = Some(answer);
-                }
-                if let Some(evidence) = lock_mutex(&self.evidence).get_mut(row_indices[index]) {
-                    evidence.verdict = Some(item.verdict.clone());
-                }
-            });
+        let delivery = client.submit_with_progress(submission, options, |index, item| {
+            let answer = RowAnswer {
+                at_ms: self.get_time_ms(),
+                refusal: item.verdict.reason(),
+            };
+            match item.verdict.status() {
+                ItemStatus::Accepted => self
+                    .progress
+                    .update_state(|state| state.accepted_count += 1),
+                ItemStatus::Refused => self.progress.update_state(|state| state.refused_count += 1),
+                ItemStatus::Unknown => return,
+            }
+            if let Some(outcome) = &mut lock_mutex(&self.outcomes)[row_indices[index]] {
+                outcome.answer = Some(answer);
+            }
+            if let Some(evidence) = lock_mutex(&self.evidence).get_mut(row_indices[index]) {
+                evidence.verdict = Some(item.verdict.clone());
+            }
+        });
         let report = delivery.await;
         let mut evidence = lock_mutex(&self.evidence);
         for index in row_indices {
