@@ -12,7 +12,7 @@ The measurements here come from a shared 32-core machine with load averages from
 | Delays inside the node's transport | A fault flag in production code. Not built. |
 | A TCP proxy per directed link, through the node's dial overrides | Chosen: 441 listeners for 21 nodes |
 
-A byte is copied twice, into a shared 128 KiB block and out of it. `splice` would avoid that, but needs two more descriptors per direction, and descriptors turned out to be the scarce resource (below).
+The first version had a tokio task and a timer per connection, and copied a byte twice.
 
 `cargo bench -p tally-testnet --bench proxy`, at a load average near 170:
 
@@ -22,7 +22,31 @@ A byte is copied twice, into a shared 128 KiB block and out of it. `splice` woul
 | 40 streams | 2,412 MB/s |
 | Per CPU second of the proxy threads | 1,428 MB |
 
-Thursday's peak is 10,000 bids/s × 3.6 KB × 21 copies, about 760 MB/s, so the proxies cost about half a core at best. Tokio's timer rounds up to milliseconds, so each direction's delay is shortened by 1 ms; the errors above include that correction. An own event loop with a finer timer was not built, since the remaining error is 1% of a round trip.
+Thursday's peak is 10,000 bids/s × 3.6 KB × 21 copies, about 760 MB/s, so the proxies cost about half a core at best. Tokio's timer rounds up to milliseconds, so each direction's delay is shortened by 1 ms; the errors above include that correction.
+
+### The cost is per message, not per byte
+
+That estimate was wrong. With 21 nodes on 10 cores the proxies took a whole core at only 1,200 bids/s, because votes and
+acknowledgements cross 420 links whatever the bid rate. At 2,000 bids/s the two copies were 6% of the replay's samples, and
+waking the receiving node was 14%.
+
+| Option | Verdict |
+|---|---|
+| `splice` through a pipe, with the read delayed | Not built. It saves only the copies. Unread bytes would also shrink the receive window and delay TCP's acknowledgements, so the link's delay would depend on the load. |
+| Threads that run once per tick, with no timers and no blocking on sockets | Chosen, with a tick of 1 ms |
+| The same with a tick of 2 ms | 5% cheaper again, for twice the error. Rejected. |
+
+Alternating runs of 1,200 bids/s on 10 cores of a busy machine, sampled for 6 s from `/proc/PID/task/*/schedstat`:
+
+| Proxy | Cores, each run | Receipt p99, ms |
+|---|---|---|
+| A task and a timer per connection | 0.97, 0.88, 0.98 | 894, 1,235, 1,210 |
+| 1 ms tick | 0.85, 0.81, 0.85 | 675, 590, 1,605 |
+| 2 ms tick, and 2 tokio threads instead of 10 | 0.85, 0.76, 0.78 | 769, 496, 1,311 |
+
+The gain is 11%, far less than I had hoped. The cores were saturated, so the latencies only show that nothing broke. Nearly all that
+remains is in the kernel: a loopback write runs the receiver's TCP input and wakes it, and a read sends an acknowledgement. Only
+fewer messages would reduce that. The clients and the monitor took another 0.35 cores with either number of tokio threads, so it stays.
 
 `slow` adds its value to the round trip, the unit of `--rtt-ms`. Adding it to each direction would double it.
 
@@ -44,7 +68,7 @@ The manifest fixes the close before the keys exist, and bids can be encrypted on
 
 The same rule coordinates several load generators without a channel between them. Each one extends the round if it is behind 4 s before the first bid is due, and all follow the close that the nodes report.
 
-The estimate is only as steady as the machine. Calibrating during a load spike made one run wait more than a minute for its first bid.
+The estimate is only as steady as the machine. Calibrating during a load spike made one run wait more than a minute for its first bid, and another one seven. `--preparation-s` replaces the estimate.
 
 ## Leaving no process behind
 
