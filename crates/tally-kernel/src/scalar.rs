@@ -1,8 +1,8 @@
 //! Variable-time arithmetic modulo the group order ℓ, on four 64-bit words.
 //!
 //! Batch verification multiplies every 128-bit coefficient of a proof by a few full scalars.
-//! `curve25519_dalek::Scalar` unpacks, multiplies twice and packs for each product; here a short
-//! operand costs half a Montgomery multiplication, and a sum of products is reduced once.
+//! `curve25519_dalek::Scalar` unpacks, multiplies twice and packs for each product. Here a short
+//! operand costs 12 word multiplications, and a sum of products is reduced once.
 
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Mul, Neg, Sub, SubAssign};
@@ -13,22 +13,8 @@ type Words = [u64; 4];
 
 /// ℓ = 2^252 + 27742317777372353535851937790883648493.
 const ORDER: Words = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
-/// −1/ℓ mod 2^64.
-const MONTGOMERY_FACTOR: u64 = 0xd2b51da312547e1b;
-/// 2^256 mod ℓ.
-const POWER_256: Words = [
-    0xd6ec31748d98951d,
-    0xc6ef5bf4737dcf70,
-    0xfffffffffffffffe,
-    0x0fffffffffffffff,
-];
-/// 2^512 mod ℓ.
-const POWER_512: Words = [
-    0xa40611e3449c0f01,
-    0xd00e1ba768859347,
-    0xceec73d217f5be65,
-    0x0399411b7c309a3d,
-];
+/// The bit at which a full factor is split in two short ones.
+const SPLIT_BIT: u32 = 126;
 
 /// A public integer modulo the group order, always fully reduced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -62,12 +48,18 @@ impl PublicScalar {
 
     /// Returns `self · factor` for each of `factors`.
     pub fn multiply_each(self, factors: &[u128]) -> impl Iterator<Item = Self> {
-        // Each two-word Montgomery multiplication divides by 2^128, so multiply by 2^128 first.
-        let scaled = multiply_montgomery(self.0, POWER_512);
-        let scaled = multiply_montgomery(scaled, [1, 0]);
-        factors
-            .iter()
-            .map(move |&factor| Self(multiply_montgomery(scaled, split_words(factor))))
+        // The smaller of `self` and `−self` is at most ℓ/2, which keeps each product in range.
+        let is_negative = subtract_words((-self).0, self.0).1;
+        let magnitude = if is_negative { -self } else { self };
+        factors.iter().map(move |&factor| {
+            let (low, folded) = fold_product(add_short_product([0; 6], magnitude.0, factor));
+            let (minuend, subtrahend) = if is_negative {
+                (folded, low)
+            } else {
+                (low, folded)
+            };
+            Self(subtract_modular(minuend, subtrahend))
+        })
     }
 
     /// Returns the number of significant bits.
@@ -119,23 +111,16 @@ impl ProductSum {
     /// Adds `scalar · factor`.
     #[inline]
     pub fn add_product(&mut self, scalar: PublicScalar, factor: u128) {
-        let mut product = [0; 8];
-        for (shift, factor_word) in split_words(factor).into_iter().enumerate() {
-            let mut carry = 0;
-            for (index, word) in scalar.0.into_iter().enumerate() {
-                (product[shift + index], carry) =
-                    word.carrying_mul_add(factor_word, product[shift + index], carry);
-            }
-            product[shift + 4] = carry;
-        }
-        self.0 = add_words(self.0, product);
+        let [a, b, c, d, e, f] = add_short_product([0; 6], scalar.0, factor);
+        self.0 = add_words(self.0, [a, b, c, d, e, f, 0, 0]);
     }
 
     /// Returns the sum modulo the group order.
     pub fn reduce(&self) -> PublicScalar {
-        let halves = self.0.as_chunks::<4>().0;
-        PublicScalar(multiply_montgomery(POWER_256, halves[0]))
-            + PublicScalar(multiply_montgomery(POWER_512, halves[1]))
+        // Horner's rule in radix 2^64, from the top three words, which are below ℓ.
+        let [lower @ .., a, b, c] = self.0;
+        let prepend_word = |[a, b, c, d]: Words, word: u64| reduce_product([word, a, b, c, d, 0]);
+        PublicScalar(lower.into_iter().rfold([a, b, c, 0], prepend_word))
     }
 }
 
@@ -177,24 +162,37 @@ fn subtract_modular(left: Words, right: Words) -> Words {
     add_words(difference, ORDER.map(|word| word & mask))
 }
 
-/// Returns `left · right / 2^(64·N)` modulo ℓ, for `left < ℓ` and any `right`.
-#[inline]
-fn multiply_montgomery<const N: usize>(left: Words, right: [u64; N]) -> Words {
-    // Invariant: `sum < 2ℓ`, so the fifth word of each intermediate value cannot overflow.
-    let mut sum = [0; 4];
-    for right_word in right {
-        let mut top = 0;
-        for (word, left_word) in sum.iter_mut().zip(left) {
-            (*word, top) = left_word.carrying_mul_add(right_word, *word, top);
-        }
-        let multiple = sum[0].wrapping_mul(MONTGOMERY_FACTOR);
+/// Returns `addend + words · factor`, which must be below 2^384.
+#[inline(always)]
+fn add_short_product(addend: [u64; 6], words: Words, factor: u128) -> [u64; 6] {
+    let mut product = [0; 6];
+    for (shift, factor_word) in split_words(factor).into_iter().enumerate() {
         let mut carry = 0;
-        for (word, order_word) in sum.iter_mut().zip(ORDER) {
-            (*word, carry) = order_word.carrying_mul_add(multiple, *word, carry);
+        for (index, word) in words.into_iter().enumerate() {
+            (product[shift + index], carry) =
+                word.carrying_mul_add(factor_word, product[shift + index], carry);
         }
-        sum = [sum[1], sum[2], sum[3], top + carry];
+        product[shift + 4] = carry;
     }
-    subtract_modular(sum, ORDER)
+    add_words(product, addend)
+}
+
+/// Returns two integers below ℓ whose difference is `product` modulo ℓ, for `product < 1.5 · 2^379`.
+///
+/// With ℓ = 2^252 + δ, `low + 2^252 · high ≡ low − δ · high`, and `δ < 1.31 · 2^124`.
+#[inline(always)]
+fn fold_product([a, b, c, d, e, f]: [u64; 6]) -> (Words, Words) {
+    debug_assert!(f < 3 << 58, "top word {f:#x} is too large to fold");
+    let high = (u128::from(f) << 64 | u128::from(e)) << 4 | u128::from(d >> 60);
+    let [folded @ .., _, _] = add_short_product([0; 6], [ORDER[0], ORDER[1], 0, 0], high);
+    ([a, b, c, d & (u64::MAX >> 4)], folded)
+}
+
+/// Returns `product` modulo ℓ, within the bound of [`fold_product`].
+#[inline(always)]
+fn reduce_product(product: [u64; 6]) -> Words {
+    let (low, folded) = fold_product(product);
+    subtract_modular(low, folded)
 }
 
 impl From<u128> for PublicScalar {
@@ -248,10 +246,14 @@ impl Mul for PublicScalar {
     type Output = Self;
 
     fn mul(self, other: Self) -> Self {
-        Self(multiply_montgomery(
-            multiply_montgomery(self.0, other.0),
-            POWER_512,
-        ))
+        let [a, b, c, d] = other.0.map(u128::from);
+        let (low, high) = (b << 64 | a, d << 64 | c);
+        // The low part is below 2^126, and the high part at most 2^126.
+        let high_part = high << (128 - SPLIT_BIT) | low >> SPLIT_BIT;
+        let low_part = low & ((1 << SPLIT_BIT) - 1);
+        let partial = reduce_product(add_short_product([0; 6], self.0, high_part));
+        let shifted = add_short_product([0; 6], partial, 1 << SPLIT_BIT);
+        Self(reduce_product(add_short_product(shifted, self.0, low_part)))
     }
 }
 

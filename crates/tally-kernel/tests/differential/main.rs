@@ -125,6 +125,32 @@ fn fingerprints_distinguish_small_multiples() {
     }
 }
 
+/// The operands are next to the bounds of the reduction: ℓ/2, ℓ, and the powers of two that split them.
+#[test]
+fn products_of_extreme_scalars_match_the_reference() {
+    let two = Scalar::from(2u8);
+    let powers = [0, 64, 125, 126, 127, 128, 192, 251, 252]
+        .map(|exponent| std::iter::repeat_n(two, exponent).product::<Scalar>());
+    let scalars: Vec<_> = (powers.into_iter().chain([two.invert()]))
+        .flat_map(|scalar| [scalar - Scalar::ONE, scalar, scalar + Scalar::ONE])
+        .flat_map(|scalar| [scalar, -scalar])
+        .collect();
+    let factors = [0, 1, u64::MAX.into(), 1 << 127, u128::MAX - 1, u128::MAX];
+    for &left in &scalars {
+        for &right in &scalars {
+            assert_eq!(
+                PublicScalar::from(left) * right.into(),
+                (left * right).into()
+            );
+        }
+        let products: Vec<_> = PublicScalar::from(left).multiply_each(&factors).collect();
+        assert_eq!(
+            products,
+            factors.map(|factor| (left * Scalar::from(factor)).into())
+        );
+    }
+}
+
 #[test]
 fn scalars_at_or_above_the_group_order_are_not_canonical() {
     let mut bytes = (-Scalar::ONE).to_bytes();
