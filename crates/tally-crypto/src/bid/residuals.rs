@@ -7,26 +7,16 @@ use tally_kernel::{PointBatch, Points, PublicScalar, Terms};
 /// Linear combinations of points, each of which should be the identity. All have the same number of
 /// terms, and all use `shared_points`, which a sum therefore needs only once.
 pub(super) struct Residuals<'a> {
-    shared_points: Points<'a>,
-    /// The coefficients of `shared_points` in each residual in turn.
-    pub(super) shared_scalars: Vec<PublicScalar>,
+    pub(super) shared_points: Points<'a>,
+    /// Returns the coefficients of `shared_points` in the sum of a range of residuals.
+    pub(super) sum_shared_scalars: &'a dyn Fn(Range<usize>) -> Vec<PublicScalar>,
     /// The other points of each residual, in two parts.
     pub(super) points: Vec<[Points<'a>; 2]>,
     /// The coefficient of each of `points`.
     pub(super) scalars: Vec<PublicScalar>,
 }
 
-impl<'a> Residuals<'a> {
-    /// The caller appends the scalars.
-    pub(super) fn new(shared_points: Points<'a>, points: Vec<[Points<'a>; 2]>) -> Self {
-        Self {
-            shared_scalars: Vec::with_capacity(points.len() * shared_points.len()),
-            scalars: Vec::with_capacity(points.as_flattened().iter().map(Points::len).sum()),
-            shared_points,
-            points,
-        }
-    }
-
+impl Residuals<'_> {
     /// Returns one point: the sum of all residuals.
     pub(super) fn sum_all(&self) -> PointBatch {
         match self.points.len() {
@@ -41,22 +31,12 @@ impl<'a> Residuals<'a> {
     }
 
     fn sum_ranges(&self, ranges: &[Range<usize>]) -> PointBatch {
-        let (width, shared_width) = (
-            self.scalars.len() / self.points.len(),
-            self.shared_points.len(),
-        );
-        let sum_shared_scalars = |range: &Range<usize>| {
-            let mut sums = vec![PublicScalar::ZERO; shared_width];
-            let scalars =
-                &self.shared_scalars[range.start * shared_width..range.end * shared_width];
-            for row in scalars.chunks(shared_width) {
-                sums.iter_mut()
-                    .zip(row)
-                    .for_each(|(sum, &scalar)| *sum += scalar);
-            }
-            sums
-        };
-        let shared_sums: Vec<_> = ranges.iter().map(sum_shared_scalars).collect();
+        let width = self.scalars.len() / self.points.len();
+        let shared_sums: Vec<_> = ranges
+            .iter()
+            .cloned()
+            .map(self.sum_shared_scalars)
+            .collect();
         let sums: Vec<_> = (ranges.iter().zip(&shared_sums))
             .map(|(range, shared_sums)| {
                 let mut terms = vec![Terms::new(self.shared_points.as_slice(), shared_sums)];

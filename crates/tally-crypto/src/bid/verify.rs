@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use rand_core::CryptoRng;
-use tally_kernel::{PointBatch, Points, PublicScalar, Terms};
+use tally_kernel::{PointBatch, Points, ProductSum, PublicScalar, Terms};
 
 use super::one_of_many::Responses;
 use super::residuals::Residuals;
@@ -162,39 +162,64 @@ impl Verifier<'_> {
     /// Removes the bids whose digit or ephemeral equation does not hold.
     fn check_commitment_equations(&self, bids: &mut Vec<ParsedBid>) {
         let [_, commitments, _] = self.list_offsets();
-        let points = self.slice_points(bids, [0..1, commitments]);
-        let mut residuals = Residuals::new(self.key.get_generators(), points);
+        let (mut generator_scalars, mut scalars) = (Vec::new(), Vec::new());
         for bid in bids.iter() {
             let equations = bid
                 .responses
                 .weigh_commitment_equations([bid.weights[0], bid.weights[1]]);
-            residuals.shared_scalars.extend(equations.generators);
-            residuals.scalars.extend(equations.points);
+            generator_scalars.push(equations.generators);
+            scalars.extend(equations.points);
         }
+        let sum_shared_scalars = |range: Range<usize>| {
+            let mut sums = vec![PublicScalar::ZERO; self.key.get_generators().len()];
+            for scalars in &generator_scalars[range] {
+                for (sum, &scalar) in sums.iter_mut().zip(scalars) {
+                    *sum += scalar;
+                }
+            }
+            sums
+        };
+        let residuals = Residuals {
+            shared_points: self.key.get_generators(),
+            sum_shared_scalars: &sum_shared_scalars,
+            points: self.slice_points(bids, [0..1, commitments]),
+            scalars,
+        };
         remove_bids(bids, &residuals.find_invalid(residuals.sum_all()));
     }
 
     /// Removes the bids whose element equation does not hold.
     fn check_element_equations(&self, bids: &mut Vec<ParsedBid>) {
         let [elements, _, commitments] = self.list_offsets();
-        let points = self.slice_points(bids, [elements, commitments]);
-        let mut residuals = Residuals::new(self.key.get_bases(), points);
-        let mut folded_scalars = Vec::new();
+        let mut scalars = Vec::with_capacity(bids.len() * (elements.len() + commitments.len()));
+        let mut equations = Vec::with_capacity(bids.len());
         for bid in bids.iter() {
             let value =
                 statement::evaluate_values(self.key.layout(), &bid.coefficients, &bid.responses);
             let equation = bid.responses.weigh_element_equation(value, bid.weights[2]);
-            residuals.shared_scalars.push(equation.base);
-            residuals
-                .shared_scalars
-                .extend(equation.key.multiply_each(&bid.coefficients));
-            residuals
-                .scalars
-                .extend(equation.element.multiply_each(&bid.coefficients));
-            residuals.scalars.extend(&equation.commitments);
-            folded_scalars.push(equation.element);
-            folded_scalars.extend(equation.commitments);
+            scalars.extend(equation.element.multiply_each(&bid.coefficients));
+            scalars.extend(&equation.commitments);
+            equations.push(equation);
         }
+        let sum_shared_scalars = |range: Range<usize>| {
+            let mut base_sum = PublicScalar::ZERO;
+            let mut key_sums = vec![ProductSum::default(); self.key.layout().element_count()];
+            for (bid, equation) in bids[range.clone()].iter().zip(&equations[range]) {
+                base_sum += equation.base;
+                for (sum, &coefficient) in key_sums.iter_mut().zip(&bid.coefficients) {
+                    sum.add_product(equation.key, coefficient);
+                }
+            }
+            std::iter::once(base_sum)
+                .chain(key_sums.iter().map(ProductSum::reduce))
+                .collect()
+        };
+        let mut residuals = Residuals {
+            shared_points: self.key.get_bases(),
+            sum_shared_scalars: &sum_shared_scalars,
+            points: self.slice_points(bids, [elements, commitments]),
+            scalars,
+        };
         let total = residuals.sum_all();
         if bids.len() > 1 && !total.get_identity_flags()[0] {
             // The search visits a bid several times, so first reduce its elements to one point.
@@ -202,9 +227,14 @@ impl Verifier<'_> {
             for (index, [elements, _]) in residuals.points.iter_mut().enumerate() {
                 *elements = folded.select([index]);
             }
-            residuals.scalars = folded_scalars;
+            residuals.scalars.clear();
+            for equation in &equations {
+                residuals.scalars.push(equation.element);
+                residuals.scalars.extend(&equation.commitments);
+            }
         }
-        remove_bids(bids, &residuals.find_invalid(total));
+        let invalid_indices = residuals.find_invalid(total);
+        remove_bids(bids, &invalid_indices);
     }
 
     /// Returns `Σ ρ_j·C_j` of each bid, whose `C_j` are the first part of its `points`.
