@@ -3,6 +3,8 @@
 use curve25519_dalek::Scalar;
 use zeroize::Zeroize;
 
+use crate::ParallelHasher;
+
 /// The running hash of a statement and the prover's messages. One that has absorbed a secret
 /// belongs in [`Zeroizing`](zeroize::Zeroizing), because the hasher buffers its last input.
 #[derive(Clone, Zeroize)]
@@ -39,5 +41,37 @@ impl Transcript {
         let mut digest = [0; 32];
         self.derive_stream(label).fill(&mut digest);
         digest
+    }
+}
+
+/// Several [`Transcript`]s of public data with the same steps, which are hashed in parallel.
+pub(crate) struct TranscriptBatch {
+    hasher: ParallelHasher,
+    messages: Vec<Vec<u8>>,
+}
+
+impl TranscriptBatch {
+    /// Starts `count` transcripts, each with room for `capacity` bytes.
+    pub(crate) fn new(domain: &'static str, count: usize, capacity: usize) -> Self {
+        Self {
+            hasher: ParallelHasher::new(domain),
+            messages: (0..count).map(|_| Vec::with_capacity(capacity)).collect(),
+        }
+    }
+
+    /// [`Transcript::append`] of `get_bytes(index)` to the transcript at each index.
+    pub(crate) fn append<'a>(&mut self, get_bytes: impl Fn(usize) -> &'a [u8]) -> &mut Self {
+        for (index, message) in self.messages.iter_mut().enumerate() {
+            let bytes = get_bytes(index);
+            message.extend_from_slice(&(bytes.len() as u64).to_le_bytes());
+            message.extend_from_slice(bytes);
+        }
+        self
+    }
+
+    /// [`Transcript::derive_stream`] of each transcript.
+    pub(crate) fn derive_streams(&mut self, label: &'static str) -> Vec<blake3::OutputReader> {
+        self.append(|_| label.as_bytes());
+        self.hasher.derive_streams(&self.messages)
     }
 }

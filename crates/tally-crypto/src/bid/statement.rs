@@ -7,10 +7,13 @@
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use tally_kernel::{ProductSum, PublicScalar, Terms};
 
-use super::one_of_many::Responses;
-use super::{BidLayout, EncryptionKey};
+use super::one_of_many::{CHALLENGE_LABEL, Responses};
+use super::{BidInput, BidLayout, EncryptionKey};
 use crate::Context;
-use crate::transcript::Transcript;
+use crate::transcript::{Transcript, TranscriptBatch};
+
+const DOMAIN: &str = "tally v1 bid proof";
+const COEFFICIENTS_LABEL: &str = "coefficients";
 
 /// Returns the transcript of a bid up to its proof, and the coefficients `ρ_j`.
 pub(super) fn derive_coefficients(
@@ -18,19 +21,47 @@ pub(super) fn derive_coefficients(
     context: &Context,
     ciphertext: &[u8],
 ) -> (Transcript, Vec<u128>) {
-    let mut transcript = Transcript::new("tally v1 bid proof");
+    let mut transcript = Transcript::new(DOMAIN);
     transcript
         .append(key.digest())
         .append(context)
         .append(ciphertext);
-    let mut encodings = vec![[0; 16]; key.layout().element_count()];
-    transcript
-        .derive_stream("coefficients")
-        .fill(encodings.as_flattened_mut());
-    (
-        transcript,
-        encodings.into_iter().map(u128::from_le_bytes).collect(),
-    )
+    let stream = transcript.derive_stream(COEFFICIENTS_LABEL);
+    (transcript, read_coefficients(key.layout(), stream))
+}
+
+/// Returns the coefficients `ρ_j` and the challenge of each of `bids`, whose lengths were checked.
+pub(super) fn derive_challenges(
+    key: &EncryptionKey,
+    bids: &[&BidInput<'_>],
+) -> impl Iterator<Item = (Vec<u128>, PublicScalar)> {
+    let layout = key.layout();
+    let proof_start = layout.ciphertext_size();
+    let commitments = proof_start..proof_start + layout.bid_shape().commitments_size();
+    let mut transcripts = TranscriptBatch::new(DOMAIN, bids.len(), layout.bid_size());
+    let coefficient_streams = transcripts
+        .append(|_| key.digest())
+        .append(|index| &bids[index].context)
+        .append(|index| &bids[index].bytes[..proof_start])
+        .derive_streams(COEFFICIENTS_LABEL);
+    let challenge_streams = transcripts
+        .append(|index| &bids[index].bytes[commitments.clone()])
+        .derive_streams(CHALLENGE_LABEL);
+    let streams = coefficient_streams.into_iter().zip(challenge_streams);
+    streams.map(move |(coefficient_stream, mut challenge_stream)| {
+        let mut wide = [0; 64];
+        challenge_stream.fill(&mut wide);
+        (
+            read_coefficients(layout, coefficient_stream),
+            PublicScalar::from_wide_bytes(&wide),
+        )
+    })
+}
+
+fn read_coefficients(layout: BidLayout, mut stream: blake3::OutputReader) -> Vec<u128> {
+    let mut encodings = vec![[0; 16]; layout.element_count()];
+    stream.fill(encodings.as_flattened_mut());
+    encodings.into_iter().map(u128::from_le_bytes).collect()
 }
 
 /// Returns `Σ ρ_j·H_j`.

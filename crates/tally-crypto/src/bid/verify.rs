@@ -16,7 +16,7 @@ use tally_kernel::{PointBatch, Points, ProductSum, PublicScalar, Terms};
 use super::one_of_many::Responses;
 use super::residuals::Residuals;
 use super::{EncryptionKey, FIELD_SIZE, statement};
-use crate::Context;
+use crate::{Context, ParallelHasher};
 
 /// Why a bid or a claim is refused. Every verifier reports the same reason for the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -90,14 +90,29 @@ pub fn verify_bids(
 
     let mut ciphertexts = vec![Err(BidError::Malformed); inputs.len()];
     let mut batches = [Vec::new(), Vec::new()];
-    for (row, &index) in candidates
-        .iter()
-        .enumerate()
-        .filter(|&(row, _)| is_canonical[row])
-    {
-        if let Some(bid) = ParsedBid::parse(key, &inputs[index], index, row * point_count, rng) {
-            ciphertexts[index] = Err(BidError::InvalidProof);
-            batches[usize::from(inputs[index].is_suspect)].push(bid);
+    let rows: Vec<usize> = (0..candidates.len())
+        .filter(|&row| is_canonical[row])
+        .collect();
+    for rows in rows.chunks(ParallelHasher::LANE_COUNT) {
+        let group: Vec<_> = rows.iter().map(|&row| &inputs[candidates[row]]).collect();
+        for (&row, (coefficients, challenge)) in
+            rows.iter().zip(statement::derive_challenges(key, &group))
+        {
+            let input_index = candidates[row];
+            let proof = &inputs[input_index].bytes[layout.ciphertext_size()..];
+            let Some(responses) =
+                Responses::parse_with_challenge(layout.bid_shape(), challenge, proof)
+            else {
+                continue;
+            };
+            ciphertexts[input_index] = Err(BidError::InvalidProof);
+            batches[usize::from(inputs[input_index].is_suspect)].push(ParsedBid {
+                input_index,
+                start: row * point_count,
+                coefficients,
+                responses,
+                weights: [(); 3].map(|()| sample_weight(rng)),
+            });
         }
     }
     let verifier = Verifier {
@@ -127,29 +142,6 @@ struct ParsedBid {
     responses: Responses,
     /// Of the digit, ephemeral and element equations.
     weights: [PublicScalar; 3],
-}
-
-impl ParsedBid {
-    /// Returns `None` if a scalar of the bid is not canonical.
-    fn parse(
-        key: &EncryptionKey,
-        input: &BidInput<'_>,
-        input_index: usize,
-        start: usize,
-        rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Option<Self> {
-        let (ciphertext, proof) = input.bytes.split_at(key.layout().ciphertext_size());
-        let (transcript, coefficients) =
-            statement::derive_coefficients(key, &input.context, ciphertext);
-        let responses = Responses::parse(key.layout().bid_shape(), transcript, proof)?;
-        Some(Self {
-            input_index,
-            start,
-            coefficients,
-            responses,
-            weights: [(); 3].map(|()| sample_weight(rng)),
-        })
-    }
 }
 
 struct Verifier<'a> {

@@ -25,6 +25,8 @@ use crate::transcript::Transcript;
 pub(super) use prover::{Witness, append_proof};
 pub(super) use verifier::Responses;
 
+pub(super) const CHALLENGE_LABEL: &str = "challenge";
+
 const MAX_DIGIT_COUNT: usize = 3;
 
 /// The largest sum of radices of any layout.
@@ -98,5 +100,7 @@ impl Shape {
 }
 
 fn derive_challenge(transcript: &mut Transcript, commitments: &[u8]) -> Scalar {
-    transcript.append(commitments).derive_scalar("challenge")
+    transcript
+        .append(commitments)
+        .derive_scalar(CHALLENGE_LABEL)
 }

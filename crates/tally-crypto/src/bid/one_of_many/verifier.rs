@@ -45,9 +45,17 @@ impl Responses {
         mut transcript: Transcript,
         proof: &[u8],
     ) -> Option<Self> {
-        let (commitments, scalars) = proof.split_at(shape.commitments_size());
-        let challenge = PublicScalar::from(derive_challenge(&mut transcript, commitments));
-        let mut encodings = scalars.as_chunks().0.iter();
+        let challenge = derive_challenge(&mut transcript, &proof[..shape.commitments_size()]);
+        Self::parse_with_challenge(shape, challenge.into(), proof)
+    }
+
+    /// Like [`Self::parse`], for a caller that has derived the `challenge` of `proof`.
+    pub(in crate::bid) fn parse_with_challenge(
+        shape: Shape,
+        challenge: PublicScalar,
+        proof: &[u8],
+    ) -> Option<Self> {
+        let mut encodings = proof[shape.commitments_size()..].as_chunks().0.iter();
         let mut read_scalar = || PublicScalar::from_canonical_bytes(encodings.next()?);
 
         let mut bits = Vec::with_capacity(shape.bit_count());
