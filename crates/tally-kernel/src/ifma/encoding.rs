@@ -30,10 +30,11 @@ pub(crate) fn decompress(cpu: Ifma, encodings: &[PointBytes]) -> (Rows<'static>,
         .chunks(chunk_length)
         .zip(rows.chunks_mut(chunk_length));
     for (chunk_index, (encodings, rows)) in chunks.enumerate() {
-        let valid_bits = if encodings.len() <= LANE_COUNT {
-            decompress_chunk::<1>(cpu, encodings, rows)
-        } else {
-            decompress_chunk::<INTERLEAVE>(cpu, encodings, rows)
+        let valid_bits = match encodings.len().div_ceil(LANE_COUNT) {
+            1 => decompress_chunk::<1>(cpu, encodings, rows),
+            2 => decompress_chunk::<2>(cpu, encodings, rows),
+            3 => decompress_chunk::<3>(cpu, encodings, rows),
+            _ => decompress_chunk::<INTERLEAVE>(cpu, encodings, rows),
         };
         let invalid_offsets = (0..encodings.len()).filter(|offset| valid_bits >> offset & 1 == 0);
         invalid_indices.extend(invalid_offsets.map(|offset| chunk_index * chunk_length + offset));

@@ -127,8 +127,11 @@ fn every_class_of_encoding_gets_the_verdict_of_the_specification() {
         }
         // An invalid encoding in any lane of any vector affects no other lane.
         for (&class, &encoding) in examples.iter().skip(1) {
-            for index in 0..41 {
-                let mut encodings = vec![examples[&Class::Valid]; 41];
+            for (length, index) in [33, 41, 49]
+                .into_iter()
+                .flat_map(|length| (0..length).map(move |index| (length, index)))
+            {
+                let mut encodings = vec![examples[&Class::Valid]; length];
                 encodings[index] = encoding;
                 let (points, invalid_indices) = backend.decompress_each(&encodings);
                 encodings[index] = [0; 32];
