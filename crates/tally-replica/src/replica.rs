@@ -378,7 +378,9 @@ impl Replica {
     fn update_deadline(&mut self) {
         self.sealing
             .update_deadline(&mut self.context, &self.peers, &self.ledger);
-        self.pool.set_timely_kind(self.sealing.timely_kind());
+        self.pool
+            .tracker
+            .set_timely_kind(self.sealing.timely_kind());
     }
 
     /// Execution, and this node's duties.

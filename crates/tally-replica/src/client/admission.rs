@@ -161,7 +161,7 @@ impl Admission {
             || self
                 .unsent_batches
                 .iter()
-                .any(|batch| pool.is_unannounced(context, &batch.id()))
+                .any(|batch| pool.tracker.is_unannounced(context, &batch.id()))
         {
             return;
         }

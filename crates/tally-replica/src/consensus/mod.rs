@@ -256,11 +256,11 @@ impl Consensus {
                 return Some(commit);
             }
             let view = engine.view();
-            let has_work = pool.has_orderable() || !waiting_proposals.is_empty();
+            let has_work = pool.tracker.has_orderable() || !waiting_proposals.is_empty();
             let is_available = |_: &u32, proposal: &mut Signed<BlockProposal>| {
                 let block = &proposal.statement.block;
                 // If 7 nodes voted for the block, an honest one found its batches available.
-                block.batches.iter().all(|id| pool.is_available(id))
+                block.batches.iter().all(|id| pool.tracker.is_available(id))
                     || environment.log.get_supporters(height, block.get_id()).len()
                         >= environment.context.committee().witness_threshold()
             };
@@ -286,7 +286,7 @@ impl Consensus {
                         parent: chain.last_id(),
                         author: environment.context.node,
                         unresponsive: peers.get_unresponsive(environment.context, height),
-                        batches: pool.get_orderable(),
+                        batches: pool.tracker.get_orderable(),
                     };
                     engine.propose(environment, block);
                 }

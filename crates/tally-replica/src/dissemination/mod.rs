@@ -12,43 +12,27 @@
 //!
 //! The link authenticates an acknowledgement, so its signature is checked only when it is relayed.
 
+mod acknowledger;
 mod congestion;
 mod fetch;
 mod quota;
+mod tracker;
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
+use self::acknowledger::Acknowledger;
 use self::fetch::Fetcher;
-use self::quota::{Account, Charge, Quotas};
+use self::quota::{Account, Quotas};
+use self::tracker::Tracker;
 use crate::context::{Context, WriteTicket};
 use crate::peers::Peers;
-use crate::{Acknowledgement, Action, Batch, BatchId, Block, Message, Write};
+use crate::{Acknowledgement, Action, Batch, BatchId, Message, Write};
 
-/// While the log is idle, batches synced within this time share one acknowledgement.
-const IDLE_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(15);
-/// While a block is being decided, acknowledgements leave with this node's votes, or after this
-/// time. The next leader cannot use them before it has the precommits anyway.
-const BUSY_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(100);
 const CONGESTED_LATENESS: Duration = Duration::from_millis(300);
-const REPEAT_INTERVAL: Duration = Duration::from_millis(500);
-
-/// A batch that is not ordered yet.
-#[derive(Default)]
-struct Unordered {
-    first_seen: Duration,
-    /// Whether a peer named it in time. Its content was then fixed, however late it arrives.
-    is_announced: bool,
-    acknowledgers: NodeSet,
-    /// One message per acknowledger.
-    acknowledgements: Vec<Arc<Signed<Acknowledgement>>>,
-    charge: Option<Charge>,
-    /// The key in [`Pool::orderable`].
-    orderable_key: Option<(bool, u64)>,
-}
 
 /// A batch whose write has been synced, and the node that sent it.
 pub(crate) struct SyncedBatch {
@@ -61,20 +45,11 @@ pub(crate) struct Pool {
     stored: HashMap<BatchId, WriteTicket>,
     unsynced: VecDeque<(WriteTicket, SyncedBatch)>,
     unsynced_bytes: usize,
-    unordered: BTreeMap<BatchId, Unordered>,
-    /// The unordered batches with a quorum of acknowledgements: records first, then oldest first.
-    orderable: BTreeMap<(bool, u64), BatchId>,
-    orderable_count: u64,
-    ordered: HashSet<BatchId>,
+    pub tracker: Tracker,
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
-    /// The kind of items that is in time if it arrives now.
-    timely_kind: Option<ItemKind>,
-    closed_kinds: Vec<ItemKind>,
     last_timely_sync: Duration,
-    unacknowledged: Vec<BatchId>,
-    last_acknowledgement: Duration,
-    next_repeat: Duration,
+    acknowledger: Acknowledger,
     quotas: Quotas,
     fetcher: Fetcher,
 }
@@ -82,61 +57,23 @@ pub(crate) struct Pool {
 impl Pool {
     /// Starts with the batches on disk. Those that stay unordered are acknowledged again.
     pub fn new(stored: &[BatchId]) -> Self {
-        Self {
-            stored: stored
-                .iter()
-                .map(|id| (*id, WriteTicket::default()))
-                .collect(),
-            unacknowledged: stored.to_vec(),
-            ..Self::default()
+        let mut pool = Self::default();
+        for id in stored {
+            pool.stored.insert(*id, WriteTicket::default());
+            pool.acknowledger.add_synced(*id);
         }
-    }
-
-    pub fn set_timely_kind(&mut self, kind: Option<ItemKind>) {
-        self.timely_kind = kind;
+        pool
     }
 
     /// Forgets the unordered batches of `kind`, which can no longer count.
     pub fn close(&mut self, kind: ItemKind) {
-        self.closed_kinds.push(kind);
-        let ids: Vec<_> = self
-            .unordered
-            .keys()
-            .filter(|id| id.kind == Some(kind))
-            .copied()
-            .collect();
-        ids.iter().for_each(|id| self.remove_unordered(id));
-    }
-
-    fn is_closed(&self, id: &BatchId) -> bool {
-        id.kind
-            .is_some_and(|kind| self.closed_kinds.contains(&kind))
-    }
-
-    /// Returns whether acknowledgements for `id` no longer matter.
-    pub fn is_settled(&self, id: &BatchId) -> bool {
-        self.ordered.contains(id) || self.is_closed(id)
-    }
-
-    fn is_timely(&self, id: &BatchId) -> bool {
-        let is_announced = || {
-            self.unordered
-                .get(id)
-                .is_some_and(|entry| entry.is_announced)
-        };
-        !self.is_settled(id) && (id.kind.is_none() || id.kind == self.timely_kind || is_announced())
-    }
-
-    fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
-        self.unordered
-            .get(id)
-            .map(|entry| entry.acknowledgers)
-            .unwrap_or_default()
+        for id in self.tracker.close(kind) {
+            self.quotas.release(&id);
+        }
     }
 
     fn is_required_or_witnessed(&self, context: &Context, id: &BatchId) -> bool {
-        self.required.contains(id)
-            || self.get_acknowledgers(id).len() >= context.committee().witness_threshold()
+        self.required.contains(id) || self.tracker.is_witnessed(context, id)
     }
 
     /// When this node last synced an unordered batch of submissions that was in time.
@@ -172,11 +109,6 @@ impl Pool {
         Some(batch)
     }
 
-    /// Returns whether this node has yet to send its first acknowledgement of `id`.
-    pub fn is_unannounced(&self, context: &Context, id: &BatchId) -> bool {
-        !self.is_settled(id) && !self.get_acknowledgers(id).contains(context.node)
-    }
-
     /// Signs and publishes a record of this node.
     pub fn publish_record(&mut self, context: &mut Context, body: RecordBody) {
         let record = context.sign(Record {
@@ -195,7 +127,7 @@ impl Pool {
             return;
         }
         let is_admissible = self.is_required_or_witnessed(context, &id)
-            || self.is_timely(&id) && self.quotas.has_capacity(limits, account);
+            || self.tracker.is_timely(&id) && self.quotas.has_capacity(limits, account);
         let is_authentic = |record: &Arc<Signed<Record>>| {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };
@@ -212,10 +144,9 @@ impl Pool {
         batch: Arc<Batch>,
     ) {
         let id = batch.id();
-        if !self.is_settled(&id) && !self.is_required_or_witnessed(context, &id) {
-            let charge = self.quotas.charge_batch(account, &batch);
-            let previous = self.get_unordered(context, id).charge.replace(charge);
-            self.quotas.release(previous);
+        if !self.tracker.is_settled(&id) && !self.is_required_or_witnessed(context, &id) {
+            self.quotas.charge_batch(account, &batch);
+            self.tracker.insert(context, id);
         }
         let ticket = context.write(Write::Batch(batch.clone()));
         self.required.remove(&id);
@@ -225,21 +156,6 @@ impl Pool {
             .push_back((ticket, SyncedBatch { batch, sender }));
     }
 
-    fn get_unordered(&mut self, context: &Context, id: BatchId) -> &mut Unordered {
-        let first_seen = context.now.monotonic;
-        self.unordered.entry(id).or_insert_with(|| Unordered {
-            first_seen,
-            ..Unordered::default()
-        })
-    }
-
-    fn remove_unordered(&mut self, id: &BatchId) {
-        if let Some(entry) = self.unordered.remove(id) {
-            self.quotas.release(entry.charge);
-            entry.orderable_key.map(|key| self.orderable.remove(&key));
-        }
-    }
-
     /// Returns the next batch whose write has been synced.
     pub fn take_synced(&mut self, context: &Context) -> Option<SyncedBatch> {
         let (_, synced) = self
@@ -247,10 +163,10 @@ impl Pool {
             .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
         self.unsynced_bytes -= synced.batch.bytes().len();
         let id = synced.batch.id();
-        if id.kind.is_some() && self.is_timely(&id) {
+        if id.kind.is_some() && self.tracker.is_timely(&id) {
             self.last_timely_sync = context.now.monotonic;
         }
-        self.unacknowledged.push(id);
+        self.acknowledger.add_synced(id);
         Some(synced)
     }
 
@@ -270,11 +186,11 @@ impl Pool {
         }
 
         for id in batches {
-            if self.is_settled(id) {
+            if self.tracker.is_settled(id) {
                 continue;
             }
             if !self.stored.contains_key(id) {
-                if !self.get_acknowledgers(id).contains(message.signer)
+                if !self.tracker.get_acknowledgers(id).contains(message.signer)
                     && let Some(displaced) = self.quotas.add_unknown_batch(message.signer, *id)
                 {
                     self.forget_acknowledgement(context, message.signer, &displaced);
@@ -289,20 +205,10 @@ impl Pool {
     fn forget_acknowledgement(&mut self, context: &Context, node: NodeId, id: &BatchId) {
         if !self.stored.contains_key(id)
             && !self.is_required_or_witnessed(context, id)
-            && let Some(entry) = self.unordered.get_mut(id)
+            && self.tracker.forget_acknowledgement(node, id)
         {
-            entry.acknowledgers.remove(node);
-            entry
-                .acknowledgements
-                .retain(|message| message.signer != node);
-            if entry.acknowledgers.is_empty() {
-                // After the expiry, a repeated acknowledgement cannot restore `is_announced`. No
-                // entry gains it then either, so the number that is kept stays bounded.
-                if !entry.is_announced || id.kind == self.timely_kind {
-                    self.remove_unordered(id);
-                }
-                self.fetcher.cancel(id);
-            }
+            self.quotas.release(id);
+            self.fetcher.cancel(id);
         }
     }
 
@@ -312,24 +218,9 @@ impl Pool {
         id: BatchId,
         message: &Arc<Signed<Acknowledgement>>,
     ) {
-        let next_key = (id.kind.is_some(), self.orderable_count);
-        let is_timely = id.kind.is_some() && id.kind == self.timely_kind;
-        let entry = self.get_unordered(context, id);
-        entry.is_announced |= is_timely;
-        if !entry.acknowledgers.insert(message.signer) {
-            return;
+        if self.tracker.count_acknowledgement(context, id, message) {
+            self.quotas.release(&id);
         }
-        entry.acknowledgements.push(message.clone());
-        let count = entry.acknowledgers.len();
-        let charge = entry
-            .charge
-            .take_if(|_| count >= context.committee().witness_threshold());
-        if count == context.committee().threshold() {
-            entry.orderable_key = Some(next_key);
-            self.orderable.insert(next_key, id);
-            self.orderable_count += 1;
-        }
-        self.quotas.release(charge);
     }
 
     pub fn handle_fetch(&mut self, context: &mut Context, peer: NodeId, ids: &[BatchId]) {
@@ -371,15 +262,15 @@ impl Pool {
     /// Takes responsibility for another node's batch by sending it to the live peers that have not
     /// acknowledged it. Returns `false` if it is unordered and this node no longer has it.
     pub fn adopt(&self, context: &mut Context, peers: &Peers, id: &BatchId) -> bool {
-        let to = peers.live().difference(self.get_acknowledgers(id));
-        self.is_settled(id)
+        let to = peers.live().difference(self.tracker.get_acknowledgers(id));
+        self.tracker.is_settled(id)
             || self.stored.contains_key(id) && (to.is_empty() || self.send_batch(context, to, id))
     }
 
     /// Marks `id` as ordered, and returns whether this is its first occurrence in the log.
     pub fn mark_ordered(&mut self, id: BatchId) -> bool {
-        self.remove_unordered(&id);
-        self.ordered.insert(id)
+        self.quotas.release(&id);
+        self.tracker.mark_ordered(id)
     }
 
     /// Fetches `id` from any peer unless it is stored.
@@ -403,60 +294,11 @@ impl Pool {
         }
     }
 
-    pub fn has_orderable(&self) -> bool {
-        !self.orderable.is_empty()
-    }
-
-    /// Returns the content of the next block.
-    pub fn get_orderable(&self) -> Vec<BatchId> {
-        self.orderable
-            .values()
-            .take(Block::MAX_BATCHES)
-            .copied()
-            .collect()
-    }
-
-    /// Returns whether a block may name `id`: it has a quorum, or the log will ignore it.
-    pub fn is_available(&self, id: &BatchId) -> bool {
-        self.unordered
-            .get(id)
-            .is_some_and(|entry| entry.orderable_key.is_some())
-            || self.is_settled(id)
-    }
-
     /// Returns the stored, unordered batches of `kind` for which this node can show 7 valid
     /// signatures. Only those can it get ordered whatever the other nodes have seen.
     pub fn find_witnessed(&self, context: &Context, kind: ItemKind) -> Vec<BatchId> {
-        let committee = context.committee();
-        let mut verdicts = HashMap::new();
-        let mut is_witnessed = |entry: &Unordered| {
-            let valid = entry.acknowledgements.iter().filter(|message| {
-                *verdicts
-                    .entry(Arc::as_ptr(message))
-                    .or_insert_with(|| message.verify(committee).is_ok())
-            });
-            valid.take(committee.witness_threshold()).count() == committee.witness_threshold()
-        };
-        let entries = self.unordered.iter();
-        entries
-            .filter(|(id, entry)| {
-                id.kind == Some(kind) && self.stored.contains_key(id) && is_witnessed(entry)
-            })
-            .map(|(id, _)| *id)
-            .collect()
-    }
-
-    /// Relays the acknowledgements of `ids` to the live peers that have not acknowledged them.
-    pub fn relay_acknowledgements(&self, context: &mut Context, peers: &Peers, ids: &[BatchId]) {
-        let mut relayed = HashSet::new();
-        for entry in ids.iter().filter_map(|id| self.unordered.get(id)) {
-            let lacking = peers.live().difference(entry.acknowledgers);
-            for message in &entry.acknowledgements {
-                let is_new = |peer: &NodeId| relayed.insert((*peer, Arc::as_ptr(message)));
-                let to: NodeSet = lacking.iter().filter(is_new).collect();
-                context.send(to, Message::Acknowledge(message.clone()));
-            }
-        }
+        let is_held = |id: &BatchId| id.kind == Some(kind) && self.stored.contains_key(id);
+        self.tracker.find_provably_witnessed(context, is_held)
     }
 
     /// Sends the acknowledgements that are due. `reconnected` are the peers that were silent until now.
@@ -466,42 +308,13 @@ impl Pool {
         peers: &Peers,
         reconnected: NodeSet,
     ) {
-        let interval = if self.has_orderable() {
-            BUSY_ACKNOWLEDGEMENT_INTERVAL
-        } else {
-            IDLE_ACKNOWLEDGEMENT_INTERVAL
-        };
-        if !self.unacknowledged.is_empty()
-            && (context.is_sending_vote() || context.is_due(self.last_acknowledgement + interval))
+        let ids = self.acknowledger.take_new(context, &self.tracker);
+        self.acknowledge(context, context.peers(), &ids);
+        if let Some((to, ids)) =
+            self.acknowledger
+                .take_repeats(context, peers, &self.tracker, reconnected)
         {
-            self.last_acknowledgement = context.now.monotonic;
-            let mut ids = std::mem::take(&mut self.unacknowledged);
-            ids.retain(|id| !self.is_settled(id));
-            self.acknowledge(context, context.peers(), &ids);
-        }
-        let is_repeat_due = !self.unordered.is_empty() && context.is_due(self.next_repeat);
-        if is_repeat_due || !reconnected.is_empty() {
-            let (to, min_age) = if is_repeat_due {
-                (peers.live(), REPEAT_INTERVAL)
-            } else {
-                (reconnected, Duration::ZERO)
-            };
-            let is_waiting = |entry: &Unordered| {
-                entry.acknowledgers.contains(context.node)
-                    && entry.first_seen + min_age <= context.now.monotonic
-            };
-            let ids: Vec<_> = self
-                .unordered
-                .iter()
-                .filter(|(_, entry)| is_waiting(entry))
-                .map(|(id, _)| *id)
-                .collect();
             self.acknowledge(context, to, &ids);
-            if is_repeat_due {
-                // A long stall leaves many batches unordered; this bounds the bandwidth of repeats.
-                let backoff = Duration::from_micros(200) * ids.len() as u32;
-                self.next_repeat = context.schedule(REPEAT_INTERVAL + backoff);
-            }
         }
     }
 
@@ -509,18 +322,17 @@ impl Pool {
     pub fn fetch_missing(&mut self, context: &mut Context, peers: &Peers) {
         if self.unsynced_bytes < context.limits().max_unsynced_bytes / 2 {
             let mut fetcher = std::mem::take(&mut self.fetcher);
-            let (all_peers, witness_threshold) =
-                (context.peers(), context.committee().witness_threshold());
+            let all_peers = context.peers();
+            let witness_threshold = context.committee().witness_threshold();
             fetcher.advance(context, peers, |id| {
                 if self.required.contains(id) {
                     return Some(all_peers);
                 }
-                let holders = self
-                    .unordered
-                    .get(id)
-                    .filter(|_| !self.stored.contains_key(id))?
-                    .acknowledgers;
-                (self.is_timely(id) || holders.len() >= witness_threshold).then_some(holders)
+                let holders = self.tracker.get_acknowledgers(id);
+                let is_needed = !self.stored.contains_key(id)
+                    && !holders.is_empty()
+                    && (self.tracker.is_timely(id) || holders.len() >= witness_threshold);
+                is_needed.then_some(holders)
             });
             self.fetcher = fetcher;
         }

@@ -1,6 +1,6 @@
 //! Bounds on what one node can make another store or remember before 7 nodes acknowledge it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use tally_protocol::NodeId;
 
@@ -36,8 +36,8 @@ impl Account {
     }
 }
 
-/// What one batch costs, until it is passed to [`Quotas::release`].
-pub(super) struct Charge {
+/// What one batch costs until [`Quotas::release`].
+struct Charge {
     account: Account,
     amount: usize,
 }
@@ -52,6 +52,7 @@ struct Usage {
 #[derive(Default)]
 pub(super) struct Quotas {
     usages: BTreeMap<Account, Usage>,
+    charges: HashMap<BatchId, Charge>,
     unknown_batches: BTreeMap<NodeId, VecDeque<BatchId>>,
 }
 
@@ -65,14 +66,15 @@ impl Quotas {
                 || !matches!(account, Account::Records(_)))
     }
 
-    pub fn charge_batch(&mut self, account: Account, batch: &Batch) -> Charge {
+    pub fn charge_batch(&mut self, account: Account, batch: &Batch) {
+        self.release(&batch.id());
         let min_amount = MIN_ENTRY_SIZE * batch.items().count().max(1);
         let amount = batch.bytes().len().max(min_amount);
         let usage = self.usages.entry(account).or_default();
         usage.unwitnessed_bytes += amount;
         usage.total_bytes += amount as u64;
         usage.batch_count += 1;
-        Charge { account, amount }
+        self.charges.insert(batch.id(), Charge { account, amount });
     }
 
     /// Notes that `node` acknowledged a batch that is not stored here, and returns the one that this
@@ -86,8 +88,9 @@ impl Quotas {
         displaced
     }
 
-    pub fn release(&mut self, charge: Option<Charge>) {
-        if let Some(Charge { account, amount }) = charge {
+    /// Stops counting batch `id` as unwitnessed.
+    pub fn release(&mut self, id: &BatchId) {
+        if let Some(Charge { account, amount }) = self.charges.remove(id) {
             self.usages.entry(account).or_default().unwitnessed_bytes -= amount;
         }
     }
@@ -117,8 +120,8 @@ mod tests {
         let (mut quotas, batch) = (Quotas::default(), create_batch(100));
         let [sent, fetched] =
             [false, true].map(|is_fetched| Account::select(&batch, NodeId(2), is_fetched));
-        let charge = quotas.charge_batch(fetched, &batch);
-        quotas.release(Some(charge));
+        quotas.charge_batch(fetched, &batch);
+        quotas.release(&batch.id());
         assert!(!quotas.has_capacity(&limits, fetched));
         assert!(quotas.has_capacity(&limits, sent));
     }

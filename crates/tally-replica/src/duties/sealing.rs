@@ -124,7 +124,7 @@ impl Sealing {
         else {
             return;
         };
-        while unordered.pop_if(|id| pool.is_settled(id)).is_some() {}
+        while unordered.pop_if(|id| pool.tracker.is_settled(id)).is_some() {}
         if unordered.is_empty() {
             self.state = State::Sealed;
             pool.publish_record(
@@ -136,7 +136,8 @@ impl Sealing {
             );
         } else if context.is_due(*next_relay) {
             *next_relay = context.schedule(RELAY_INTERVAL);
-            pool.relay_acknowledgements(context, peers, unordered);
+            pool.tracker
+                .relay_acknowledgements(context, peers, unordered);
         }
     }
 }
