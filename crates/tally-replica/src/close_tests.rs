@@ -1,13 +1,9 @@
 //! Which batches are in time. These tests set the ledger's deadline, which takes a whole key
 //! generation through the public interface.
 
-#[allow(dead_code, clippy::expect_used)]
-#[path = "../tests/replica/harness.rs"]
-mod harness;
-
 use tally_protocol::{ItemKind, Timestamp};
 
-use self::harness::Harness;
+use crate::harness::Harness;
 use crate::ledger::Stage;
 use crate::{Deadline, Limits, Message, StoredState};
 

@@ -6,6 +6,7 @@
 //! | Module | What it does |
 //! |---|---|
 //! | `client` | Admits a submission into a [`Batch`], and later returns its receipts |
+//! | `overload` | Sends the batch, through a window if the links are full near a deadline |
 //! | `dissemination` | Gets the batch onto every disk, and counts acknowledgements |
 //! | `consensus` | Orders the batch's id in a [`Block`] |
 //! | `ledger` | Applies the log's records, and decides whether the block is before the close |
@@ -24,10 +25,15 @@ mod context;
 mod dissemination;
 mod duties;
 mod execution;
+#[cfg(test)]
+#[allow(dead_code, clippy::expect_used)]
+#[path = "../tests/replica/harness.rs"]
+mod harness;
 mod host;
 mod job;
 mod ledger;
 mod message;
+mod overload;
 mod peers;
 mod replica;
 mod status;

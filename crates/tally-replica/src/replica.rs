@@ -14,11 +14,12 @@ use tally_protocol::{
 use crate::client::{self, Clients};
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::dissemination::{Pool, SyncedBatch};
+use crate::dissemination::{FETCH_WINDOW, Pool, SyncedBatch};
 use crate::duties::{Approval, Conclusion, Decryption, Participant, Repair, Sealing, Secrets};
 use crate::execution::Execution;
 use crate::job::Output;
 use crate::ledger::Ledger;
+use crate::overload::Overload;
 use crate::peers::{OwnState, Peers};
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
@@ -27,8 +28,6 @@ use crate::{
 
 /// The number of stored records that one job reads at a start.
 const RECORDS_PER_JOB: usize = 16;
-/// The queued items, a few hundred milliseconds of work, beyond which a node is overloaded.
-const MAX_BACKLOG_PER_WORKER: usize = 1500;
 
 /// One node's state machine for one round.
 ///
@@ -44,6 +43,7 @@ pub struct Replica {
     pub(crate) ledger: Ledger,
     pub(crate) execution: Execution,
     clients: Clients,
+    pub(crate) overload: Overload,
 
     secrets: Secrets,
     pub(crate) approval: Approval,
@@ -96,6 +96,7 @@ impl Replica {
             ledger: Ledger::default(),
             execution,
             clients: Clients::default(),
+            overload: Overload::default(),
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
@@ -208,7 +209,11 @@ impl Replica {
                 self.pool
                     .handle_acknowledgement(&mut self.context, peer, &message);
             }
-            Message::Fetch(ids) => pool.handle_fetch(context, peer, &ids),
+            Message::Fetch(mut ids) => {
+                ids.truncate(FETCH_WINDOW);
+                ids.retain(|id| !self.overload.is_delayed(id));
+                pool.handle_fetch(context, peer, &ids);
+            }
             Message::Missing(ids) => pool.handle_missing(peer, &ids),
             Message::Suspects(id, suspects) => execution.handle_suspects(peer, id, suspects),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
@@ -295,7 +300,7 @@ impl Replica {
             let reconnected = self.peers.update_liveness(&self.context);
             self.take_stored_batches();
             self.advance_log(reconnected);
-
+            self.publish_batches();
             self.advance_round();
             self.serve_clients(Clients::advance);
             let state = OwnState {
@@ -383,6 +388,16 @@ impl Replica {
             .set_timely_kind(self.sealing.timely_kind());
     }
 
+    fn publish_batches(&mut self) {
+        while let Some(batch) = self.clients.take_due_batch(&mut self.context) {
+            self.overload
+                .publish(&mut self.context, &mut self.pool, batch);
+        }
+        let cutoff = self.sealing.get_cutoff(&self.context);
+        self.overload
+            .advance(&mut self.context, &self.pool, &self.peers, cutoff);
+    }
+
     /// Execution, and this node's duties.
     fn advance_round(&mut self) {
         let Self {
@@ -403,12 +418,12 @@ impl Replica {
             &ledger.key_generation.keys,
             ledger.is_cancelled(),
         ) {
-            // A late receipt is harmless, and a late batch is not. Thread priorities cannot settle
-            // this, since most of the cost of receiving is outside this process.
-
-            let may_verify =
-                !(self.sealing.is_deadline_near(context) && pool.is_congested(context));
-            execution.advance(context, round, decryption.result.as_ref(), may_verify);
+            execution.advance(
+                context,
+                round,
+                decryption.result.as_ref(),
+                self.overload.may_verify(),
+            );
             if self.is_ready && decryption.result.is_none() {
                 decryption
                     .sharing
@@ -449,11 +464,6 @@ impl Replica {
     }
 
     fn serve_clients(&mut self, serve: impl FnOnce(&mut Clients, &mut client::Environment)) {
-        // A backlog shows an overload sooner than the links do, and has delayed the receipts anyway.
-        let has_backlog =
-            self.execution.backlog() > MAX_BACKLOG_PER_WORKER * self.context.worker_count();
-        let is_overloaded = self.sealing.is_deadline_near(&self.context)
-            && (has_backlog || self.pool.is_congested(&self.context));
         let environment = &mut client::Environment {
             context: &mut self.context,
             pool: &mut self.pool,
@@ -463,7 +473,6 @@ impl Replica {
             checkpoints: &self.checkpoints,
             is_ready: self.is_ready,
             timely_kind: self.sealing.timely_kind(),
-            is_overloaded,
         };
         serve(&mut self.clients, environment);
     }

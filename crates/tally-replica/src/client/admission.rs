@@ -1,37 +1,22 @@
-//! Turns clients' submissions into batches.
+//! Records what this node has admitted, so that it broadcasts a submission once and keeps to quotas.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::{HashMap, HashSet};
 
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
 
+use super::batcher::Batcher;
 use crate::context::Context;
 use crate::dissemination::Pool;
 use crate::peers::Peers;
-use crate::{Batch, BatchId, Message};
+use crate::{Batch, BatchId};
 
-/// Submissions that arrive within this time of the last batch share the next one.
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// A batch with this many items leaves at once, so that none is large enough to block a link.
-const FULL_BATCH_ITEMS: usize = 128;
-const FULL_BATCH_BYTES: usize = 512 << 10;
-/// How long the ids of held batches travel alone, so that no node's batches delay another's ids.
-const ANNOUNCEMENT_LEAD: Duration = Duration::from_millis(150);
 /// A resend and a duplicate or two on every lane stay within a carrier's quota.
 const ITEMS_PER_LANE: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Admission {
-    buffer: VecDeque<Submission>,
-    buffered_items: usize,
-    buffered_bytes: usize,
-    was_holding: bool,
-    /// Held batches that are stored and not yet sent, and when to send them.
-    unsent_batches: Vec<Arc<Batch>>,
-    send_time: Option<Duration>,
-    next_batch: Duration,
+    pub batcher: Batcher,
     /// The batch of each submission that is stored here, from any entry node.
     batches: HashMap<Digest, BatchId>,
     /// The submissions and items that this node has taken responsibility for.
@@ -127,74 +112,6 @@ impl Admission {
         {
             return;
         }
-        self.buffered_items += submission.items().len();
-        self.buffered_bytes += submission.bytes().len();
-        self.buffer.push_back(submission);
+        self.batcher.push(submission);
     }
-
-    /// Publishes the batches that are due. With `should_hold`, they wait while there is room.
-    pub fn advance(&mut self, context: &mut Context, pool: &mut Pool, should_hold: bool) {
-        let is_holding =
-            should_hold && self.buffered_bytes < context.limits().max_unwitnessed_bytes / 2;
-        let has_released = std::mem::replace(&mut self.was_holding, is_holding) && !is_holding;
-        // Seconds of traffic from every node at once can delay anything behind it, so the ids go first.
-        while has_released && !self.buffer.is_empty() {
-            let batch = self.take_batch(context);
-            self.unsent_batches.extend(pool.store_own(context, batch));
-            self.send_time = None;
-        }
-        self.send_announced(context, pool);
-        if is_holding {
-            return;
-        }
-        while !self.buffer.is_empty()
-            && (is_full(self.buffered_items, self.buffered_bytes)
-                || context.is_due(self.next_batch))
-        {
-            let batch = self.take_batch(context);
-            pool.publish(context, batch);
-        }
-    }
-
-    fn send_announced(&mut self, context: &mut Context, pool: &Pool) {
-        if self.unsent_batches.is_empty()
-            || self
-                .unsent_batches
-                .iter()
-                .any(|batch| pool.tracker.is_unannounced(context, &batch.id()))
-        {
-            return;
-        }
-        if context.is_due(
-            *self
-                .send_time
-                .get_or_insert(context.now.monotonic + ANNOUNCEMENT_LEAD),
-        ) {
-            self.unsent_batches
-                .drain(..)
-                .for_each(|batch| context.broadcast(Message::Batch(batch)));
-        }
-    }
-
-    fn take_batch(&mut self, context: &Context) -> Batch {
-        let kind = self.buffer[0].header().kind;
-        let (mut submissions, mut item_count, mut byte_count) = (Vec::new(), 0, 0);
-        while !is_full(item_count, byte_count)
-            && let Some(submission) = self
-                .buffer
-                .pop_front_if(|submission| submission.header().kind == kind)
-        {
-            item_count += submission.items().len();
-            byte_count += submission.bytes().len();
-            submissions.push(submission);
-        }
-        self.buffered_items -= item_count;
-        self.buffered_bytes -= byte_count;
-        self.next_batch = context.now.monotonic + BATCH_INTERVAL;
-        Batch::from_submissions(kind, submissions)
-    }
-}
-
-fn is_full(item_count: usize, byte_count: usize) -> bool {
-    item_count >= FULL_BATCH_ITEMS || byte_count >= FULL_BATCH_BYTES
 }

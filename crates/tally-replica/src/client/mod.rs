@@ -4,6 +4,7 @@
 //! because until then the same bytes may be on their way through another node.
 
 mod admission;
+mod batcher;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tally_protocol::{
 };
 
 use self::admission::Admission;
+
 use crate::context::Context;
 use crate::dissemination::Pool;
 use crate::execution::Execution;
@@ -34,8 +36,6 @@ pub(crate) struct Environment<'a> {
     pub is_ready: bool,
     /// The kind of items whose grace period is not over.
     pub timely_kind: Option<ItemKind>,
-    /// Whether the node is behind while a deadline is near.
-    pub is_overloaded: bool,
 }
 
 struct Waiter {
@@ -59,6 +59,11 @@ impl Clients {
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
     pub fn index_batch(&mut self, batch: &Batch) {
         self.admission.index_batch(batch);
+    }
+
+    /// Returns the next batch of admitted submissions, once it is due.
+    pub fn take_due_batch(&mut self, context: &mut Context) -> Option<Batch> {
+        self.admission.batcher.take_due_batch(context)
     }
 
     pub fn handle_request(
@@ -256,21 +261,6 @@ impl Clients {
     }
 
     pub fn advance(&mut self, environment: &mut Environment) {
-        // Clients' uploads must arrive by the deadline, but a batch only has to be named soon after
-        // it. So overloaded nodes keep their batches to themselves until then.
-        let Environment {
-            context,
-            pool,
-            ledger,
-            is_overloaded,
-            ..
-        } = environment;
-        let remaining_ms = ledger.deadline().map_or(0, |deadline| {
-            deadline.time.0.saturating_sub(context.now.wall.0)
-        });
-        let should_hold = *is_overloaded
-            && !context.is_due(context.now.monotonic + Duration::from_millis(remaining_ms));
-        self.admission.advance(context, pool, should_hold);
         let Environment {
             execution, ledger, ..
         } = environment;

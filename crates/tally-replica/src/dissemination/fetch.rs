@@ -11,7 +11,7 @@ use crate::peers::Peers;
 use crate::{BatchId, Message};
 
 /// The number of batches that are requested from one peer at a time.
-pub(super) const WINDOW: usize = 16;
+pub(crate) const WINDOW: usize = 16;
 /// How long a batch may trail its first acknowledgement, besides two round trips.
 const FETCH_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -67,6 +67,11 @@ impl Fetcher {
         if let Some(time) = self.expected_times.remove(id) {
             self.expected.remove(&(time, *id));
         }
+        self.cancel_request(id);
+    }
+
+    /// Like [`Self::cancel`], but only if `id` is already overdue.
+    pub fn cancel_request(&mut self, id: &BatchId) {
         if self
             .needed
             .get(id)

@@ -26,13 +26,12 @@ use tally_protocol::{ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use self::acknowledger::Acknowledger;
 use self::fetch::Fetcher;
+pub(crate) use self::fetch::WINDOW as FETCH_WINDOW;
 use self::quota::{Account, Quotas};
 use self::tracker::Tracker;
 use crate::context::{Context, WriteTicket};
 use crate::peers::Peers;
 use crate::{Acknowledgement, Action, Batch, BatchId, Message, Write};
-
-const CONGESTED_LATENESS: Duration = Duration::from_millis(300);
 
 /// A batch whose write has been synced, and the node that sent it.
 pub(crate) struct SyncedBatch {
@@ -81,9 +80,9 @@ impl Pool {
         self.last_timely_sync
     }
 
-    /// Returns whether batches are queued on this node's links for long enough to threaten a close.
-    pub fn is_congested(&self, context: &Context) -> bool {
-        self.fetcher.congestion.get_lateness(context) >= CONGESTED_LATENESS
+    /// Returns how long batches wait on this node's inbound links.
+    pub fn get_inbound_delay(&self, context: &Context) -> Duration {
+        self.fetcher.congestion.get_lateness(context)
     }
 
     /// Returns whether this node can take more submissions from clients.
@@ -92,13 +91,6 @@ impl Pool {
             && self
                 .quotas
                 .has_capacity(context.limits(), Account::SentItems(context.node))
-    }
-
-    /// Stores and broadcasts a batch of this node.
-    pub fn publish(&mut self, context: &mut Context, batch: Batch) {
-        if let Some(batch) = self.store_own(context, batch) {
-            context.broadcast(Message::Batch(batch));
-        }
     }
 
     /// Stores a batch of this node, and returns it if it is new. Its acknowledgement announces it.
@@ -115,7 +107,9 @@ impl Pool {
             round: context.round,
             body,
         });
-        self.publish(context, Batch::from_record(record));
+        if let Some(batch) = self.store_own(context, Batch::from_record(record)) {
+            context.broadcast(Message::Batch(batch));
+        }
     }
 
     pub fn handle_batch(&mut self, context: &mut Context, sender: NodeId, batch: Arc<Batch>) {
@@ -190,10 +184,17 @@ impl Pool {
                 continue;
             }
             if !self.stored.contains_key(id) {
-                if !self.tracker.get_acknowledgers(id).contains(message.signer)
+                let holders = self.tracker.get_acknowledgers(id);
+                let is_new = !holders.contains(message.signer);
+                if is_new
                     && let Some(displaced) = self.quotas.add_unknown_batch(message.signer, *id)
                 {
                     self.forget_acknowledgement(context, message.signer, &displaced);
+                }
+                // A congested origin names a batch long before it sends it. The second holder shows that
+                // it is only now on its way.
+                if is_new && holders.len() == 1 && !self.required.contains(id) {
+                    self.fetcher.cancel_request(id);
                 }
                 self.fetcher.request_if_overdue(*id, context.now.monotonic);
             }
@@ -225,12 +226,7 @@ impl Pool {
 
     pub fn handle_fetch(&mut self, context: &mut Context, peer: NodeId, ids: &[BatchId]) {
         let is_missing = |id: &BatchId| !self.send_batch(context, peer.into(), id);
-        let missing: Vec<_> = ids
-            .iter()
-            .copied()
-            .take(fetch::WINDOW)
-            .filter(is_missing)
-            .collect();
+        let missing: Vec<_> = ids.iter().copied().filter(is_missing).collect();
         if !missing.is_empty() {
             context.send(peer, Message::Missing(missing));
         }
@@ -238,7 +234,7 @@ impl Pool {
 
     pub fn handle_missing(&mut self, peer: NodeId, ids: &[BatchId]) {
         ids.iter()
-            .take(fetch::WINDOW)
+            .take(FETCH_WINDOW)
             .for_each(|id| self.fetcher.handle_reply(peer, id));
     }
 

@@ -81,13 +81,8 @@ impl Tracker {
     }
 
     /// Returns whether `id` is unordered and has 7 acknowledgements.
-    pub(super) fn is_witnessed(&self, context: &Context, id: &BatchId) -> bool {
+    pub fn is_witnessed(&self, context: &Context, id: &BatchId) -> bool {
         self.get_acknowledgers(id).len() >= context.committee().witness_threshold()
-    }
-
-    /// Returns whether this node has yet to send its first acknowledgement of `id`.
-    pub fn is_unannounced(&self, context: &Context, id: &BatchId) -> bool {
-        !self.is_settled(id) && !self.get_acknowledgers(id).contains(context.node)
     }
 
     pub(super) fn has_unordered(&self) -> bool {

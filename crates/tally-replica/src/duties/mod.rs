@@ -17,6 +17,6 @@ pub(crate) use self::conclusion::Conclusion;
 pub(crate) use self::decryption::{Decryption, DecryptionOutput};
 pub(crate) use self::key_generation::{KeyOutput, Participant};
 pub(crate) use self::repair::{Repair, RepairOutput};
-pub(crate) use self::sealing::Sealing;
+pub(crate) use self::sealing::{Cutoff, Sealing};
 pub(crate) use self::secrets::Secrets;
 pub(crate) use self::sharing::{Sharing, SharingOutput};

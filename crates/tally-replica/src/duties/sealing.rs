@@ -22,8 +22,6 @@ use crate::{BatchId, Deadline};
 /// The most grace periods between the expiry and the freeze. It bounds how long a malicious node
 /// can delay the close by naming batches in time and then sending them slowly.
 const MAX_GRACE_PERIODS: u32 = 10;
-/// How long before a deadline a congested node gives up prompt receipts, to lose no bid.
-const NEAR_DEADLINE: Duration = Duration::from_secs(5);
 const RELAY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -39,6 +37,18 @@ enum State {
         next_relay: Duration,
     },
     Sealed,
+}
+
+/// The next limit that a delayed batch can miss.
+#[derive(Clone, Copy)]
+pub(crate) enum Cutoff {
+    /// Its id must arrive within this time.
+    ExpiresIn(Duration),
+    /// Its content must arrive before the freeze.
+    Expired {
+        grace: Duration,
+    },
+    None,
 }
 
 #[derive(Default)]
@@ -62,12 +72,19 @@ impl Sealing {
             .map(|deadline| deadline.kind)
     }
 
-    /// Returns whether a batch that is delayed now could miss the deadline.
-    pub fn is_deadline_near(&self, context: &Context) -> bool {
-        matches!(self.state, State::InTime | State::Expired { .. })
-            && self
-                .deadline
-                .is_some_and(|deadline| context.now.wall + NEAR_DEADLINE >= deadline.time)
+    pub fn get_cutoff(&self, context: &Context) -> Cutoff {
+        match (self.deadline, &self.state) {
+            (Some(deadline), State::InTime) => {
+                Cutoff::ExpiresIn(self.get_time_to_expiry(context, deadline))
+            }
+            (Some(_), State::Expired { .. }) => Cutoff::Expired { grace: self.grace },
+            _ => Cutoff::None,
+        }
+    }
+
+    fn get_time_to_expiry(&self, context: &Context, deadline: Deadline) -> Duration {
+        let expiry = deadline.time + self.grace;
+        Duration::from_millis(expiry.0.saturating_sub(context.now.wall.0))
     }
 
     /// Follows the ledger's deadline and the clock. It runs before a batch or an acknowledgement is judged.
@@ -87,11 +104,7 @@ impl Sealing {
         let (Some(deadline), State::InTime) = (self.deadline, &self.state) else {
             return;
         };
-        let remaining = Duration::from_millis(
-            (deadline.time + self.grace)
-                .0
-                .saturating_sub(context.now.wall.0),
-        );
+        let remaining = self.get_time_to_expiry(context, deadline);
         let witnesses = peers.select(|heartbeat| heartbeat.expired == Some(deadline));
         if remaining.is_zero() || witnesses.len() >= context.committee().witness_threshold() {
             self.state = State::Expired { wait_start: None };

@@ -35,6 +35,7 @@ pub struct Harness {
     pub is_disk_running: bool,
     pub writes: Vec<Write>,
     pub sent: Vec<Message>,
+    pub sent_stored: Vec<(NodeSet, BatchId)>,
 }
 
 impl Harness {
@@ -71,6 +72,7 @@ impl Harness {
             is_disk_running: true,
             writes: Vec::new(),
             sent: Vec::new(),
+            sent_stored: Vec::new(),
         };
         harness.poll();
         harness
@@ -91,6 +93,7 @@ impl Harness {
             for action in self.replica.poll_actions(self.now) {
                 match action {
                     Action::Send(_, envelope) => self.sent.push(envelope.message),
+                    Action::SendStored(to, id) => self.sent_stored.push((to, id)),
                     Action::Write(write) => self.writes.push(write),
                     _ => {}
                 }

@@ -1,0 +1,135 @@
+//! Gives up prompt receipts, to lose no bid, when the links are full near a deadline.
+//!
+//! Three things cross the links, with different time limits. A client's upload must arrive by the
+//! deadline, a batch's id by the expiry one grace period later, and the batch itself only before the
+//! freeze. The batches are 20 times the size of the uploads, so they are what has to give way.
+//!
+//! A node always stores its own batch at once, and its acknowledgement announces the id. While it is
+//! congested, it:
+//!
+//! 1. sends its batches through a window that adapts to keep the queues on the links short;
+//! 2. starts no verification. Thread priorities cannot do this, since most of the cost of receiving
+//!    is outside the process.
+//!
+//! A verification backlog alone causes neither: it delays receipts, and makes no bid late. See
+//! `journal/overload-at-close.md`.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::dissemination::Pool;
+use crate::duties::Cutoff;
+use crate::peers::Peers;
+use crate::{Batch, BatchId, Message};
+
+/// How long before the expiry these rules apply.
+const NEAR_EXPIRY: Duration = Duration::from_secs(7);
+/// How long batches wait on a congested link.
+const CONGESTED_DELAY: Duration = Duration::from_millis(300);
+/// Before the expiry, a batch that waits less than this widens the window, and any other narrows it.
+const TARGET_DELAY: Duration = Duration::from_millis(200);
+/// After the expiry no upload or id is urgent, and the freeze comes if batches stop arriving. So this
+/// window is fixed, and a batch leaves it after half a grace period at the latest.
+const WINDOW_AFTER_EXPIRY: usize = 4 << 20;
+/// A batch that is not witnessed this long after it was sent counts as lost.
+const FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An own batch that was sent and has fewer than 7 acknowledgements.
+struct InFlight {
+    id: BatchId,
+    size: usize,
+    sent_at: Duration,
+    has_waited: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Overload {
+    is_congested: bool,
+    /// Own batches that are stored and not sent, each with the time at which it was stored.
+    waiting: VecDeque<(Duration, Arc<Batch>)>,
+    in_flight: Vec<InFlight>,
+    /// The bytes that may be in flight besides one batch, while the node is congested before the expiry.
+    window: usize,
+}
+
+impl Overload {
+    pub fn may_verify(&self) -> bool {
+        !self.is_congested
+    }
+
+    /// Returns whether `id` is an own batch that is late because of the window. Peers ask for it,
+    /// since they know its id, and an answer would bypass the window or send it twice.
+    pub fn is_delayed(&self, id: &BatchId) -> bool {
+        self.waiting.iter().any(|(_, batch)| batch.id() == *id)
+            || (self.in_flight.iter()).any(|batch| batch.has_waited && batch.id == *id)
+    }
+
+    /// Stores an own batch of submissions, and queues it for [`Self::advance`].
+    pub fn publish(&mut self, context: &mut Context, pool: &mut Pool, batch: Batch) {
+        if let Some(batch) = pool.store_own(context, batch) {
+            self.waiting.push_back((context.now.monotonic, batch));
+        }
+    }
+
+    /// Sends the batches that the window allows.
+    pub fn advance(&mut self, context: &mut Context, pool: &Pool, peers: &Peers, cutoff: Cutoff) {
+        let now = context.now.monotonic;
+        let get_delay =
+            |batch: &InFlight| now.saturating_sub(batch.sent_at + peers.quorum_round_trip());
+        let has_left = |batch: &mut InFlight| {
+            pool.tracker.is_settled(&batch.id)
+                || pool.tracker.is_witnessed(context, &batch.id)
+                || context.is_due(batch.sent_at + FLIGHT_TIMEOUT)
+        };
+        for batch in self.in_flight.extract_if(.., has_left) {
+            self.window = if get_delay(&batch) < TARGET_DELAY {
+                self.window + batch.size.div_ceil(2)
+            } else {
+                self.window.saturating_sub(batch.size.div_ceil(2))
+            };
+        }
+
+        let (window, max_age) = match cutoff {
+            Cutoff::ExpiresIn(time) if time <= NEAR_EXPIRY => (Some(self.window), FLIGHT_TIMEOUT),
+            Cutoff::Expired { grace } => (Some(WINDOW_AFTER_EXPIRY), grace / 2),
+            Cutoff::ExpiresIn(_) | Cutoff::None => (None, FLIGHT_TIMEOUT),
+        };
+        let outbound_delay = self.in_flight.first().map_or(Duration::ZERO, get_delay);
+        self.is_congested = window.is_some()
+            && outbound_delay.max(pool.get_inbound_delay(context)) >= CONGESTED_DELAY;
+        // The window ends the congestion, and sending all that waits would bring it back.
+        let has_backlog = self.waiting.front().is_some_and(|(time, _)| *time < now);
+        let window = window.filter(|_| self.is_congested || has_backlog);
+        if window.is_none() {
+            self.window = 0;
+        }
+        self.send_batches(context, window.unwrap_or(usize::MAX), max_age);
+    }
+
+    /// Sends batches until those sent within `max_age` and still in flight exceed `window` bytes.
+    fn send_batches(&mut self, context: &mut Context, window: usize, max_age: Duration) {
+        let now = context.now.monotonic;
+        let recent =
+            (self.in_flight.iter()).filter(|batch| !context.is_due(batch.sent_at + max_age));
+        let mut in_flight_size: usize = recent.map(|batch| batch.size).sum();
+        while in_flight_size <= window
+            && let Some((stored_at, batch)) = self.waiting.pop_front()
+        {
+            let size = batch.bytes().len();
+            in_flight_size += size;
+            self.in_flight.push(InFlight {
+                id: batch.id(),
+                size,
+                sent_at: now,
+                has_waited: stored_at < now,
+            });
+            context.schedule(max_age);
+            context.broadcast(Message::Batch(batch));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
