@@ -443,7 +443,8 @@ impl Replica {
                     self.repair.advance(context, peers, keys);
                 }
             }
-            self.sealing.advance(context, pool, peers);
+            self.sealing
+                .advance(context, pool, peers, self.overload.last_delayed_send());
             self.conclusion
                 .advance(context, pool, ledger, execution, decryption);
         }

@@ -261,7 +261,7 @@ impl Generator {
             .push(ScheduledFault { start, end, fault });
     }
 
-    /// Delays batches from before the last bids on, so that nodes hold theirs until the close.
+    /// Delays batches from before the last bids on, so that nodes are congested at the close.
     fn add_congested_close(&mut self, round_index: usize) {
         let (start, end) = self.choose_period_across_close(round_index, -6_000..0, 0..9_000);
         let (some_nodes, max_delay_ms) =

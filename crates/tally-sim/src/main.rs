@@ -115,8 +115,8 @@ fn print_coverage(reports: &[Report]) {
     print_sum("bids counted under the proviso of P7", &|report| {
         report.guaranteed_bid_count
     });
-    print_sum("bids held by their entry nodes", &|report| {
-        report.held_bid_count
+    print_sum("bids that their entry nodes delayed", &|report| {
+        report.delayed_bid_count
     });
     print_sum("claims accepted", &|report| report.claim_count);
     print_sum(

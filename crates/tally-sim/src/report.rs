@@ -45,7 +45,7 @@ pub struct Report {
     /// The number of counted bids for which the proviso of P7 held.
     pub guaranteed_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that no node sent within 500 ms of an admission.
-    pub held_bid_count: u64,
+    pub delayed_bid_count: u64,
     /// The longest time that a link of limited bandwidth needed for what had reached it.
     pub max_link_backlog: Duration,
     /// The number of accepted claims.

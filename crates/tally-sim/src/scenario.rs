@@ -291,7 +291,7 @@ impl Scenario {
     }
 
     /// Gives the first round about 4,800 bids, most of them in the last 4 s, and each node one
-    /// worker. That is enough for the verification backlog at which a node holds its batches.
+    /// worker, so that limited links and slow workers overload the nodes.
     pub fn enlarge_first_round(&mut self) {
         self.rounds[0] = RoundPlan {
             burst_period_ms: 4_000,

@@ -4,8 +4,9 @@
 //! 2. One grace period later, or when 7 peers say that theirs is over, it stops acknowledging
 //!    batches that it has not heard of and that fewer than 7 nodes have acknowledged.
 //! 3. Another grace period later, or later still while batches that it heard of in time keep
-//!    arriving, it freezes the list of batches that it holds with 7 acknowledgements. It relays
-//!    those acknowledgements until all of the batches are ordered, and only then publishes its seal.
+//!    arriving or its own delayed ones are in flight, it freezes the list of batches that it holds
+//!    with 7 acknowledgements. It relays those acknowledgements until all of the batches are
+//!    ordered, and only then publishes its seal.
 //!
 //! The 14th seal closes the set, so any 8 nodes can hold it open until their batches are in.
 
@@ -113,7 +114,15 @@ impl Sealing {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, pool: &mut Pool, peers: &Peers) {
+    /// `last_delayed_send` is when this node last sent a batch that congestion had delayed. That
+    /// batch and its acknowledgements may each take a grace period, and the freeze needs both.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        pool: &mut Pool,
+        peers: &Peers,
+        last_delayed_send: Option<Duration>,
+    ) {
         let Some(deadline) = self.deadline else {
             return;
         };
@@ -121,7 +130,8 @@ impl Sealing {
         // the acknowledgements that the node has lost or missed.
         if let State::Expired { wait_start } = &mut self.state
             && let start = *wait_start.get_or_insert(context.now.monotonic)
-            && let quiet_time = start.max(pool.last_timely_sync()) + self.grace
+            && let arrival_time = last_delayed_send.map_or(start, |time| time + self.grace)
+            && let quiet_time = start.max(pool.last_timely_sync()).max(arrival_time) + self.grace
             && context.is_due(quiet_time.min(start + self.grace * MAX_GRACE_PERIODS))
         {
             let unordered = pool.find_witnessed(context, deadline.kind);

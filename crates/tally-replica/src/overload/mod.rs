@@ -52,11 +52,17 @@ pub(crate) struct Overload {
     in_flight: Vec<InFlight>,
     /// The bytes that may be in flight besides one batch, while the node is congested before the expiry.
     window: usize,
+    last_delayed_send: Option<Duration>,
 }
 
 impl Overload {
     pub fn may_verify(&self) -> bool {
         !self.is_congested
+    }
+
+    /// When this node last sent a batch that had waited for the window.
+    pub fn last_delayed_send(&self) -> Option<Duration> {
+        self.last_delayed_send
     }
 
     /// Returns whether `id` is an own batch that is late because of the window. Peers ask for it,
@@ -119,6 +125,9 @@ impl Overload {
         {
             let size = batch.bytes().len();
             in_flight_size += size;
+            if stored_at < now {
+                self.last_delayed_send = Some(now);
+            }
             self.in_flight.push(InFlight {
                 id: batch.id(),
                 size,

@@ -17,8 +17,8 @@ use crate::{Damage, Fault, MaliciousBehaviour, Milestone, Promise, Violation};
 /// The time without faults, between the result and the end of the round, in which a client must
 /// get every verdict.
 pub(crate) const VERDICT_TIMEOUT: Duration = Duration::from_secs(12);
-/// A node that holds no batch sends a bid well within this time of its admission.
-const MIN_HOLD_TIME: Duration = Duration::from_millis(500);
+/// A node that is not congested sends a bid well within this time of its admission.
+const MIN_SEND_DELAY: Duration = Duration::from_millis(500);
 
 impl Simulation<'_> {
     /// A round may stall only in key generation or decryption, and only if fewer than `threshold`
@@ -105,7 +105,7 @@ impl Simulation<'_> {
     pub(super) fn check_admitted_bids(&mut self, round: RoundId) -> Result<(), Violation> {
         let record = self.checker.get_round(round);
         let (mut admitted_slots, mut guaranteed_slots) = (BTreeSet::new(), BTreeSet::new());
-        let mut held_slots = BTreeSet::new();
+        let mut delayed_slots = BTreeSet::new();
         for admission in record.admissions.iter().filter(|_| record.model.is_closed) {
             let group = self.find_connected_group(round, admission);
             for id in admission
@@ -119,8 +119,8 @@ impl Simulation<'_> {
                 );
                 admitted_slots.insert(slot);
                 let Admission { node, time, .. } = admission;
-                if self.checker.send_times.get(id) > Some(&(*time + MIN_HOLD_TIME)) {
-                    held_slots.insert(slot);
+                if self.checker.send_times.get(id) > Some(&(*time + MIN_SEND_DELAY)) {
+                    delayed_slots.insert(slot);
                 }
                 let Some(group) = group else { continue };
                 let is_counted = record.model.filled_slots.contains(&slot);
@@ -133,7 +133,7 @@ impl Simulation<'_> {
             }
         }
         self.report.admitted_bid_count += admitted_slots.len() as u64;
-        self.report.held_bid_count += held_slots.len() as u64;
+        self.report.delayed_bid_count += delayed_slots.len() as u64;
         self.report.guaranteed_bid_count += guaranteed_slots.len() as u64;
         Ok(())
     }

@@ -2,37 +2,37 @@
 
 use std::time::Duration;
 
-use tally_sim::{Fault, FaultEnd, Milestone, Report, Scenario};
+use tally_protocol::NodeId;
+use tally_sim::{Fault, FaultEnd, Milestone, Report, RoundPlan, Scenario, select_nodes};
 
 use crate::{end_at, run_to_result};
 
-/// A link with this buffer is one FIFO queue: no acknowledgement overtakes a batch.
+/// A link with this buffer is one FIFO queue: no upload or acknowledgement overtakes a batch.
 const UNBOUNDED_BUFFER_MS: u64 = 60_000;
 
-/// Runs a large round in which each node verifies about 90 bids a second, a tenth of the burst,
-/// until `slow_workers_end`. Every admitted bid must count, and a third must have been held.
+/// Runs a large round in which each node verifies about 90 bids a second, a tenth of the burst.
+/// Over 4,000 bids must be admitted in time, and all of them must count. A third must have waited
+/// at their entry nodes, and a link must have been more than a grace period behind.
 #[track_caller]
-fn run_overloaded_round(
-    mut scenario: Scenario,
-    bytes_per_second: u64,
-    buffer_ms: u64,
-    slow_workers_end: FaultEnd,
-) -> Report {
+fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Report {
     scenario.enlarge_first_round();
-    let (nodes, start) = (scenario.nodes(), Milestone::Open.offset_by(0));
+    let nodes = scenario.nodes();
+    let (start, end) = (Milestone::Open.offset_by(0), end_at(Milestone::Shares));
     let links = Fault::LimitedBandwidth {
         nodes,
         bytes_per_second,
         buffer_ms,
     };
-    let scenario = scenario
-        .with_fault(start, end_at(Milestone::Shares), links)
-        .with_fault(start, slow_workers_end, Fault::SlowWorkers(nodes, 3_000));
+    let scenario = scenario.with_fault(start, end, links).with_fault(
+        start,
+        end,
+        Fault::SlowWorkers(nodes, 3_000),
+    );
     let report = run_to_result(&scenario);
     assert_eq!(report.counted_bid_count, report.admitted_bid_count);
     assert!(report.admitted_bid_count > 4_000, "{report:?}");
     assert!(
-        report.held_bid_count * 3 > report.admitted_bid_count,
+        report.delayed_bid_count * 3 > report.admitted_bid_count,
         "{report:?}"
     );
     let grace = Duration::from_millis(scenario.grace_ms.into());
@@ -40,29 +40,61 @@ fn run_overloaded_round(
     report
 }
 
-/// The held batches of all nodes take longer than the grace period to pass a link, so an id that is
-/// sent after them is late.
+/// If the nodes sent every batch at once, the ids of the last ones would miss the expiry.
 #[test]
-fn ids_of_held_batches_do_not_queue_behind_the_batches() {
-    run_overloaded_round(
-        Scenario::new(1, 7, 5),
-        500_000,
-        UNBOUNDED_BUFFER_MS,
-        end_at(Milestone::Shares),
-    );
+fn ids_do_not_queue_behind_batches() {
+    run_overloaded_round(Scenario::new(2, 4, 3), 400_000, UNBOUNDED_BUFFER_MS);
+}
+
+/// The nodes whose clocks are ahead send their remaining batches before the others' expiry.
+#[test]
+fn ids_do_not_queue_behind_batches_with_clock_skew() {
+    let mut scenario = Scenario::new(1, 7, 5);
+    scenario.clock_offsets_ms = [2, 4, 6].map(|number| (NodeId(number), 400)).into();
+    run_overloaded_round(scenario, 400_000, UNBOUNDED_BUFFER_MS);
 }
 
 #[test]
 fn batches_that_trail_their_ids_by_several_grace_periods_are_counted() {
-    let report = run_overloaded_round(
-        Scenario::new(1, 4, 3),
-        250_000,
-        300,
-        end_at(Milestone::Shares),
-    );
+    let report = run_overloaded_round(Scenario::new(1, 4, 3), 250_000, 300);
     assert!(
         report.max_link_backlog > Duration::from_secs(6),
         "{report:?}"
     );
     assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
+}
+
+/// A batch that leaves at the expiry is acknowledged 2.95 s later, which is within the proviso of P7.
+/// Only its entry node and one peer get it, and the set closes if either of them seals without it.
+#[test]
+fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
+    let mut delayed_bid_count = 0;
+    for seed in 0..50 {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        scenario.delay_ms = 1_000..=1_020;
+        scenario.rounds[0] = RoundPlan {
+            bidding_period_ms: 50_000,
+            burst_period_ms: 2_500,
+            claim_period_ms: 0,
+            carrier_count: 12,
+            ..RoundPlan::default()
+        };
+        let links = Fault::SlowBulkLinks(scenario.nodes(), 950);
+        let split = Fault::BulkPartition(select_nodes(1..=2));
+        let scenario = scenario
+            .with_fault(
+                Milestone::Close.offset_by(-5_000),
+                end_at(Milestone::Shares),
+                links,
+            )
+            .with_fault(
+                Milestone::Close.offset_by(1_900),
+                FaultEnd::After(35_000),
+                split,
+            );
+        let report = run_to_result(&scenario);
+        assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
+        delayed_bid_count += report.delayed_bid_count;
+    }
+    assert!(delayed_bid_count > 50);
 }
