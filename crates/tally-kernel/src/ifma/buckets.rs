@@ -64,8 +64,10 @@ impl QueuedSum {
         self.lengths[lane] += 1;
     }
 
-    /// Adds the oldest addend of every lane that has one.
-    #[inline(always)]
+    /// Adds the oldest addend of every lane that has one. Being cold keeps the spills around
+    /// this call out of the caller's loop.
+    #[cold]
+    #[inline(never)]
     fn add_head(&mut self) {
         let mut occupied_mask: Mask = 0;
         for (lane, length) in self.lengths.iter_mut().enumerate() {
@@ -73,7 +75,10 @@ impl QueuedSum {
             *length = length.saturating_sub(1);
         }
         let sum = self.total.add(&self.queue[self.head]);
-        self.total = self.total.replace_lanes(occupied_mask, &sum);
+        sum.x.0[0].get_cpu().run(
+            #[inline(always)]
+            || self.total = self.total.replace_lanes(occupied_mask, &sum),
+        );
         self.head = (self.head + 1) % QUEUE_CAPACITY;
     }
 }
