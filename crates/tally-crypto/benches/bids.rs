@@ -167,7 +167,7 @@ mod verify {
         );
     }
 
-    #[divan::bench(args = [1, 4, 20, 64, 1024], sample_count = 5)]
+    #[divan::bench(args = [1, 4, 20, 64, 256, 1024, 4096], sample_count = 5)]
     fn by_batch_size(bencher: Bencher, batch_size: usize) {
         time_batch(bencher, &create_key(3), batch_size, 0, Fault::Corrupted);
     }
