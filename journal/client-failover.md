@@ -70,6 +70,21 @@ On real processes with 13 nodes running, `tally carrier submit --timeout 3` took
 current round waited 3 s for a 14th status. Just before a close that loses the bid. It now waits
 300 ms once 7 nodes have answered.
 
+## A holder that lags
+
+An entry node answers only once it has executed the block itself, and near the ceiling the slowest third of the machines are
+seconds behind. Steering new submissions away from them does not help the ones that they already hold. Their batches are
+broadcast on time, so the client now asks a second node for the outcomes when a holder's backlog is above the median.
+
+| 7 nodes fall 3 s behind, in the model | p99 ms, shared / new | Worst, new | Uploads, new | Queries, new |
+|---|---|---|---|---|
+| Wait, and upload again after 2 s | 2,225 / 2,263 | 2,277 | 1.20 | 0 |
+| Query another node, at most twice | 448 / 454 | 2,080 | 1.00 | 0.21 |
+| **Query until a node does not lag** | 448 / 454 | 576 | 1.00 | 0.21 |
+
+I first capped the extra queries at two. A new client's statuses are up to a second old, so it sometimes picked three lagging nodes
+in a row. No cap is needed: fewer than half of the nodes can be above the median.
+
 ## What remains
 
 - A bid sent in the last round trip before the close goes to two nodes. If both stopped within the

@@ -33,6 +33,7 @@ fn main() {
         ("7 paused", with_fault(Fault::Paused, 7)),
         ("7 paused 200 ms before close", near_close),
         ("7 isolated", with_fault(Fault::Isolated, 7)),
+        ("7 lag by 3 s", with_fault(Fault::Lagging(ms(3_000)), 7)),
         ("6 censoring", with_fault(Fault::Censoring, 6)),
         ("6 refusing falsely", with_fault(Fault::RefusingItems, 6)),
         (

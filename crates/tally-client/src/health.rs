@@ -310,13 +310,16 @@ impl HealthTable {
         Some(since + timeout)
     }
 
+    /// Returns whether `node` is behind most others. A node answers only after its own verification, so
+    /// the slowest nodes would set the p99.
+    pub fn is_lagging(&self, node: NodeId) -> bool {
+        let limit = self.backlog.saturating_add(LAGGING_BACKLOG);
+        (self.get_record(node).summary).is_some_and(|summary| summary.backlog > limit)
+    }
+
     pub fn get_condition(&self, now: Duration, node: NodeId) -> Condition {
         let record = self.get_record(node);
         let slow_limit = 2 * self.path_delay + Duration::from_millis(100);
-        // An entry node answers only after its own verification, so the slowest nodes would set the p99.
-        let is_lagging = record
-            .summary
-            .is_some_and(|summary| summary.backlog > self.backlog.saturating_add(LAGGING_BACKLOG));
         if record.has_failed
             || self
                 .get_silence_deadline(node)
@@ -330,7 +333,7 @@ impl HealthTable {
             Condition::Isolated
         } else if now < record.avoided_until
             || record.get_path_delay() > Some(slow_limit)
-            || is_lagging
+            || self.is_lagging(node)
         {
             Condition::Degraded
         } else if self.is_likely_live(now, node) {

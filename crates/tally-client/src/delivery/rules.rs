@@ -11,6 +11,9 @@
 //! 4. **The holder answers probes but gives no verdict.** Poll outcomes. Upload again only with
 //!    exponential backoff. Unless later submissions have overtaken this one, stay within the
 //!    client's budget, and wait much longer if the committee says that it is slow.
+//!
+//! A holder that lags in verification has still broadcast the submission, so it causes no upload.
+//! Another node is asked for the outcomes.
 
 use std::time::Duration;
 
@@ -265,18 +268,31 @@ impl Delivery {
             .iter()
             .filter(|node| is_live(health, *node))
             .count();
+        let lagging: NodeSet = self
+            .committee
+            .nodes()
+            .iter()
+            .filter(|node| is_live(health, *node) && health.is_lagging(*node))
+            .collect();
+        // No verdict is due before the first poll interval, and most lags are shorter.
+        let discount = if now < self.started_at + POLL_INTERVAL {
+            0
+        } else {
+            self.pending.intersection(lagging).len()
+        };
         // A node that has just answered without a verdict keeps its slot until the next poll.
         let idle_count = self
             .polled
             .difference(self.pending)
             .difference(refusing)
             .len();
-        for _ in pending_count + idle_count..expected_count {
+        for _ in pending_count - discount + idle_count..expected_count {
             let excluded = refusing.union(self.polled);
             let idle_holders = self
                 .get_holders()
                 .difference(self.pending)
-                .difference(excluded);
+                .difference(excluded)
+                .difference(lagging);
             let holder = idle_holders
                 .iter()
                 .find(|node| health.get_condition(now, *node) < Condition::Isolated);

@@ -50,6 +50,21 @@ fn seven_failed_nodes_cost_few_uploads_and_no_timeout() {
 }
 
 #[test]
+fn lagging_holder_costs_a_query_instead_of_an_upload_or_its_lag() {
+    for scenario in create_scenarios() {
+        let run = scenario
+            .with_fault(Fault::Lagging(ms(3_000)), 7, ms(1_000))
+            .run();
+        assert_eq!(
+            (run.count_verdicts(None), run.get_upload_count()),
+            (200, 200)
+        );
+        assert!(run.get_latencies()[199] < ms(700));
+        assert!((1..100).contains(&run.query_count));
+    }
+}
+
+#[test]
 fn shared_client_avoids_nodes_that_it_has_found_paused() {
     let run = Scenario::new(300, ms(3_000))
         .with_fault(Fault::Paused, 7, ms(500))

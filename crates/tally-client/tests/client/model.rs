@@ -28,6 +28,8 @@ pub enum Fault {
     Paused,
     /// It answers clients, but reaches no peer, and says so.
     Isolated,
+    /// It admits submissions, but reports a backlog and learns each verdict this much later.
+    Lagging(Duration),
     /// It looks healthy, but drops submissions.
     Censoring,
     /// It declines every submission with this code.
@@ -308,7 +310,9 @@ impl Model {
             .collect();
         (status.time, status.close_time) =
             (Timestamp(0) + now, Some(Timestamp(0) + self.scenario.close));
-        status.verification_backlog = if self.scenario.is_backlog_reported {
+        status.verification_backlog = if self.scenario.is_backlog_reported
+            || matches!(self.get_fault(now, node), Some(Fault::Lagging(_)))
+        {
             100_000
         } else {
             0
@@ -328,7 +332,7 @@ impl Model {
             commit_delay,
             ..
         } = self.scenario;
-        if fault.is_none() && now < close {
+        if matches!(fault, None | Some(Fault::Lagging(_))) && now < close {
             self.decided_at.entry(index).or_insert(now + commit_delay);
         }
         let is_closing =
@@ -352,6 +356,9 @@ impl Model {
                 accept_items(&create_committee(15, vec![String::new(); 21]), ids)
             }
             None if decided_at.is_some_and(|time| now >= *time) => accept_items(committee, ids),
+            Some(Fault::Lagging(lag)) if decided_at.is_some_and(|time| now >= *time + lag) => {
+                accept_items(committee, ids)
+            }
             None if decided_at.is_none() && is_closed => {
                 refuse_items(committee, request.node, ids, Reason::Late)
             }
