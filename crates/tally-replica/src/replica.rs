@@ -420,6 +420,7 @@ impl Replica {
         ) {
             execution.advance(
                 context,
+                pool,
                 round,
                 decryption.result.as_ref(),
                 self.overload.may_verify(),

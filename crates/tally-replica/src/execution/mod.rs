@@ -140,6 +140,7 @@ impl Execution {
     pub fn advance(
         &mut self,
         context: &mut Context,
+        pool: &Pool,
         round: &Arc<VerifiedRound>,
         result: Option<&Arc<PublishedResult>>,
         may_verify: bool,
@@ -172,6 +173,8 @@ impl Execution {
                 .add_block(context, kind, block.height, &self.outcomes.list);
             self.blocks.pop_front();
         }
-        self.receipts.advance(context);
+        // An idle node has the CPU time for a packet of its own, which makes receipts earlier.
+        let should_join_vote = pool.tracker.has_orderable() && self.scheduler.is_running();
+        self.receipts.advance(context, should_join_vote);
     }
 }
