@@ -71,3 +71,36 @@ then counted all 800,000 bids, with the set closed after 10.1 s instead of 6.8 s
 different background load, and a 160,000-bid overload did not reproduce the loss. No deterministic test covers the order
 of announcing and sending. Announcing while still holding would be safer, but peers would then fetch the batches and
 compete with the uploads again.
+
+## From holding to a window
+
+The simulator then got links with a bandwidth, shared by ids and batches, and slow workers. It reproduced the loss with the
+150 ms lead reverted, and found that the lead was not enough:
+
+| Case, on FIFO links of 500 kB/s | Admitted bids lost |
+|---|---|
+| The backlog dips below its threshold 300 ms before the close, so every node releases | 63 of 4,546 |
+| Clocks 400 ms apart, which is more than the lead | 32 of 4,227 |
+
+The release at the memory cap had the same shape. All three are one mistake: whatever is held leaves in one burst, and some id
+is always behind it. The trigger was wrong too. A verification backlog says nothing about the links, and holding turned a
+backlog of 400 ms into receipts of 5 s, exactly in the regime where the sustained rate is measured.
+
+| Option | Outcome |
+|---|---|
+| Latch the hold until the deadline | Fixes the first case only. |
+| Release at the expiry instead of the deadline | Covers skew, but leaves one grace period for the first batch to cross a full link, and peers would fetch every announced batch meanwhile. |
+| A new message that announces ids without inviting a fetch | Released nodes would not understand it. |
+| Announce at once, and send through a fixed window of 256 KiB | Built. It still lost bids in the first case: three copies of the window are 1.5 s of that link. |
+| **Announce at once, and send through a window that follows the delay** | Chosen. It counted every bid in the same tests. |
+
+A batch is now always stored and acknowledged at once, so no admitted bid lives only in memory and no id waits for the
+deadline. Only the content waits. The window starts at one batch, grows by half of each batch that 7 nodes acknowledge within
+200 ms beyond a round trip, and shrinks by half of any other. After the expiry it is a fixed 4 MiB, because a delay-based
+window would shrink to one batch on a link that is slow but not full, and the freeze comes if batches stop arriving.
+
+Announcing early invites the fetches that I had feared. Two rules stop them. The origin ignores requests for a batch that is
+waiting or on its way, and a peer restarts its wait when a second node acknowledges a batch, since that shows when it was
+really sent.
+
+The trigger is now the links alone: an own batch without 7 acknowledgements after 300 ms, or late batches from 7 peers.
