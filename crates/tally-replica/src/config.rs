@@ -161,7 +161,7 @@ impl Default for Limits {
             max_unwitnessed_bytes: 64 << 20,
             max_origin_bytes: 64 << 30,
             max_unsynced_bytes: 256 << 20,
-            max_cached_bytes: 128 << 20,
+            max_cached_bytes: 512 << 20,
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
             screen_proofs: true,
