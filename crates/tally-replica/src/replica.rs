@@ -420,7 +420,6 @@ impl Replica {
         ) {
             execution.advance(
                 context,
-                pool,
                 round,
                 decryption.result.as_ref(),
                 self.overload.may_verify(),

@@ -140,7 +140,6 @@ impl Execution {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &Pool,
         round: &Arc<VerifiedRound>,
         result: Option<&Arc<PublishedResult>>,
         may_verify: bool,
@@ -173,8 +172,6 @@ impl Execution {
                 .add_block(context, kind, block.height, &self.outcomes.list);
             self.blocks.pop_front();
         }
-        // An idle node has the CPU time for a packet of its own, which makes receipts earlier.
-        let should_join_vote = pool.tracker.has_orderable() && self.scheduler.is_running();
-        self.receipts.advance(context, should_join_vote);
+        self.receipts.advance(context);
     }
 }

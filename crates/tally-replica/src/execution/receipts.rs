@@ -20,8 +20,6 @@ const CACHED_TREE_COUNT: usize = 16;
 const MAX_HEIGHTS_PER_MESSAGE: usize = 256;
 /// How far past this node's log a peer's signatures are kept.
 const MAX_HEIGHTS_AHEAD: u64 = 64;
-/// How long a busy node keeps its signatures for the packet of its next vote.
-const MAX_SEND_DELAY: Duration = Duration::from_millis(50);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A block with at least one outcome.
@@ -45,8 +43,6 @@ pub(crate) struct Receipts {
     /// The most recently built trees, by height.
     trees: VecDeque<(u64, MerkleTree)>,
     unsent: Vec<(u64, Signature)>,
-    /// When the first of `unsent` was signed.
-    unsent_since: Duration,
     /// The heights for which a client has been waiting since the last request, and before it.
     awaited_heights: [BTreeSet<u64>; 2],
     next_request: Duration,
@@ -89,9 +85,6 @@ impl Receipts {
             signature: signed.signature,
         });
         self.cache_tree(height, tree);
-        if self.unsent.is_empty() {
-            self.unsent_since = context.now.monotonic;
-        }
         self.unsent.push((height, signed.signature));
         self.add_signature(context, context.node, height, signed.signature);
     }
@@ -157,16 +150,9 @@ impl Receipts {
     }
 
     /// Sends new signatures, and asks for those that clients have awaited for a whole interval.
-    /// With `should_join_vote`, the signatures wait briefly for a vote, which saves a packet per peer.
-    pub(super) fn advance(&mut self, context: &mut Context, should_join_vote: bool) {
-        if !self.unsent.is_empty()
-            && (!should_join_vote
-                || context.is_sending_vote()
-                || context.is_due(self.unsent_since + MAX_SEND_DELAY))
-        {
-            for signatures in std::mem::take(&mut self.unsent).chunks(MAX_HEIGHTS_PER_MESSAGE) {
-                context.broadcast(Message::OutcomeSignatures(signatures.to_vec()));
-            }
+    pub(super) fn advance(&mut self, context: &mut Context) {
+        for signatures in std::mem::take(&mut self.unsent).chunks(MAX_HEIGHTS_PER_MESSAGE) {
+            context.broadcast(Message::OutcomeSignatures(signatures.to_vec()));
         }
         if self
             .awaited_heights

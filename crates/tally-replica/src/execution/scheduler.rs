@@ -70,11 +70,6 @@ impl Scheduler {
         self.queued_item_count
     }
 
-    /// Returns whether a verification job is running.
-    pub fn is_running(&self) -> bool {
-        self.running_job_count > 0
-    }
-
     fn create_priority(&mut self, urgency: Urgency) -> (Urgency, u64) {
         self.sequence += 1;
         (urgency, self.sequence)
