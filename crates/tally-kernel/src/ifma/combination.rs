@@ -62,7 +62,7 @@ fn recode_scalar(scalar: PublicScalar, table_start: usize, steps: &mut Vec<Step>
     entry_count
 }
 
-/// Returns Σ scalar · column[i] for each `i` in `0..length`.
+/// Returns Σ scalar · `column[i]` for each `i` in `0..length`.
 pub(crate) fn combine_columns(
     cpu: Ifma,
     columns: &[(PublicScalar, Rows<'_>)],
