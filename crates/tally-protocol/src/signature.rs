@@ -1,9 +1,10 @@
 //! Ed25519 signatures on digests, verified by the ZIP 215 rules so that all nodes agree.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Mutex, PoisonError};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
+use ed25519_zebra::VerificationKey;
 use rand_core::CryptoRng;
 use zeroize::Zeroizing;
 
@@ -36,10 +37,18 @@ impl PublicKey {
 
     /// Returns whether `signature` is this key's signature on `digest`.
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
-        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
-        ed25519_zebra::VerificationKey::try_from(self.0)
-            .is_ok_and(|key| key.verify(&signature, &digest.0).is_ok())
+        self.decompress()
+            .is_some_and(|key| verify_digest(&key, digest, signature))
     }
+
+    fn decompress(&self) -> Option<VerificationKey> {
+        VerificationKey::try_from(self.0).ok()
+    }
+}
+
+fn verify_digest(key: &VerificationKey, digest: &Digest, signature: &Signature) -> bool {
+    let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+    key.verify(&signature, &digest.0).is_ok()
 }
 
 /// An Ed25519 secret key. It is wiped on drop.
@@ -88,10 +97,14 @@ type SignedDigest = (PublicKey, Digest, Signature);
 pub struct SignatureCache {
     /// The current generation, then the previous one.
     generations: Mutex<[HashSet<SignedDigest>; 2]>,
+    /// Decompressing a key is a sixth of the cost of a verification.
+    decompressed_keys: Mutex<HashMap<PublicKey, VerificationKey>>,
 }
 
 impl SignatureCache {
     const GENERATION_SIZE: usize = 7_000;
+    /// More than any committee has. Further keys are decompressed on each use.
+    const MAX_KEY_COUNT: usize = 256;
 
     /// Does what [`PublicKey::verify`] does, and remembers a valid signature.
     pub fn verify(&self, key: &PublicKey, digest: &Digest, signature: &Signature) -> bool {
@@ -104,7 +117,10 @@ impl SignatureCache {
         if lock().iter().any(|generation| generation.contains(&entry)) {
             return true;
         }
-        if !key.verify(digest, signature) {
+        if !self
+            .decompress_key(key)
+            .is_some_and(|key| verify_digest(&key, digest, signature))
+        {
             return false;
         }
         let mut generations = lock();
@@ -114,5 +130,51 @@ impl SignatureCache {
         }
         generations[0].insert(entry);
         true
+    }
+
+    fn decompress_key(&self, key: &PublicKey) -> Option<VerificationKey> {
+        let mut keys = self
+            .decompressed_keys
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner);
+        if let Some(&decompressed) = keys.get(key) {
+            return Some(decompressed);
+        }
+        let decompressed = key.decompress()?;
+        if keys.len() < Self::MAX_KEY_COUNT {
+            keys.insert(*key, decompressed);
+        }
+        Some(decompressed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_gives_the_verdicts_of_plain_verification_for_any_number_of_keys() {
+        let cache = SignatureCache::default();
+        let create_key =
+            |index: usize| SigningKey::from_seed(blake3::hash(&index.to_le_bytes()).as_bytes());
+        let keys: Vec<_> = (0..SignatureCache::MAX_KEY_COUNT + 3)
+            .map(create_key)
+            .collect();
+        for digest in [Digest([1; 32]), Digest([2; 32])] {
+            for pair in keys.windows(2) {
+                let (key, signature) = (pair[0].public_key(), pair[0].sign(&digest));
+                assert!(cache.verify(&key, &digest, &signature));
+                assert!(!cache.verify(&key, &Digest([3; 32]), &signature));
+                assert!(!cache.verify(&pair[1].public_key(), &digest, &signature));
+            }
+        }
+        // No curve point has y = 2.
+        let invalid_key = PublicKey(std::array::from_fn(|index| if index == 0 { 2 } else { 0 }));
+        assert!(invalid_key.decompress().is_none());
+        assert!(!cache.verify(&invalid_key, &Digest([1; 32]), &Signature([0; 64])));
+        assert_eq!(
+            cache.decompressed_keys.lock().unwrap().len(),
+            SignatureCache::MAX_KEY_COUNT
+        );
     }
 }
