@@ -81,7 +81,7 @@ result. Nodes store the plan only after the claim period, so two checks had no c
 vacuously. The report's case counts and the scenarios' `result_holders` showed it. The history now
 records who serves the result, and a test requires cases in the checks that read disks.
 
-## Two checkers, not one
+## Two checkers, at first
 
 A later reader set out to merge the replay's own checks (`tally-testnet/src/check`) into this checker, and
 compared them rule by rule. Neither contains the other:
@@ -99,3 +99,33 @@ record its receipts. They were also written apart, so a mistake in one is unlike
 What did change: the replay's record, fault timeline and statistics left its `check` module.
 
 No check of this checker was replaced by a weaker one. The one correction, above, gave cases to two checks that had none.
+
+## One set of rules
+
+The argument above missed that a history need not hold evidence. A send can carry only its verdict, and 10 of the 23 checks
+need no more. The replay now builds such a history and runs them. The cost is that the two no longer check each other.
+
+| Rule | What was kept |
+|---|---|
+| Curves | The replay's bounds, also for the simulator. With every bid known they are exact. |
+| Late bids | Both limits: the entry nodes' clocks, and `grace` plus the seventh-largest lag |
+| Time of the close | This checker's: not before the end of `grace`. The replay had accepted any time after the close. |
+| P7 | `not_recorded_before_close` is a third proof of admission. The proviso is this checker's, which excuses less. |
+| No crash, no close without a quorum, a required result | Still the replay's alone, since they read its monitor. |
+
+The replay's 17 planted faults are all reported under the same promises. Messages now name a bid's id instead of its row.
+
+## How long "around the close" is
+
+The P7 check required the same 7 peers until the result, and had no case in two runs with random faults. The promise says
+"around the close", and what happens during decryption cannot change the set.
+
+| End of the proviso | Outcome |
+|---|---|
+| The result | Excuses every loss if a fault follows the close. |
+| The closed set | Closing needs a quorum, so a power loss on all nodes before it still excuses everything. |
+| Three grace periods, as in the simulator | Chosen, or the closed set if that covers the bid. By then each node has frozen its batches, and a restart finds them on its disk. |
+
+The shorter proviso needs two conditions that the longer one hid. A member must keep its directories. And it must have
+had a quorum since its last restart, because a process that runs but cannot recover admits nothing. The two runs were not
+repeated, so it is not known how many cases they would have now.

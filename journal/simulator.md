@@ -123,3 +123,46 @@ expected to reach. A copy with 1,500 bytes and 3 blocks passed 500 seeds.
   10.7 s, counted from the previous one or the end of the last timed fault, without the claim period.
 - Running seeds on a Rayon pool overflowed a stack. The likely cause is that a worker waiting for the audit's
   own pool steals further seeds. Plain threads have not done it since.
+
+## Overload through the close
+
+**Problem.** [Holding broke P7](overload-at-close.md) on real processes, and no seed could show it: links had no capacity,
+and a round had too few bids for a verification backlog.
+
+**The link model.** Each node has one inbound link, which uploads, batches and votes share. A batch waits for the whole
+backlog. Any other message waits for at most the link's buffer, as if the rest were still in the senders' queues. A buffer
+of 300 ms is two TCP connections, and an unbounded one is a tunnel with one queue. The checker counts only the buffer
+against `grace`, so with a short buffer it demands more than P7 does. Large rounds have about 4,800 real bids.
+
+**Holding,** with an unbounded buffer and 400 to 600 kB/s. Bids lost, of about 4,400 admitted:
+
+| Version | 4 nodes, 4 runs | 7 nodes, 4 runs |
+|---|---|---|
+| Ids sent behind the held batches (`4dc4dd3` reverted) | 95, 252, 820, 1,079 | 284, 350, 414, 1,271 |
+| Ids sent 150 ms ahead | 63, 0, 0, 0 | 0, 0, 0, 0 |
+
+The 63 were a second bug. The hold ended 300 ms before the close on all four nodes, probably as their backlogs fell below
+the threshold, and the ids of the last bids then waited 3.1 s behind the released batches. A window replaced holding.
+
+**The window.** One run each, as counted of admitted. Uploads that miss the deadline are not admitted.
+
+| Nodes, link, buffer | With the window | Without |
+|---|---|---|
+| 4, 400 kB/s, unbounded | 4,419 of 4,419 | 3,312 of 3,660 |
+| 7, 400 kB/s, unbounded | 4,072 of 4,072 | 3,594 of 3,627 |
+| The same, with 400 ms of skew | 4,072 of 4,072 | 3,467 of 3,467 |
+| The same, with a `grace` of 1 s | 3,976 of 4,072 | 3,309 of 3,627 |
+| 4, 250 kB/s, unbounded | 3,245 of 3,628 | Not run |
+| 4, 250 kB/s, 300 ms | 4,292 of 4,292 | 4,261 of 4,261 |
+
+The remaining losses are outside P7, since the queue exceeds `grace`. The likely cause is that the window subtracts the
+current round trip time, which includes the queue on such a link.
+
+**The window broke P7.** A batch that leaves at the expiry can be acknowledged two grace periods later, but its entry
+node froze after one, and sealed without it. That was found by reading. The first 648 runs written for it passed: their
+split began 5 s before the close, which probably left the node older unordered batches that kept it from sealing. With the
+split 100 ms before the expiry, 36 of 480 runs lost a bid. A node now also waits two grace periods after its last delayed
+send, and none did. A congested close can take one grace period longer.
+
+**Wrong guess: the first version of the link fault ended at the first seal.** New messages then overtook seconds of queued
+batches, and one run lost a bid that it kept when the fault lasted until decryption. That loss was not traced.
