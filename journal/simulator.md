@@ -166,3 +166,7 @@ send, and none did. A congested close can take one grace period longer.
 
 **Wrong guess: the first version of the link fault ended at the first seal.** New messages then overtook seconds of queued
 batches, and one run lost a bid that it kept when the fault lasted until decryption. That loss was not traced.
+
+**A false alarm.** Of seeds 0 to 1,999, only 87 failed, with no progress for 90 s. All nodes had restarted and were verifying
+the round again at 3 s a job; with a longer timeout the result came after 102 s. The check was wrong to apply that timeout
+to slowed workers. It now ends that fault when the timeout expires, and allows 90 s from then. The scenario is unchanged.

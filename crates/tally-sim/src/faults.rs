@@ -132,9 +132,10 @@ impl Simulation<'_> {
         }
     }
 
-    /// Returns whether any fault was active.
-    pub(crate) fn end_all_faults(&mut self) -> bool {
-        let indices = self.faults.active.clone();
+    /// Ends the active faults that satisfy `predicate`, and returns whether there was one.
+    pub(crate) fn end_faults(&mut self, predicate: impl Fn(&Fault) -> bool) -> bool {
+        let mut indices = self.faults.active.clone();
+        indices.retain(|index| predicate(&self.scenario.faults[*index].fault));
         indices.iter().for_each(|index| self.end_fault(*index));
         !indices.is_empty()
     }

@@ -13,7 +13,7 @@ use crate::faults::FaultSchedule;
 use crate::fixture::{add_offset, create_committee};
 use crate::host::{Host, HostTask};
 use crate::queue::EventQueue;
-use crate::{FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
+use crate::{Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
 
 /// How long the committee may go without reaching a milestone while no timed fault is active.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -102,10 +102,15 @@ impl<'a> Simulation<'a> {
     /// Checks that a stall is one that the promises allow, and returns whether there is a remedy:
     /// the absent nodes return, or the exchange cancels a round whose keys cannot be generated.
     fn resolve_stall(&mut self) -> Result<bool, Violation> {
+        // Slow workers can need longer than `PROGRESS_TIMEOUT`, so it starts again without them.
+        if self.end_faults(|fault| matches!(fault, Fault::SlowWorkers(..))) {
+            self.progress_time = self.now();
+            return Ok(true);
+        }
         self.check_stall()?;
         self.report.stall_count += 1;
         self.progress_time = self.now();
-        Ok(self.end_all_faults() || self.cancel_unopened_round())
+        Ok(self.end_faults(|_| true) || self.cancel_unopened_round())
     }
 
     fn is_finished(&self) -> bool {
