@@ -24,6 +24,14 @@ use clap::{Parser, Subcommand};
 use crate::exit::ExitStatus;
 use crate::output::Output;
 
+/// A node frees most buffers on another thread than the one that allocated them, which mimalloc
+/// does faster than glibc. See `journal/host-costs.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// How long a node keeps freed pages. In a virtual machine, faulting one in again is expensive.
+const NODE_PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
 const EXAMPLES: &str = "Examples:
   tally demo
   tally carrier submit lanes.xlsx
@@ -66,7 +74,10 @@ fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Page(arguments) => page::run(arguments, output),
         Command::Identity(arguments) => operator::identity::run(arguments, output),
         Command::Committee(arguments) => operator::committee::run(arguments, output),
-        Command::Node(arguments) => operator::node::run(*arguments, output),
+        Command::Node(arguments) => {
+            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NODE_PURGE_DELAY_MS);
+            operator::node::run(*arguments, output)
+        }
         Command::Status(arguments) => operator::status::run(arguments, output),
     }
 }
