@@ -214,7 +214,8 @@ fn handle_input(current: &mut CurrentRound, now: Now, input: Input) -> Option<Re
             current.replica.handle_event(now, event);
         }
         Input::Local(..) => {}
-        Input::Request(request, max_wait, responder) => {
+        Input::Request(request, max_wait, mut responder) => {
+            responder.release_body(&request);
             let id = RequestId(current.request_count);
             current.request_count += 1;
             current.responders.insert(id, responder);

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Answers, RoundId};
+use tally_protocol::{Answers, ItemId, RoundId};
 use tally_replica::{Event, Request};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::host::CurrentRound;
+use crate::http::REQUEST_OVERHEAD;
 
 /// The number of low-priority inputs between two polls of the replica.
 const MAX_LOW_PRIORITY_INPUTS: usize = 512;
@@ -29,7 +30,21 @@ pub(crate) enum Priority {
 pub(crate) struct Responder {
     pub sender: oneshot::Sender<Result<Answers, ApiError>>,
     /// The request's share of the API's memory budget.
-    pub _permit: OwnedSemaphorePermit,
+    pub permit: OwnedSemaphorePermit,
+}
+
+impl Responder {
+    /// Returns the body's share of the budget. The replica bounds the bytes that it admits, and keeps
+    /// only the item ids for the wait, so a verification backlog must not refuse new submissions.
+    pub fn release_body(&mut self, request: &Request) {
+        let item_count = match request {
+            Request::Submit(submission) => submission.items().len(),
+            Request::Query { ids, .. } => ids.len(),
+        };
+        let kept_size = REQUEST_OVERHEAD + item_count * size_of::<ItemId>();
+        let body_size = self.permit.num_permits().saturating_sub(kept_size);
+        drop(self.permit.split(body_size));
+    }
 }
 
 pub(crate) enum Input {
@@ -104,5 +119,27 @@ impl Inbox {
         receiver
             .await
             .map_err(|_| ApiError::new(ErrorCode::NotAvailable, "the node is stopping"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::http::Budget;
+    use crate::test_support::create_batch;
+
+    #[test]
+    fn waiting_request_holds_only_its_overhead_and_ids() {
+        let budget_size = 1 << 20;
+        let budget = Budget::new(budget_size);
+        let mut responder = Responder {
+            sender: oneshot::channel().0,
+            permit: budget.reserve(budget_size).ok().unwrap(),
+        };
+        let submission = create_batch(&[0; 100_000]).submissions()[0].clone();
+        responder.release_body(&Request::Submit(submission));
+        let free_size = budget_size - REQUEST_OVERHEAD - 32;
+        assert!(budget.reserve(free_size).is_ok());
+        assert!(budget.reserve(free_size + 1).is_err());
     }
 }

@@ -56,10 +56,7 @@ impl Api {
         permit: OwnedSemaphorePermit,
     ) -> HttpResult<Response> {
         let (sender, receiver) = oneshot::channel();
-        let responder = Responder {
-            sender,
-            _permit: permit,
-        };
+        let responder = Responder { sender, permit };
         self.inbox
             .push(Priority::Low, Input::Request(request, max_wait, responder));
         let answers = receiver.await.map_err(|_| {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{HttpError, HttpResult};
 
 /// What a request costs beyond its body: its task, headers and stream state.
-const REQUEST_OVERHEAD: usize = 4 << 10;
+pub(crate) const REQUEST_OVERHEAD: usize = 4 << 10;
 /// The most that is allocated for a body on the strength of its `Content-Length` alone.
 const MAX_INITIAL_CAPACITY: usize = 128 << 10;
 /// The lowest average rate of a body, in bytes per second, after the initial timeout.

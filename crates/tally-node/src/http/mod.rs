@@ -8,7 +8,7 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use tally_protocol::api::{ApiError, ErrorCode};
 
-pub(crate) use self::budget::Budget;
+pub(crate) use self::budget::{Budget, REQUEST_OVERHEAD};
 pub(crate) use self::server::{Server, load_tls_acceptor};
 
 /// An [`ApiError`] as a response.
