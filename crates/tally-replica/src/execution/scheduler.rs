@@ -16,8 +16,6 @@ use crate::{Batch, BatchId, Message};
 
 /// A job takes no further batch once it has this many items.
 const JOB_SIZE: usize = 256;
-/// The same with a backlog, which has delayed the receipts by more than this job takes.
-const MAX_JOB_SIZE: usize = 1024;
 /// Claims are verified one by one, so a large job gains nothing.
 const CLAIM_JOB_SIZE: usize = 32;
 /// How long a batch waits for a full job.
@@ -198,8 +196,7 @@ impl Scheduler {
             let job_size = if kind == Some(ItemKind::Claim) {
                 CLAIM_JOB_SIZE
             } else {
-                (self.queued_item_count / (2 * context.worker_count()))
-                    .clamp(JOB_SIZE, MAX_JOB_SIZE)
+                JOB_SIZE
             };
             let delay = if self.queued_item_count >= 2 * job_size {
                 SUSPECTS_DELAY
