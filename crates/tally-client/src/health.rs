@@ -24,8 +24,10 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 const BUSY_PENALTY: Duration = Duration::from_millis(500);
 /// A node with this many unverified items is at least a few hundred milliseconds behind.
 const CONGESTED_BACKLOG: u64 = 5_000;
-/// A node whose backlog exceeds the median by this many items gives receipts noticeably later.
-const LAGGING_BACKLOG: u64 = 400;
+/// A node whose backlog exceeds twice the median by this many items gives receipts noticeably later.
+/// A limit within the normal variation would steer all clients to half of the nodes, and fill their
+/// uplinks.
+const LAGGING_BACKLOG: u64 = 1_000;
 /// A speculative resend costs this many credits. Each submission earns one, and so does each
 /// [`CREDIT_INTERVAL`].
 const RESEND_COST: u32 = 10;
@@ -313,7 +315,10 @@ impl HealthTable {
     /// Returns whether `node` is behind most others. A node answers only after its own verification, so
     /// the slowest nodes would set the p99.
     pub fn is_lagging(&self, node: NodeId) -> bool {
-        let limit = self.backlog.saturating_add(LAGGING_BACKLOG);
+        let limit = self
+            .backlog
+            .saturating_mul(2)
+            .saturating_add(LAGGING_BACKLOG);
         (self.get_record(node).summary).is_some_and(|summary| summary.backlog > limit)
     }
 
