@@ -395,7 +395,7 @@ impl Replica {
         }
         let cutoff = self.sealing.get_cutoff(&self.context);
         self.overload
-            .advance(&mut self.context, &self.pool, &self.peers, cutoff);
+            .advance(&mut self.context, &mut self.pool, &self.peers, cutoff);
     }
 
     /// Execution, and this node's duties.
@@ -468,7 +468,6 @@ impl Replica {
         let environment = &mut client::Environment {
             context: &mut self.context,
             pool: &mut self.pool,
-            peers: &self.peers,
             ledger: &self.ledger,
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,

@@ -8,7 +8,7 @@ use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
 use super::batcher::Batcher;
 use crate::context::Context;
 use crate::dissemination::Pool;
-use crate::peers::Peers;
+
 use crate::{Batch, BatchId};
 
 /// A resend and a duplicate or two on every lane stay within a carrier's quota.
@@ -89,9 +89,7 @@ impl Admission {
     /// items, or by its bytes in units of `max_item_size` if that is more.
     pub fn admit(
         &mut self,
-        context: &mut Context,
         pool: &mut Pool,
-        peers: &Peers,
         carrier: CarrierIndex,
         submission: Submission,
         max_item_size: usize,
@@ -108,7 +106,7 @@ impl Admission {
         if self
             .batches
             .get(&submission.id())
-            .is_some_and(|id| pool.adopt(context, peers, id))
+            .is_some_and(|id| pool.adopt(*id))
         {
             return;
         }

@@ -21,14 +21,14 @@ use crate::context::Context;
 use crate::dissemination::Pool;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
-use crate::peers::Peers;
+
 use crate::{Action, Batch, Request, RequestId};
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
     pub pool: &'a mut Pool,
-    pub peers: &'a Peers,
+
     pub ledger: &'a Ledger,
     pub execution: &'a mut Execution,
     pub checkpoints: &'a [Certificate<Checkpoint>],
@@ -185,7 +185,6 @@ impl Clients {
         let Environment {
             context,
             pool,
-            peers,
             ledger,
             execution,
             timely_kind,
@@ -255,8 +254,7 @@ impl Clients {
             }
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
-        self.admission
-            .admit(context, pool, peers, carrier, submission, claim_size);
+        self.admission.admit(pool, carrier, submission, claim_size);
         Ok(None)
     }
 

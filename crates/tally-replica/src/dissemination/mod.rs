@@ -18,7 +18,7 @@ mod fetch;
 mod quota;
 mod tracker;
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct Pool {
     pub tracker: Tracker,
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
+    /// The batches of other nodes that this node answers for, and has not sent.
+    adopted: BTreeSet<BatchId>,
     last_timely_sync: Duration,
     acknowledger: Acknowledger,
     quotas: Quotas,
@@ -255,17 +257,30 @@ impl Pool {
         true
     }
 
-    /// Takes responsibility for another node's batch by sending it to the live peers that have not
-    /// acknowledged it. Returns `false` if it is unordered and this node no longer has it.
-    pub fn adopt(&self, context: &mut Context, peers: &Peers, id: &BatchId) -> bool {
-        let to = peers.live().difference(self.tracker.get_acknowledgers(id));
-        self.tracker.is_settled(id)
-            || self.stored.contains_key(id) && (to.is_empty() || self.send_batch(context, to, id))
+    /// Takes responsibility for another node's batch. Returns `false` if it is unordered and this
+    /// node no longer has it.
+    pub fn adopt(&mut self, id: BatchId) -> bool {
+        let is_held = self.stored.contains_key(&id);
+        if is_held && !self.tracker.is_settled(&id) {
+            self.adopted.insert(id);
+        }
+        is_held || self.tracker.is_settled(&id)
+    }
+
+    /// Sends the adopted batches to the live peers that have not acknowledged them.
+    pub fn send_adopted(&mut self, context: &mut Context, peers: &Peers) {
+        for id in std::mem::take(&mut self.adopted) {
+            let to = peers.live().difference(self.tracker.get_acknowledgers(&id));
+            if !to.is_empty() && !self.tracker.is_settled(&id) {
+                self.send_batch(context, to, &id);
+            }
+        }
     }
 
     /// Marks `id` as ordered, and returns whether this is its first occurrence in the log.
     pub fn mark_ordered(&mut self, id: BatchId) -> bool {
         self.quotas.release(&id);
+        self.adopted.remove(&id);
         self.tracker.mark_ordered(id)
     }
 

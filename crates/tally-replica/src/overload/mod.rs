@@ -80,7 +80,13 @@ impl Overload {
     }
 
     /// Sends the batches that the window allows.
-    pub fn advance(&mut self, context: &mut Context, pool: &Pool, peers: &Peers, cutoff: Cutoff) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        pool: &mut Pool,
+        peers: &Peers,
+        cutoff: Cutoff,
+    ) {
         let now = context.now.monotonic;
         let get_delay =
             |batch: &InFlight| now.saturating_sub(batch.sent_at + peers.quorum_round_trip());
@@ -102,6 +108,11 @@ impl Overload {
             Cutoff::Expired { grace } => (Some(WINDOW_AFTER_EXPIRY), grace / 2),
             Cutoff::ExpiresIn(_) | Cutoff::None => (None, FLIGHT_TIMEOUT),
         };
+        // Earlier, peers have time to fetch an adopted batch. Clients resend when links are full, so
+        // sending it at once would multiply the load when it is highest.
+        if window.is_some() {
+            pool.send_adopted(context, peers);
+        }
         let outbound_delay = self.in_flight.first().map_or(Duration::ZERO, get_delay);
         self.is_congested = window.is_some()
             && outbound_delay.max(pool.get_inbound_delay(context)) >= CONGESTED_DELAY;

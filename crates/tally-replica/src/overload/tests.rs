@@ -110,3 +110,18 @@ fn waiting_batches_leave_at_the_expiry() {
     node.poll();
     assert_eq!(count_sent_batches(&node), 20);
 }
+
+#[test]
+fn adopted_batch_is_sent_only_near_the_expiry_and_only_to_peers_without_it() {
+    let (mut node, _) = publish_burst(Timestamp(0), Duration::ZERO);
+    let batch = node.create_bid_batch();
+    node.receive(2, Message::Batch(batch.clone()));
+    node.acknowledge(2..=3, batch.id());
+    node.receive(4, Message::Missing(Vec::new()));
+    assert!(node.replica.pool.adopt(batch.id()));
+    node.poll();
+    assert_eq!(node.sent_stored, []);
+    node.now.wall = NEAR;
+    node.poll();
+    assert_eq!(node.sent_stored, [(NodeId(4).into(), batch.id())]);
+}
