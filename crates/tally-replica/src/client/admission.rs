@@ -1,6 +1,6 @@
 //! Records what this node has admitted, so that it broadcasts a submission once and keeps to quotas.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
@@ -18,10 +18,10 @@ const ITEMS_PER_LANE: u32 = 4;
 pub(super) struct Admission {
     pub batcher: Batcher,
     /// The batch of each submission that is stored here, from any entry node.
-    batches: HashMap<Digest, BatchId>,
+    batches: BTreeMap<Digest, BatchId>,
     /// The submissions and items that this node has taken responsibility for.
-    admitted_submissions: HashSet<Digest>,
-    admitted_items: HashSet<ItemId>,
+    admitted_submissions: BTreeSet<Digest>,
+    admitted_items: BTreeSet<ItemId>,
     item_counts: HashMap<CarrierIndex, u32>,
 }
 

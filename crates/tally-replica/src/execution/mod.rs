@@ -145,6 +145,7 @@ impl Execution {
         may_verify: bool,
     ) {
         let (verifier, closed_set) = self.state.get_or_insert_with(|| {
+            self.outcomes.reserve(round.manifest().carriers.len());
             let lane_count = round.manifest().lanes.len();
             let totals = Arc::new(Totals::new(round.encryption_key(), lane_count));
             (

@@ -1,6 +1,9 @@
 //! Gives each ordered item its one verdict.
+//!
+//! The indices are B-trees. A hash table of all bids would stop every node for 100 ms when it grows,
+//! and all of them at the same block.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, Outcome, Reason,
@@ -14,7 +17,7 @@ use crate::AcceptedItems;
 #[derive(Default)]
 pub(crate) struct Accepted {
     /// The index in [`Outcomes::list`] of the item of each carrier on each lane.
-    indices: HashMap<(CarrierIndex, LaneIndex), u32>,
+    indices: BTreeMap<(CarrierIndex, LaneIndex), u32>,
     pub batches: Vec<AcceptedItems>,
 }
 
@@ -28,13 +31,22 @@ impl Accepted {
 pub(crate) struct Outcomes {
     /// Every outcome, in log order.
     pub(super) list: Vec<Outcome>,
-    indices: HashMap<ItemId, u32>,
+    indices: BTreeMap<ItemId, u32>,
     pub bids: Accepted,
     pub claims: Accepted,
     invalid_counts: HashMap<CarrierIndex, u32>,
 }
 
+/// A little above the usual number of bids of a carrier.
+const EXPECTED_OUTCOMES_PER_CARRIER: usize = 32;
+
 impl Outcomes {
+    /// Makes room for a usual round, so that the list is not copied during the closing burst.
+    pub(super) fn reserve(&mut self, carrier_count: usize) {
+        self.list
+            .reserve(carrier_count * EXPECTED_OUTCOMES_PER_CARRIER);
+    }
+
     /// Returns the position in log order of the outcome of `id`.
     pub fn find(&self, id: &ItemId) -> Option<u32> {
         self.indices.get(id).copied()
