@@ -17,23 +17,24 @@ Both jobs have thousands of independent points, so the kernel puts one point in 
 A loop of independent instructions gave 0.165 ns per 512-bit IFMA, 0.156 per 64-bit multiplication,
 0.167 per shift and 0.094 per addition, at 3.4 GHz. So the two multiplier ports are the limit.
 
-| Operation on 8 lanes | Multiplier instructions | Limit | Measured |
-|---|---|---|---|
-| Squaring | 30 + 6 | 5.8 ns | |
-| Multiplication | 50 + 6 | 9.0 ns | |
-| Decompression, per point | 255 squarings, 22 multiplications | 0.21 µs | 0.25 µs |
-| Addition to 8 buckets | 7 multiplications | 63 ns | 97 ns; about 125 with 11-bit windows |
-| Multiscalar term, 25,000 points | 3.3 bucket additions | 0.21 µs | 0.36 µs |
-| Bid of 95 points | | 40 µs | 77 to 87 µs |
+| Operation on 8 lanes | Multiplier instructions | Limit | First version | Now |
+|---|---|---|---|---|
+| Squaring | 30 + 6 | 5.8 ns | | |
+| Multiplication | 50 + 6 | 9.0 ns | | |
+| Decompression, per point | 255 squarings, 22 multiplications | 0.21 µs | 0.25 µs | 0.23 µs |
+| Addition in 8 windows | 7 multiplications | 63 ns | 97 ns; about 125 with 11-bit windows | |
+| Multiscalar term, 25,000 points | 3.3 additions | 0.21 µs | 0.36 µs | 0.33 µs, in chunks of 12,000 |
+| Bid of 95 points | | 40 µs | 77 µs | 62 µs |
 
-A bid's profile is 50% multiscalar multiplication, 30% decompression, 8% scalar arithmetic and 5% BLAKE3.
-The bucket addition is furthest from its limit. Only about 390 of its 1,500 instructions multiply. The
-others transpose, carry and spill, in runs too long for the scheduler to overlap with multiplications.
+The first version's profile was 50% multiscalar multiplication, 30% decompression, 8% scalar arithmetic and 5%
+BLAKE3. Its bucket addition was furthest from the limit: only about 390 of 1,500 instructions multiplied. The sections
+up to "Second version" describe that version, and that section says what replaced it.
 
 ## Design
 
 **Radix 2^51.** Radix 2^52 saves the doubling of high halves and most masks. Counted, not built: a squaring
-has 60 instructions instead of 71, but 37 on the multiplier ports instead of 36, and a serial carry.
+has 60 instructions instead of 71, but 37 on the multiplier ports instead of 36, and a serial carry. It was built
+later and won for square roots.
 
 **One window per lane.** The usual vector bucket method gives each lane a point, and must then sort the points
 or resolve two lanes that hit one bucket. Here all lanes add the same point, each in its own window with
@@ -81,6 +82,83 @@ multiscalar multiplication. Rows with two figures are for 2,000 and 25,000 point
 
 Scalars got their own four-word arithmetic, with a half-cost product for 128-bit factors. It went in with the
 first integration, so its gain was not measured by itself.
+
+## Second version
+
+Verification was the largest cost of every missed throughput target. The aim was 50 to 55 µs a bid, and the result
+is 62.
+
+**Method.** Processes that ran one after the other differed by up to 2x, at load averages of 20 to 60. So each variant
+was built as a shared library, and one process called the variants in turn, on each of six cores. A figure is the median
+ratio of adjacent calls, with the worst core's median in parentheses. Identical code gave 0.997 to 1.010.
+
+| Change | Measured on | Time | Kept |
+|---|---|---|---|
+| Sorted terms and a running sum, instead of buckets | 256 bids | 0.887 (0.96) | yes |
+| Square roots in radix 2^52, 4 vectors interleaved | decompression | 0.889 (0.89) | yes |
+| The same with 2, 3 or 5 vectors | decompression | 1.083, 0.906, 0.988 | no |
+| Interleave only the vectors that hold encodings | 87 points | 0.93 | yes |
+| Reduce scalars by folding at 2^252, instead of Montgomery's method | 256 bids | 0.975 (0.99) | yes |
+| Sum the key coefficients unreduced | 256 bids; 20 bids | 0.99; 0.94 | yes |
+| Hash 16 transcripts at once | 256 bids | 0.940 (0.95) | yes |
+| Mark the addition of queued sums as cold | 12,000 terms | 0.968 (1.00) | yes |
+
+| All changes, by batch | 1 | 20 | 64 | 256 | 1,024 | 4,096 | 256, 10% corrupted | 256, 10% forged |
+|---|---|---|---|---|---|---|---|---|
+| Time | 0.97 | 0.88 | 0.73 | 0.79 | 0.80 | 0.85 | 0.86 | 0.90 |
+| Worst core | 0.99 | 0.89 | 0.79 | 0.82 | 0.83 | 0.88 | 0.87 | 0.93 |
+| Fastest sample under load, µs a bid | 284 | 86 | 78 | 74 | 74 | 73 | 110 | 177 |
+
+Batches beyond 256 bids gain nothing measurable, because a sum is split into chunks of at most 16,384 terms.
+
+**No buckets.** A window's sum is the sum of the running sums at the end of each bucket, from the largest digit down.
+So each lane sorts the terms by its own window, and adds all of them to one accumulator that is never reset. Every lane
+takes the same number of steps whatever the scalars are, and a bucket costs one addition instead of two. Buckets end at
+different steps in different lanes, so a queue of eight entries collects running sums until all lanes can add one.
+
+I expected a quarter off the multiplication. It gained 4% at 2,000 terms, where the old buckets fitted the L2 cache, and
+10 to 22% from 8,000. Sorting takes 11% of the new time and the queue 11 to 14%, and the points are now read at random.
+
+**Radix 2^52** needs no doubling of high halves and no masks, and a folded column becomes the initial value of a lower
+one: 58 instructions a squaring instead of 81. Its obstacle is that column 5 times 608 exceeds 64 bits. The top limb has only
+47 bits, so it can be doubled beforehand, which lowers that column's bound from 7.1 to 6.1 times 2^52 and makes it fit.
+
+### What did not help
+
+The addition loop runs at about 1.5 times the time per multiplier instruction of the squaring loop. I held four
+explanations in turn, and removing each cause gained little.
+
+| Explanation | Experiment | Time of the multiplication |
+|---|---|---|
+| Latency | Software pipelining, with the order pinned by assembly fences | 0.94 to 1.00; 0.99 on 256 bids |
+| | No dependency between steps (wrong results) | 1.05 |
+| | Multiply row by row | slower in unpaired runs |
+| Instruction count | The running sum in radix 2^52: about 130 of 1,050 instructions fewer, by count | 1.01 to 1.02 |
+| | Rows of 128 bytes, which need no unpacking, instead of 96 | 0.99 to 1.01 |
+| | Compile for Zen 5 | 0.98 to 1.00 |
+| Stores | Pin the order so that 15 to 28 vectors are spilled instead of 51 | 1.00 to 1.05 |
+| Cache misses | Chunks of 4,096, 8,192 or 12,288 terms instead of 24,000 | 1.07, 1.05, 1.04; 1.00 to 1.02 on 256 bids |
+| | Chunks of 32,768 instead of 16,384 | 1.01 on 256 and 1,024 bids |
+| | No prefetch; prefetch to L2 only; prefetches spread over the step | 1.09; 1.05; 1.06 |
+
+- In a loop of independent instructions, a 512-bit store took the slot of a multiplication, while additions, shifts and
+  blends were free. That is why I blamed stores, and it did not carry over to the real loop.
+- Doubling by rotation was meant to keep additions off the multiplier ports. A rotation halved the rate of a loop of
+  multiplications, and an addition did not slow it at all.
+- Extracting the windows with vector instructions, 32-bit counters and a queue of 16 each changed at most 2%.
+
+Counted and not built:
+
+- Batched affine additions have 314 multiplier instructions instead of 392. Conversion and inversions take back about half
+  of that, and the formulas are incomplete for equal points, which a bidder can supply.
+- 21 windows of 12 bits would save 11% of the additions at 256 bids, but need the large chunks that gained nothing.
+- Merging the two stages would save about 0.5 µs a bid in a batch of 256, and lose the cheap search for corrupted proofs.
+
+### Signatures
+
+An Ed25519 verification takes 23 to 26 µs from the key's bytes and 19 to 21 µs with the key decompressed (fastest samples of
+three runs), so the committee's keys are now kept decompressed. A batch of 14 takes 13 to 16 µs a signature. It was not
+adopted, because votes arrive one by one and waiting for a batch would delay them.
 
 ## Invalid proofs
 
@@ -158,8 +236,11 @@ slower one in such a build; it now checks the flag too.
 ## Testing
 
 - Field operations are compared with big integers at the limb bounds, and unit tests assert those bounds in every operation.
+- Radix 2^52 has its own comparison, and asserts the bounds of the folded columns. Scalar products are compared at the bounds of
+  their reduction.
+- Sums are tested across chunk boundaries, and with scalars that are all equal, all zero or mostly zero.
 - All four torsion representatives, scaled and with the largest limbs, must behave alike.
 - Each of the six classes of invalid encoding is constructed from the equations, and tried in every lane.
 - Random programs of batch operations run beside curve25519-dalek, as a property test and as a fuzz target.
-  The fuzzer ran 1.9 million inputs in 15 minutes on the first version, and 0.95 million in 10 minutes after addition chains were added. It found nothing.
+  The fuzzer ran 1.9 million inputs in 15 minutes on the first version, and 0.95 million in 10 minutes after addition chains were added, and 1.0 million in 4 minutes on three cores on the second version. It found nothing.
 - The tests of bid verification, decoding and decryption run on both backends, and simulated committees mix them.
