@@ -21,6 +21,9 @@ These were decided by reasoning; only the chosen design was built.
 | A full queue | Drop the new message | Blocking would let one paused peer stop the replica. |
 | A full inbox | Stop reading that one connection | A shared bound would let one peer starve the others. |
 
+**Wrong guess: 80 sockets cost nothing.** One-way connections made nearly half of all packets empty
+acknowledgements. A pair now [shares each connection](host-costs.md).
+
 **Dead connections.** TCP retransmits into a partition with exponential backoff, so a connection can
 stay silent long after the partition has healed. Both ends therefore send a keepalive each second and
 give up after 5 s. The acceptor's keepalives do not depend on its reading, so backpressure is not
