@@ -47,4 +47,51 @@ away helps it twice.
 | Drop the verifier's weight on the element equation, for 128-bit scalars | Halves the multiscalar multiplication, and is unsound: errors of many bids can be made to cancel by a generalized birthday search. |
 | 64-bit weights | Weakens a soundness parameter. |
 | Each bid checked by 14 nodes instead of 21 | A node must check what it sums, and any node may be needed to decrypt. |
-| Fewer, larger blocks under load | It would remove perhaps half of the control packets, which I estimate at 15% of the CPU. Thursday's peak on 2 vCPUs needs a factor of two. |
+
+## The second pass
+
+I had blamed the 2-vCPU miss on costs "per bid" that were averages over a whole Thursday. A run at 1,000 and then 7,000
+bids/s separated the fixed cost from the marginal one. The figures are percent of one vCPU on one node, out of 200.
+
+| | Workers | Tunnel | Disk threads | Node's I/O threads | Replica | Stolen | Idle |
+|---|---|---|---|---|---|---|---|
+| Before, 1,000 bids/s | 18 | 28 | 12 | 7 | 6 | 12 | 116 |
+| Before, saturated at 6,200 bids/s | 83 | 42 | 21 | 15 | 8 | 20 | 4 |
+| After the [host's changes](host-costs.md) and part of the [kernel's](vector-kernel.md), 1,000 bids/s | 15 | 21 | 7 | 6 | 6 | 2 | 139 |
+| The same, offered 10,000 bids/s and executing 6,700 | 82 | 44 | 12 | 22 | 9 | 24 | 3 |
+
+"Disk threads" include the kernel threads that feed the tunnel. When the machine is saturated the host takes another 20 to 30,
+apparently for its own side of the I/O. So the tunnel, the kernel and the host have 80 of the 200 at Thursday's peak, whatever
+the node does, and 10,000 bids/s would need verification at 85 µs on a hyperthread where it took 120.
+
+| Change | Measured by itself | Kept |
+|---|---|---|
+| Outcome signatures wait up to 50 ms for the packet of the next vote | 5,500 bids/s on 2 vCPUs, one run each: the same CPU time on four nodes, 2% fewer segments, and a median receipt of 395 ms against 376 | No. It is commit `8eb9c1f`. |
+| Jobs of up to 1,024 bids under a backlog | At most 3% in the benchmark, within its noise | No. It is commit `b9a6c24`. |
+| B-trees instead of hash tables for the outcomes | In a program with only these two maps, three runs each: the longest pause falls from 31 to 174 ms to under 0.5 ms at 800,000 bids, and from 0.8 to 2.0 s to 4 ms at 8 million. An insertion costs 0.7 µs more. | Yes |
+| [A client asks a second node when its holder lags](client-failover.md) | p99 2,225 to 448 ms in the client's model | Yes |
+| [A window instead of holding](overload-at-close.md), started by the links and not by the backlog | At 7,000 bids/s the p99 had jumped from 5.3 to 9.5 s where holding began. At 10,000 bids/s with the window it stayed at 5.2 s. Those runs also differ in the host and kernel. | Yes |
+
+I expected a third of the control packets to be worth 8% of a vCPU. Two-way connections had already removed most of their
+acknowledgements, and nodes that read every 4 ms no longer wake for each one.
+
+### Beyond the ceiling, nodes made it worse
+
+At 42,000 bids/s on 8 vCPUs the nodes executed 20,000 to 29,000 a second with up to two vCPUs idle, blocks took 330 ms, and
+every sampled node spent 11 to 25% of a vCPU reading batches back to send them again. One submission of 16 bids came late. Two
+causes were visible in the code, and I changed both before the next run, so neither has a figure of its own:
+
+- **Steering overshot.** A node counted as lagging at 400 items above the median, which at that rate is noise. Clients used half
+  of the nodes, and the busiest sampled node sent 2.4 times the segments of the quietest. The limit is now twice the median plus 1,000.
+- **Every resend was a broadcast.** A node that already had a resent submission sent its batch to every peer that had not
+  acknowledged it yet, which on full links is most of them. It now leaves them to fetch it, and sends it only near the expiry.
+
+### Counted and not built
+
+| Idea | Why not |
+|---|---|
+| The leader waits until the previous block has its outcome signatures | Blocks already slow from 10 to 7 a second under load, and heartbeats and acknowledgements would fill the gaps: about 12 writes a second for each peer instead of 16. |
+| Votes through a collector instead of to all nodes | A tenth of the packets, and three more hops, about 100 ms, on a 500 ms target. |
+| Propose batches before they have 14 acknowledgements | About 60 ms less, but one slow origin would stall the log. |
+| One folding coefficient for all bids of a submission, for 128-bit scalars | Its 86 sums have only 20 terms each, which needs 32 additions a point against 21. |
+| Each node skips a third of the blocks during a burst | A receipt would wait for the slowest of a fixed 14 instead of the 14th fastest, and the work returns before the result. |

@@ -104,3 +104,11 @@ waiting or on its way, and a peer restarts its wait when a second node acknowled
 really sent.
 
 The trigger is now the links alone: an own batch without 7 acknowledgements after 300 ms, or late batches from 7 peers.
+
+**The window had a bug of its own.** A batch that left at the expiry could be acknowledged after its entry node had frozen, and
+36 of 480 simulated runs with delays just under `grace` lost a bid. The freeze now also waits two grace periods after the last
+delayed batch was sent. [The simulator's journal](simulator.md) has the runs.
+
+**What remains.** On a link that is one FIFO queue, heartbeats queue too, so the round trip that is subtracted from a batch's
+delay absorbs some of the congestion. At 250 kB/s, 383 of 3,628 bids were lost, with delays beyond P7's proviso. The lowest
+round trip of the round would be a better baseline there, and a worse one after a route changes; it was not built.
