@@ -132,10 +132,9 @@ impl Simulation<'_> {
         }
     }
 
-    /// Ends the active faults that satisfy `predicate`, and returns whether there was one.
-    pub(crate) fn end_faults(&mut self, predicate: impl Fn(&Fault) -> bool) -> bool {
-        let mut indices = self.faults.active.clone();
-        indices.retain(|index| predicate(&self.scenario.faults[*index].fault));
+    /// Returns whether any fault was active.
+    pub(crate) fn end_all_faults(&mut self) -> bool {
+        let indices = self.faults.active.clone();
         indices.iter().for_each(|index| self.end_fault(*index));
         !indices.is_empty()
     }

@@ -17,6 +17,8 @@ use crate::{Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Viola
 
 /// How long the committee may go without reaching a milestone while no timed fault is active.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
+/// The same while workers are slowed. Verifying 4,800 bids again at 3 s a job takes about 100 s.
+const SLOW_WORKER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
 /// Something that happens at a scheduled time.
 pub(crate) enum Task {
@@ -78,7 +80,7 @@ impl<'a> Simulation<'a> {
         self.queue
             .schedule_after(Duration::ZERO, Task::Exchange(ExchangeTask::Poll));
         while !self.is_finished() {
-            if self.now() > self.progress_time + PROGRESS_TIMEOUT && !self.resolve_stall()? {
+            if self.is_stalled() && !self.resolve_stall()? {
                 break;
             }
             match self
@@ -99,18 +101,20 @@ impl<'a> Simulation<'a> {
         Ok(self.report)
     }
 
+    fn is_stalled(&self) -> bool {
+        let elapsed = self.now().saturating_sub(self.progress_time);
+        elapsed > SLOW_WORKER_PROGRESS_TIMEOUT
+            || elapsed > PROGRESS_TIMEOUT
+                && !self.has_fault(|fault| matches!(fault, Fault::SlowWorkers(..)))
+    }
+
     /// Checks that a stall is one that the promises allow, and returns whether there is a remedy:
     /// the absent nodes return, or the exchange cancels a round whose keys cannot be generated.
     fn resolve_stall(&mut self) -> Result<bool, Violation> {
-        // Slow workers can need longer than `PROGRESS_TIMEOUT`, so it starts again without them.
-        if self.end_faults(|fault| matches!(fault, Fault::SlowWorkers(..))) {
-            self.progress_time = self.now();
-            return Ok(true);
-        }
         self.check_stall()?;
         self.report.stall_count += 1;
         self.progress_time = self.now();
-        Ok(self.end_faults(|_| true) || self.cancel_unopened_round())
+        Ok(self.end_all_faults() || self.cancel_unopened_round())
     }
 
     fn is_finished(&self) -> bool {
