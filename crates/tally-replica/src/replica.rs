@@ -211,7 +211,13 @@ impl Replica {
             }
             Message::Fetch(mut ids) => {
                 ids.truncate(FETCH_WINDOW);
-                ids.retain(|id| !self.overload.is_delayed(id));
+                ids.retain(|id| !self.overload.is_waiting(id));
+                // `Missing` makes the peer ask again soon, where no answer would cost it a timeout.
+                let (just_sent, ids): (Vec<_>, Vec<_>) =
+                    (ids.into_iter()).partition(|id| self.overload.is_just_sent(context, id));
+                if !just_sent.is_empty() {
+                    context.send(peer, Message::Missing(just_sent));
+                }
                 pool.handle_fetch(context, peer, &ids);
             }
             Message::Missing(ids) => pool.handle_missing(peer, &ids),

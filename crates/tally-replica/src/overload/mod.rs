@@ -35,6 +35,9 @@ const TARGET_DELAY: Duration = Duration::from_millis(200);
 const WINDOW_AFTER_EXPIRY: usize = 4 << 20;
 /// A batch that is not witnessed this long after it was sent counts as lost.
 const FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A delayed batch is not sent again for this long. A link may have dropped it, so peers must be able
+/// to fetch it before the freeze, also with the shortest grace period.
+const RESEND_DELAY: Duration = Duration::from_secs(1);
 
 /// An own batch that was sent and has fewer than 7 acknowledgements.
 struct InFlight {
@@ -65,11 +68,19 @@ impl Overload {
         self.last_delayed_send
     }
 
-    /// Returns whether `id` is an own batch that is late because of the window. Peers ask for it,
-    /// since they know its id, and an answer would bypass the window or send it twice.
-    pub fn is_delayed(&self, id: &BatchId) -> bool {
+    /// Returns whether `id` is an own batch that waits for the window. Peers ask for it, since they
+    /// know its id, and an answer would bypass the window.
+    pub fn is_waiting(&self, id: &BatchId) -> bool {
         self.waiting.iter().any(|(_, batch)| batch.id() == *id)
-            || (self.in_flight.iter()).any(|batch| batch.has_waited && batch.id == *id)
+    }
+
+    /// Returns whether `id` has left the window so recently that a request for it crossed it.
+    pub fn is_just_sent(&self, context: &Context, id: &BatchId) -> bool {
+        self.in_flight.iter().any(|batch| {
+            batch.has_waited
+                && batch.id == *id
+                && context.now.monotonic < batch.sent_at + RESEND_DELAY
+        })
     }
 
     /// Stores an own batch of submissions, and queues it for [`Self::advance`].

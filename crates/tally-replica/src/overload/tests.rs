@@ -98,9 +98,15 @@ fn lost_batch_leaves_the_window_and_can_be_fetched() {
     let (mut node, ids) = publish_burst(NEAR, CONGESTED_DELAY);
     node.advance_time(FLIGHT_TIMEOUT.as_millis() as u64);
     assert_eq!(count_sent_batches(&node), 2);
-    assert!(node.replica.overload.is_delayed(&ids[1]));
-    node.advance_time(FLIGHT_TIMEOUT.as_millis() as u64);
-    assert!(!node.replica.overload.is_delayed(&ids[1]));
+    let crate::Replica {
+        overload, context, ..
+    } = &node.replica;
+    assert!(overload.is_just_sent(context, &ids[1]));
+    node.advance_time(RESEND_DELAY.as_millis() as u64);
+    let crate::Replica {
+        overload, context, ..
+    } = &node.replica;
+    assert!(!overload.is_just_sent(context, &ids[1]) && !overload.is_waiting(&ids[1]));
 }
 
 #[test]

@@ -98,3 +98,30 @@ fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
     }
     assert!(delayed_bid_count > 50);
 }
+
+/// An isolated entry node takes the missing acknowledgements for congestion, and sends a delayed batch
+/// into the partition. That ends before the proviso of P7 starts, so the peers must be able to fetch it.
+#[test]
+fn delayed_batch_that_a_partition_dropped_is_fetched() {
+    let mut delayed_bid_count = 0;
+    for (seed, grace_ms) in (0..60).flat_map(|seed| [(seed, 1_000), (seed, 2_000)]) {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        scenario.grace_ms = grace_ms;
+        scenario.rounds[0] = RoundPlan {
+            bidding_period_ms: 12_000,
+            burst_period_ms: 8_000,
+            claim_period_ms: 0,
+            carrier_count: 12,
+            ..RoundPlan::default()
+        };
+        let scenario = scenario.with_fault(
+            Milestone::Close.offset_by(-8_000),
+            FaultEnd::After(7_990 - u64::from(grace_ms)),
+            Fault::BulkPartition(select_nodes(1..=1)),
+        );
+        let report = run_to_result(&scenario);
+        assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
+        delayed_bid_count += report.delayed_bid_count;
+    }
+    assert!(delayed_bid_count > 50);
+}
