@@ -186,7 +186,19 @@ mod tests {
 
     use super::*;
 
-    fn assert_equal_to_single_hashes(lengths: &[usize]) {
+    /// Nodes with different processors must agree on every digest, so each backend is tested.
+    fn list_platforms() -> Vec<Platform> {
+        let mut platforms = vec![Platform::detect(), Platform::portable()];
+        #[cfg(target_arch = "x86_64")]
+        platforms.extend(
+            [Platform::sse2(), Platform::sse41(), Platform::avx2()]
+                .iter()
+                .flatten(),
+        );
+        platforms
+    }
+
+    fn assert_equal_to_single_hashes(platform: Platform, lengths: &[usize]) {
         let read_stream = |mut stream: OutputReader, length: usize| {
             let mut bytes = vec![0; length];
             stream.fill(&mut bytes);
@@ -200,7 +212,10 @@ mod tests {
         let messages: Vec<_> = (lengths.iter().enumerate())
             .map(|(index, &length)| read_stream(derive_stream(&index.to_le_bytes()), length))
             .collect();
-        let hasher = ParallelHasher::new("test");
+        let hasher = ParallelHasher {
+            platform,
+            ..ParallelHasher::new("test")
+        };
         let (digests, streams) = (
             hasher.hash_each(&messages),
             hasher.derive_streams(&messages),
@@ -208,15 +223,34 @@ mod tests {
         assert_eq!([digests.len(), streams.len()], [messages.len(); 2]);
         for ((message, digest), stream) in messages.iter().zip(digests).zip(streams) {
             let expected = read_stream(derive_stream(message), 200);
-            assert_eq!(digest, expected[..OUT_LEN], "lengths {lengths:?}");
-            assert_eq!(read_stream(stream, 200), expected, "lengths {lengths:?}");
+            assert_eq!(
+                digest,
+                expected[..OUT_LEN],
+                "{platform:?}, lengths {lengths:?}"
+            );
+            assert_eq!(
+                read_stream(stream, 200),
+                expected,
+                "{platform:?}, lengths {lengths:?}"
+            );
         }
     }
 
     #[test]
     fn every_length_and_count_equals_the_single_hash() {
-        for length in (0..5 * CHUNK_LEN + 70).chain([100_000]) {
-            assert_equal_to_single_hashes(&vec![length; 1 + length % 35]);
+        for platform in list_platforms() {
+            for length in (0..5 * CHUNK_LEN + 70).chain([100_000]) {
+                assert_equal_to_single_hashes(platform, &vec![length; 1 + length % 35]);
+            }
+        }
+    }
+
+    /// An item can have almost 4 MiB, and its id is hashed before its size is judged.
+    #[test]
+    fn lengths_next_to_each_new_tree_level_equal_the_single_hash() {
+        for length in (3..=12).map(|level| CHUNK_LEN << level) {
+            let lengths = [length - 1, length, length, length, length + 1];
+            assert_equal_to_single_hashes(Platform::detect(), &lengths);
         }
     }
 
@@ -227,7 +261,7 @@ mod tests {
                 .into_iter()
                 .flat_map(|(length, count)| vec![length; count])
                 .collect();
-            assert_equal_to_single_hashes(&lengths);
+            assert_equal_to_single_hashes(Platform::detect(), &lengths);
         }
     }
 }
