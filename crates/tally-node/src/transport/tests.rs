@@ -7,8 +7,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::*;
 use crate::inbox::Input;
@@ -365,4 +365,66 @@ async fn every_mix_of_modes_connects_and_reconnects_after_a_restart() {
         nodes.insert(index, start_node(index, modes));
         exchange_messages(&nodes[0], &nodes[1]).await;
     }
+}
+
+/// Both ends of the other tests build the names with one function, so they would accept a change.
+#[test]
+fn protocol_names_include_those_of_version_0_1_0() {
+    let committee = create_committee(&KEY_NUMBERS, 1);
+    let fingerprint = committee.id().0.map(|byte| format!("{byte:02x}")).concat();
+    let tls = PeerTls::new(&committee, &create_key(1)).unwrap();
+    for (channel, name) in [(Channel::Control, "control"), (Channel::Bulk, "bulk")] {
+        let simplex_name = format!("tally/1/{name}/{fingerprint}");
+        let expected = [format!("{simplex_name}/duplex"), simplex_name].map(String::into_bytes);
+        let config = tls.create_client_config(NodeId(2), channel).unwrap();
+        assert_eq!(config.alpn_protocols, expected);
+    }
+}
+
+/// On a duplex connection, the dialler attributes messages to the server.
+#[tokio::test]
+async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
+    let committee = create_committee(&KEY_NUMBERS, 1);
+    let create_tls = |number| PeerTls::new(&committee, &create_key(number)).unwrap();
+    let create_config = |tls: PeerTls| tls.create_server_config(NodeId(1).into()).unwrap();
+    let mut impostor = create_tls(3);
+    Arc::make_mut(&mut impostor.key).cert = create_tls(2).key.cert.clone();
+    let mut without_protocol = create_config(create_tls(2));
+    without_protocol.alpn_protocols.clear();
+    let cases = [
+        ("another member", create_config(create_tls(3)), false),
+        ("only the public key", create_config(impostor), false),
+        ("no ALPN name", without_protocol, false),
+        ("the peer", create_config(create_tls(2)), true),
+    ];
+    for (description, config, expected) in cases {
+        let listener = bind_loopback().await;
+        let peers = [(2, listener.local_addr().unwrap())];
+        let _dialler = Endpoint::start(1, bind_loopback().await, &peers);
+        let acceptor = TlsAcceptor::from(Arc::new(config));
+        // The dialler abandons a slow attempt once another has succeeded, so several are tried.
+        let mut is_opened = false;
+        for _ in 0..4 {
+            let accept_opening_frame = async {
+                let socket = listener.accept().await?.0;
+                acceptor.accept(socket).await?.read_u32_le().await
+            };
+            let result = timeout(TEST_TIMEOUT, accept_opening_frame).await.unwrap();
+            is_opened = result.is_ok();
+            if is_opened {
+                break;
+            }
+        }
+        assert_eq!(is_opened, expected, "{description}");
+    }
+}
+
+#[tokio::test]
+async fn duplex_connection_from_the_higher_number_is_closed() {
+    let node = Endpoint::start(2, bind_loopback().await, &[]);
+    let committee = create_committee(&KEY_NUMBERS, 1);
+    let mut tls = PeerTls::new(&committee, &create_key(3)).unwrap();
+    assert!(node.connect_with(&tls, 2).await.is_err());
+    tls.modes = &[Mode::Simplex];
+    assert!(node.connect_with(&tls, 2).await.is_ok());
 }
