@@ -3,79 +3,21 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::Result;
-use crossbeam_channel::{Sender, unbounded};
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Action, Config, Directory, Event, Now, Replica, RequestId, Write};
+use tally_replica::{Action, Config, Directory, Event, Now, Replica, RequestId};
 
 use crate::clock::get_now;
 use crate::inbox::{Inbox, Input, Responder};
 use crate::metrics::Metrics;
-use crate::storage::{Storage, Store, is_urgent, run_writer};
+use crate::storage::{Storage, Store, Writer, run_writer};
 use crate::transport::Transport;
 use crate::workers::{RoundBatches, SYSTEM_RNG, Workers, spawn_thread};
 
 /// The longest sleep. It bounds how late the replica notices a step of the wall clock.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
-
-/// The thread that writes one directory. Dropping it waits for the queued writes.
-struct Writer(Option<(Sender<Write>, JoinHandle<()>)>);
-
-impl Writer {
-    fn start(
-        host: &Host,
-        round: RoundId,
-        directory: Directory,
-        store: impl Store + 'static,
-    ) -> Result<Self> {
-        let name = match directory {
-            Directory::Data => "data-writer",
-            Directory::Key => "key-writer",
-        };
-        let (sender, writes) = unbounded();
-        let (inbox, group_seconds) = (
-            host.inbox.clone(),
-            host.metrics.get_sync_histogram(directory),
-        );
-        let thread = spawn_thread(name, &host.inbox, move || {
-            run_writer(store, &writes, &group_seconds, |write_count| {
-                inbox.push_local(
-                    round,
-                    Event::Synced {
-                        directory,
-                        write_count,
-                    },
-                );
-            })
-        })?;
-        Ok(Self(Some((sender, thread))))
-    }
-
-    fn queue_write(&self, write: Write) {
-        let Some((sender, thread)) = &self.0 else {
-            return;
-        };
-        let is_urgent = is_urgent(&write);
-        // This fails only after the thread has failed, which stops the node.
-        let _ = sender.send(write);
-        if is_urgent {
-            thread.thread().unpark();
-        }
-    }
-}
-
-impl Drop for Writer {
-    fn drop(&mut self) {
-        if let Some((sender, thread)) = self.0.take() {
-            drop(sender);
-            // The thread catches its own panics.
-            let _ = thread.join();
-        }
-    }
-}
 
 /// The replica of the current round, and what serves only it.
 pub(crate) struct CurrentRound {
@@ -133,10 +75,36 @@ impl Host {
                 inbox,
                 has_ended: AtomicBool::new(false),
             }),
-            data_writer: Writer::start(self, round, Directory::Data, stored.data_store)?,
-            key_writer: Writer::start(self, round, Directory::Key, stored.key_store)?,
+            data_writer: self.start_writer(round, Directory::Data, stored.data_store)?,
+            key_writer: self.start_writer(round, Directory::Key, stored.key_store)?,
             responders: HashMap::new(),
             request_count: 0,
+        })
+    }
+
+    fn start_writer(
+        &self,
+        round: RoundId,
+        directory: Directory,
+        store: impl Store + 'static,
+    ) -> Result<Writer> {
+        let name = match directory {
+            Directory::Data => "data-writer",
+            Directory::Key => "key-writer",
+        };
+        let inbox = self.inbox.clone();
+        let report_synced = move |write_count| {
+            let event = Event::Synced {
+                directory,
+                write_count,
+            };
+            inbox.push_local(round, event);
+        };
+        let group_seconds = self.metrics.get_sync_histogram(directory);
+        Writer::start(|writes| {
+            spawn_thread(name, &self.inbox, move || {
+                run_writer(store, &writes, &group_seconds, report_synced)
+            })
         })
     }
 

@@ -31,7 +31,7 @@ use self::owner::{Owner, lock_directory};
 use self::record::RecordCodec;
 pub use self::retention::{StoredRound, get_available_bytes};
 use self::writer::DataStore;
-pub(crate) use self::writer::{Store, is_urgent, run_writer};
+pub(crate) use self::writer::{Store, Writer, run_writer};
 
 const ROUND_PREFIX: &str = "round";
 const PLAN_FILE_NAME: &str = "archive-plan";

@@ -1,10 +1,11 @@
 //! Applies a replica's writes with group commit: whatever queues up during one sync shares the next.
 
 use std::path::PathBuf;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use crossbeam_channel::Receiver;
+use crossbeam_channel::{Receiver, Sender, unbounded};
 use prometheus_client::metrics::histogram::Histogram;
 use tally_replica::{Directory, Write};
 
@@ -76,8 +77,41 @@ impl Store for KeyStore {
     }
 }
 
+/// The queue of a thread that runs [`run_writer`]. Dropping it waits for the queued writes.
+pub(crate) struct Writer(Option<(Sender<Write>, JoinHandle<()>)>);
+
+impl Writer {
+    /// `spawn` starts the thread on the other end of the queue.
+    pub fn start(spawn: impl FnOnce(Receiver<Write>) -> Result<JoinHandle<()>>) -> Result<Self> {
+        let (sender, writes) = unbounded();
+        Ok(Self(Some((sender, spawn(writes)?))))
+    }
+
+    pub fn queue_write(&self, write: Write) {
+        let Some((sender, thread)) = &self.0 else {
+            return;
+        };
+        let is_urgent = is_urgent(&write);
+        // This fails only after the thread has failed, which stops the node.
+        let _ = sender.send(write);
+        if is_urgent {
+            thread.thread().unpark();
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.0.take() {
+            drop(sender);
+            // The thread catches its own panics.
+            let _ = thread.join();
+        }
+    }
+}
+
 /// Returns whether `write` is worth a sync before [`Store::MIN_GROUP_INTERVAL`] is over.
-pub(crate) fn is_urgent(write: &Write) -> bool {
+fn is_urgent(write: &Write) -> bool {
     match write {
         Write::Batch(batch) => batch.record().is_some(),
         _ => write.directory() == Directory::Data,
