@@ -6,7 +6,8 @@
 //! | `key-writer`, `data-writer` | Write and sync one directory each, with group commit. |
 //! | `batch-reader` | Read the stored batches that peers ask for. |
 //! | `worker` | Run the replica's jobs, at a lower priority than all other threads. |
-//! | `network` | Peer connections, the public API and the admin API. |
+//! | `peers` | Serves all peer connections. A `peer-decoder` thread parses each frame above 1 MiB. |
+//! | `network` | Serve the public API and the admin API. |
 
 pub mod admin;
 mod api;

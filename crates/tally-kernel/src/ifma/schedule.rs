@@ -2,7 +2,7 @@
 //!
 //! A pass covers eight adjacent windows of the scalars, one in each lane. Every lane visits all the
 //! points, sorted by the magnitude of its signed digit, largest first. So all lanes take the same
-//! number of steps, whatever the scalars are.
+//! number of steps. That number and the order depend on the scalars, which must be public.
 
 use super::simd::{LANE_COUNT, Mask};
 use crate::PublicScalar;

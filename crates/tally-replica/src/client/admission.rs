@@ -8,7 +8,6 @@ use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
 use super::batcher::Batcher;
 use crate::context::Context;
 use crate::dissemination::Pool;
-
 use crate::{Batch, BatchId};
 
 /// A resend and a duplicate or two on every lane stay within a carrier's quota.
@@ -85,8 +84,8 @@ impl Admission {
         Err(ApiError::new(ErrorCode::QuotaExceeded, message))
     }
 
-    /// Makes sure that every peer is sent `submission`. It counts against the carrier's quota by its
-    /// items, or by its bytes in units of `max_item_size` if that is more.
+    /// Queues `submission` for a batch, or adopts the stored batch that has it. It counts against the
+    /// carrier's quota by its items, or by its bytes in units of `max_item_size` if that is more.
     pub fn admit(
         &mut self,
         pool: &mut Pool,

@@ -16,19 +16,16 @@ use tally_protocol::{
 };
 
 use self::admission::Admission;
-
 use crate::context::Context;
 use crate::dissemination::Pool;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
-
 use crate::{Action, Batch, Request, RequestId};
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
     pub pool: &'a mut Pool,
-
     pub ledger: &'a Ledger,
     pub execution: &'a mut Execution,
     pub checkpoints: &'a [Certificate<Checkpoint>],
