@@ -5,14 +5,18 @@ use std::sync::Arc;
 use tally_crypto::threshold::{KeyShare, TransportSecret};
 use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned};
 use tally_protocol::{Digest, NodeSet};
-use zeroize::Zeroizing;
+use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::Write;
 use crate::context::{Context, WriteTicket};
 
+/// Several times the stack that handling a secret uses.
+const WIPED_STACK_SIZE: usize = 64 << 10;
+
+/// The secrets are on the heap, since each move of the replica would leave a copy of an inline one.
 #[derive(Default)]
 pub(crate) struct Secrets {
-    transport_secret: Option<TransportSecret>,
+    transport_secret: Option<Arc<TransportSecret>>,
     /// The share, and the dealers whose key it is a share of.
     key_share: Option<(NodeSet, Arc<KeyShare>)>,
     /// The one closed set for which this node computes decryption shares.
@@ -31,12 +35,17 @@ type Stored = (
 impl Secrets {
     /// Unreadable secrets count as lost: the node's shares are then repaired.
     pub fn load(bytes: Option<Zeroizing<Vec<u8>>>) -> Self {
+        run_and_wipe_stack(|| Self::decode(bytes))
+    }
+
+    fn decode(bytes: Option<Zeroizing<Vec<u8>>>) -> Self {
         let stored = bytes.and_then(|bytes| decode_versioned::<Stored>(&bytes).ok());
         let (transport_secret, key_share, released_set, is_erased) = stored.unwrap_or_default();
         Self {
             transport_secret: Zeroizing::new(transport_secret)
                 .as_ref()
-                .and_then(|bytes| TransportSecret::from_bytes(bytes).ok()),
+                .and_then(|bytes| TransportSecret::from_bytes(bytes).ok())
+                .map(Arc::new),
             key_share: key_share.and_then(|(dealers, bytes)| {
                 Some((
                     dealers,
@@ -50,9 +59,13 @@ impl Secrets {
     }
 
     fn save(&mut self, context: &mut Context) {
+        self.ticket = context.write(Write::Secrets(run_and_wipe_stack(|| self.encode())));
+    }
+
+    fn encode(&self) -> Zeroizing<Vec<u8>> {
         let transport_secret = self
             .transport_secret
-            .as_ref()
+            .as_deref()
             .map(TransportSecret::to_bytes);
         let key_share = self
             .key_share
@@ -73,7 +86,7 @@ impl Secrets {
         );
         borsh::to_writer(&mut *bytes, &(PROTOCOL_VERSION, stored))
             .expect("writing to memory cannot fail");
-        self.ticket = context.write(Write::Secrets(bytes));
+        bytes
     }
 
     pub fn is_synced(&self, context: &Context) -> bool {
@@ -84,12 +97,13 @@ impl Secrets {
         self.is_erased
     }
 
-    pub fn transport_secret(&self) -> Option<&TransportSecret> {
+    pub fn transport_secret(&self) -> Option<&Arc<TransportSecret>> {
         self.transport_secret.as_ref()
     }
 
     pub fn create_transport_secret(&mut self, context: &mut Context) {
-        self.transport_secret = Some(TransportSecret::generate(&mut *context.rng));
+        let generate_secret = || Arc::new(TransportSecret::generate(&mut *context.rng));
+        self.transport_secret = Some(run_and_wipe_stack(generate_secret));
         self.save(context);
     }
 
@@ -124,5 +138,47 @@ impl Secrets {
             (self.transport_secret, self.key_share, self.is_erased) = (None, None, true);
             self.save(context);
         }
+    }
+}
+
+/// Calls `operation`, and overwrites the temporary values that it left on the stack. The replica's
+/// thread outlives the round, and later calls need not reach the same addresses.
+fn run_and_wipe_stack<T>(operation: impl FnOnce() -> T) -> T {
+    #[inline(never)]
+    fn call<T>(operation: impl FnOnce() -> T) -> T {
+        operation()
+    }
+    let output = call(operation);
+    zeroize_stack::<WIPED_STACK_SIZE>();
+    output
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::hint::black_box;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_types)]
+    fn loading_leaves_no_copy_of_the_transport_secret_on_the_stack() {
+        #[inline(never)]
+        fn load_and_drop(bytes: Vec<u8>) {
+            let secrets = black_box(Secrets::load(Some(Zeroizing::new(bytes))));
+            assert!(secrets.transport_secret().is_some());
+        }
+        let secret: Vec<u8> = (0..black_box(32)).map(|index| 0xe0 - 7 * index).collect();
+        let bytes = [&[PROTOCOL_VERSION, 1], &secret[..], &[0, 0, 0]].concat();
+        let memory = std::fs::File::open("/proc/self/mem").unwrap();
+        let mut unused_stack = vec![0; 256 << 10];
+        let offset = (&raw const memory).addr() - unused_stack.len();
+
+        load_and_drop(bytes);
+        memory
+            .read_exact_at(&mut unused_stack, offset as u64)
+            .unwrap();
+        let copies = unused_stack.windows(32).filter(|bytes| *bytes == secret);
+        assert_eq!(copies.count(), 0);
     }
 }
