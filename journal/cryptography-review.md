@@ -120,3 +120,64 @@ only a carrier's own claim says anything about its bid.
 - A bid's randomness comes straight from the generator, unlike the nodes' proof nonces.
 - No timing was measured and no compiled code was inspected. The client's failover and storage, the
   browser page, the admin API and the HTTP server's limits were not read.
+
+## Second review: the changes since 0.1.0
+
+Another model, which wrote none of the code, read the speed work on the kernel, the hashing and the peer
+connections. **This too is no outside audit.** It opened the source of blake3 1.8.9, rustls 0.23.49 and
+zeroize 1.9.2, and mimalloc's options and raw system calls.
+
+**Result:** no wrong verdict and no new leak. One gap in erasure, which 0.1.0 had too, was found and fixed.
+
+### What held
+
+| Change | Check |
+|---|---|
+| Powers in radix 2^52 | Every column was derived again. Column 5 of a square is below 6.125 · 2^52, and the fold by 608 allows 6.73 · 2^52. A product's column 5 can exceed that, and is carried first. The chain gives 2^252 − 3, and the inverse 8 times that plus 3. |
+| Scalar products | The fold needs a product below 1.5 · 2^379. A factor of at most ℓ/2 times 128 bits, and the second step of a full product, both reach just over 2^379. A `ProductSum` has 131 spare bits. |
+| Multiscalar multiplication | Two spare bits keep the biased scalar in the windows. 16,384 terms fit the 16-bit counts. A lane past its last bucket adds to a running sum that is no longer used. Carriers can influence some digits, but can only cause one queued addition per bucket and lane. |
+| Batch weights | A bid still gets three 128-bit weights from its job's generator, after its bytes are fixed. The shared coefficients of each range in the search are now summed from the same weights. |
+| Variable time | No price, nonce or share reaches `PublicScalar`, the parallel hasher or the kernel's thread-local buffers. Those keep public points and the digits of used weights. |
+| Parallel BLAKE3 | It assumes that `hash_many` takes any positive number of whole blocks, with the start flags on the first and the end flags on the last. The crate calls it with only 1 or 16, but asserts no more than a positive multiple. The version is pinned exactly, in the published manifests too. |
+| Cached keys | The cache maps the key's bytes to what the uncached path decodes from them, so non-canonical keys hash the same. The ZIP 215 cases run through both paths. |
+| Duplex connections | Each end pins the other's key, and the acceptor writes no frame before the handshake is complete. rustls refuses an ALPN name that the client did not offer, and the server picks in its own order. A missing name passes rustls, and both ends here refuse it. The names are in the signed transcript, so only the peer can choose the one-way mode, which has the same authentication and limits. |
+
+The tests of the parallel hasher ran only on the machine's widest backend, and up to 100,000 bytes, although
+nodes with different processors must agree on ids of up to 4 MiB. They now cover the portable, SSE2, SSE4.1 and
+AVX2 backends and each tree depth, but not NEON. No test had a false *server*, whose frames a dialler now
+accepts, or fixed the ALPN name of 0.1.0. All the new tests passed at once.
+
+### A rolling upgrade
+
+Four processes with threshold 3 started on 0.1.0, with its configuration files. During one round each was killed
+and restarted on the new build, and node 1 also went back to 0.1.0 on the new build's directories. All 24 links
+were up within 0.4 s of each restart. A bid from the 0.1.0 command after each step was counted, and both versions
+audited the archives of that round and the next. That is one run.
+
+### Finding 10: a transport key outlived its erasure
+
+mimalloc keeps freed pages, so the question was whether any secret is freed without being wiped. Reading found
+none. In the run above, the writable memory of each node was therefore searched for its transport key and its
+66 key shares, a second after the result.
+
+| When | Key shares | Transport key |
+|---|---|---|
+| Before the result, one node, as a control | 1 copy of each, on the heap | 5 copies after a restart and 1 without, in a 2 MiB mapping: a thread's stack |
+| After it, 4 nodes restarted during the round | None | **4 copies on 2 of the nodes** |
+| After it, 4 nodes that were not restarted | None | None |
+
+**Wrong guess:** the heap was clean, and the allocator had nothing to do with it. The key was stored inline, so
+decoding it and each move of the new replica left a copy on the stack of a thread that outlives the round. The
+dealings are public, so that key is worth the node's shares for ever. The threat model excludes stack copies, but
+one would not expect them to last.
+
+The key is now on the heap, and 64 KiB of stack are wiped after it is generated, decoded or encoded, which includes
+the erasure. A test that reads its own stack found 7 copies after loading, and now finds none. The search of
+running nodes was not repeated after the fix.
+
+### What remains
+
+- The search finds only exact encodings, not a scalar's limbs or digits.
+- Finding 9 wiped the encodings of a dropped draft. The points behind them, and the temporary values of
+  `double_and_compress_batch`, are freed without wiping, one lane's worth at a time. The threat model now says so.
+- A repair's transport key is still stored inline. What it opens is sent only over TLS, and is never published.
