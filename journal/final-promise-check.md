@@ -100,4 +100,105 @@ the round's bids again; that was not profiled.
 The runs on separate machines used `62f778b`, and the scenarios `b78d182`. Afterwards Thursday's load on one overloaded machine
 lost admitted bids that nodes had held until the deadline, which breaks P7. The review had accepted the hold, on the argument
 that a held bid is like one admitted at the deadline, and no run here overloaded the processors of a healthy committee.
-Changes to the replica after those commits are not covered by this check.
+The second check covers the changes after those commits.
+
+## The second check
+
+**Problem.** 57 commits after `34584eb`, the hold had become an adaptive window, acknowledgements left with votes, segments
+were written with `O_DIRECT` and synced every 50 ms or at a commit, and peer connections were duplex. All of that lies under
+P1 or P7, and the first check had no case of P7 at full load. Two models that wrote none of the system repeated it: one
+on `71991ad`, until it was interrupted, and one on `7bd4e83`.
+
+### The promises, listed a third time
+
+| Source | Promise | Checked by |
+|---|---|---|
+| Threat model | P1 to P7 | The 23 checks, and the simulator |
+| README | Results are delayed, never wrong; thin lanes stay encrypted; the first bid is final | `result_equals_the_plaintext`, `shares_are_for_the_closed_set`, `carrier_has_one_bid_per_lane`. These workloads have no thin lane. |
+| Storage, operators | A write is reported only after its sync; a node acknowledges nothing that it did not sync | `receipted_bid_is_on_signer_disks` after power losses, with the limit below |
+| Storage | Rewriting a segment's last block keeps its synced bytes | A stated requirement on the drive. No run tears a block. |
+| Operators | Killing a node is safe at any time | Every run here. It is safe but slow, which the page now says. |
+| Operators | A lost disk or machine recovers | The one-machine scenarios and the simulator; not at full load |
+| Threat model, replication | A congested node announces a batch at once, and has 11 `grace` periods to send it | The simulator's overload scenarios. **It did not hold for a dropped batch;** see below. |
+| Architecture | A verification backlog makes no bid late | The pause run, which closed with half of its bids still without a receipt |
+| API, carriers | One verdict and one receipt for the same bytes; every bid gets a reason | `bid_has_one_verdict`, `refusal_is_justified`, `bid_is_not_dropped_silently` |
+| Threat model | Secrets are erased at the result | `secrets_are_erased` in files; a unit test for the stack |
+| Changelog | Nodes of 0.1.0 and of this version can share a committee | Not checked here |
+| Carriers, exchange | Claims, extension and cancellation | Simulator and command tests |
+
+### The review
+
+**A delayed batch that a link dropped was lost.** Its origin ignored requests for 5 s after sending it, which is past the
+freeze. A partition that ended before P7's proviso begins was enough: 24 of 300 simulated runs lost an admitted bid. Since
+`71991ad` the origin answers `Missing` for 1 s and then sends the batch, and 500 such runs lost none. The test is
+`delayed_batch_that_a_partition_dropped_is_fetched`.
+
+**A replaced test was weaker.** The simulator's stall timeout had been changed to end the slow-worker fault, which hides any
+stall that needs that fault. Since `2c9a15d` the fault stays, and the timeout under it is 180 s.
+
+**The threat model had lost a true sentence.** A delayed batch is announced by its origin's acknowledgement, so the origin's
+sync still counts against `grace`, with up to 20 ms of batching, 50 ms between syncs and 100 ms before an acknowledgement.
+The sentence had been deleted with the hold, and is back.
+
+Reading the window, the tracker, sealing and the segment writer at `7bd4e83` found no further bug.
+
+### The runs
+
+21 machines with 4 vCPUs and 4 load generators with 8, at 30 to 80 ms. The workload is `generate --carriers 40000
+--min-lane-bids 5 --lead-ms 60000`, with 5,600 bad or repeated rows. Faults are drawn as in the first check, with two power
+losses on all 21. In a constrained schedule, 8 random nodes are spared from −25 s to 8 s, and the other 13 get one fault
+through the close. Each schedule was drawn beforehand and ran once.
+
+| | Split, seed 103 | Pause, seed 104 | Unconstrained, seed 102 |
+|---|---|---|---|
+| Faults | 19 | 21 | 19 |
+| Power loss on all 21 | −96 s, 9.5 s | −99 s, 8.4 s | −79 s, 1.9 s |
+| Violations | 0 | 0 | 0 |
+| Receipts checked | 799,124 | 804,088 | 802,724 |
+| Their signatures, checked against the signers' disks | 11,187,736 | 11,257,232 | 11,238,136 |
+| Cases of `admitted_bid_is_counted` | 111,862 | 140,259 | 0 |
+| Bids counted | 794,375 | 799,294 | 797,950 |
+| On-time bids uncounted | 5,625 | 706 | 2,050 |
+| Rows without a verdict | 0 | 0 | 0 |
+| Time to a receipt, p50 and p99 | 403 ms, 56.7 s | 58.7 s, 92.3 s | 676 ms, 49.1 s |
+| Closed set after the close | 17.7 s | 20.0 s | 14.2 s |
+| Result after the close | 56.9 s | 63.2 s | 49.5 s |
+| Result after the last restart | 41 s | 47 s | 35 s |
+| Peak memory of a node since its last start | 617 MiB | 1,075 MiB | 635 MiB |
+| Warnings or errors in the nodes' logs | 0 | 0 | 0 |
+
+Seed 101 ran on `71991ad`, and only its summary was kept. It had 21 faults, power losses on all 21 at −97 s and 9 s, and only
+8 nodes up from −6 s to 7 s. No check failed, P7 had 118,495 cases, all 800,000 bids were counted, and the result came at 55 s,
+42 s after the restart.
+
+**The check of P7 alone could not clear the uncounted bids.** It does not see the admission of a bid that was sent in the
+last second and is on few disks, and the last power loss turns every reason into `late`. So a script looked up each refused
+submission's entry nodes in the history, and its first and last bid in the 21 inventories.
+
+| Run | First guess | What the history and the disks show |
+|---|---|---|
+| Pause | A violation of P7, since the 8 running nodes met its proviso | All were sent in the last 383 ms, first to one of the 8, and none is on a disk of the 8. A node stores what it admits at once, and these ran for 8 s more, so the uploads arrived after the deadline. Why they took over 250 ms was not measured. |
+| Split | A dead link, since one node's last batches were on no other disk and it had none of its neighbours' | All were sent in the last 2.9 s, first to the side of 13, and none is on a disk of the 8. Only 5 nodes ran on that side, so no batch got 7 acknowledgements. By the code, the window takes that for congestion and delays batches until the expiry. That node lost power at 0.5 s. |
+| Unconstrained | Clients that choose a paused node | All were sent in the last 0.7 s and are on at most 5 disks. All 45 sampled submissions of 135 went first to one node, which had resumed at −0.68 s. |
+
+**The window can cost bids outside P7.** In the split run two more nodes of that side resumed at 0.1 s, so batches that had
+been sent at once might have had 7 acknowledgements. The threat model now says that an isolated node delays its batches.
+
+**Clients converge on a node that has just resumed, if no other reports a quorum.** The likely cause is that heartbeats
+which were queued before the split make it report one. That was not reproduced or fixed. It needs a split without a quorum
+on either side, and a resume within about a second of the close.
+
+**Restarts are slow, and rolling restarts stop receipts.** A restarted node verifies every bid of the round again. In the split run one
+node read its log in 1 s and saw the set closed 2 s later, and the result took another 39 s. 800,000 bids at 155 µs on 4 vCPUs
+would take 31 s. The pause run restarted 4 to 8 nodes about every 10 s from −71 s to −24 s, and half of its bids still had no receipt at
+the close. Storing the totals and outcomes would shorten this. It changes the stored formats, and was not done.
+
+### Limits of the second check
+
+- **The checker got fault times that were too late,** by 897, 110 and 397 ms. The scripts took the close from
+  `tally_close_timestamp_seconds`, which is in whole seconds. This was noticed after the machines were gone, when it explained the
+  "paused" node that clients chose. The times above are corrected. The shift can change which bids are cases of P7. It hides no loss in the
+  constrained runs, since the spared nodes had no fault from −25 s to 8 s on either clock, and the lookup above covers every uncounted bid.
+- **These power losses keep completed `O_DIRECT` writes.** So the runs would show an acknowledgement before a segment's write,
+  but not a missing `fdatasync` after it. That call was checked by reading. Logs and votes go through the page cache, and are covered.
+- No run lost a disk, skewed a clock or limited a link's bandwidth.
