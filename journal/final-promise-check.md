@@ -120,7 +120,7 @@ on `71991ad`, until it was interrupted, and one on `7bd4e83`.
 | Operators | Killing a node is safe at any time | Every run here. It is safe but slow, which the page now says. |
 | Operators | A lost disk or machine recovers | The one-machine scenarios and the simulator; not at full load |
 | Threat model, replication | A congested node announces a batch at once, and has 11 `grace` periods to send it | The simulator's overload scenarios. **It did not hold for a dropped batch;** see below. |
-| Architecture | A verification backlog makes no bid late | The pause run, which closed with half of its bids still without a receipt |
+| Architecture | A verification backlog makes no bid late | P7 in the pause run, which closed with half of its bids still without a receipt. Whether that load slowed its last uploads was not measured. |
 | API, carriers | One verdict and one receipt for the same bytes; every bid gets a reason | `bid_has_one_verdict`, `refusal_is_justified`, `bid_is_not_dropped_silently` |
 | Threat model | Secrets are erased at the result | `secrets_are_erased` in files; a unit test for the stack |
 | Changelog | Nodes of 0.1.0 and of this version can share a committee | Not checked here |
