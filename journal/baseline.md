@@ -29,6 +29,17 @@ With IFMA, on 32 idle vCPUs of Zen 5, `DURATION_S=8 benchmarks/run rate:1500`, a
 | `baseline` | 2,140, 2,122, 1,775 | 2,942, 3,107, 2,366 | 12.6, 12.2, 12.7 | 27.6, 27.5, 28.5 |
 | After announcing held batches first | 311, 327, 324 | 381, 395, 387 | 5.7, 5.5, 5.4 | 7.1, 6.9, 6.7 |
 
+The same with the default 10 s, against the code after [the second pass](node-throughput.md#the-second-pass):
+
+| Build | p50, ms | p99, ms | Close to result, s | CPU per node, s |
+|---|---|---|---|---|
+| `baseline` | 2,480, 2,624, 2,469 | 3,424, 4,365, 4,041 | 14.7, 14.5, 15.0 | 34.5, 33.1, 35.0 |
+| `7bd4e83` | 347, 341, 347 | 414, 418, 436 | 6.1, 5.9, 6.0 | 8.1, 9.2, 8.9 |
+
+At this rate the second pass does not show: per second of load, the CPU time is the same as in the table above. Most of it is
+the fixed cost of consensus and of decrypting 3,000 lanes. The two tables are hours apart on a shared host, and the baseline's
+own CPU time per bid differs by 2% between them.
+
 ## What went wrong
 
 I sized the first series for the [vector kernel](vector-kernel.md) without checking the benchmark

@@ -86,6 +86,42 @@ causes were visible in the code, and I changed both before the next run, so neit
 - **Every resend was a broadcast.** A node that already had a resent submission sent its batch to every peer that had not
   acknowledged it yet, which on full links is most of them. It now leaves them to fetch it, and sends it only near the expiry.
 
+### Where the ceiling ended up
+
+With everything above, on 8 vCPUs, for 30 s. Each figure is that of the worst of ten generators, and no bid was uncounted.
+
+| Bids/s | Start | p50, ms | p99, ms |
+|---|---|---|---|
+| 32,000 | From idle | 489 | 1,030 |
+| 34,000 | From idle | 504 | 1,226 |
+| 38,000 | After 5 s at half the rate | 534, 496, 488 | 824, 696, 689 |
+| 40,000 | The same | 606 | 1,076 |
+
+The first two rows looked like a ceiling below 32,000. Their excess is all in the first 4 s, after which the p99 is about
+700 ms. The likely causes are TCP's slow start and first touches of memory; I did not separate them. The later runs therefore
+have a lead-in, which counts towards their p99. The 27,000 bids/s of the first pass were from idle, and were not rerun with a
+lead-in. So part of the step to 38,000 is a change of method.
+
+At 38,000 bids/s a node's 800% divide into 440 to 470 for workers, about 100 for the tunnel, 43 for its network threads, 25 for
+the replica, 27 for disk and kernel threads, 7 to 36 stolen, and 135 idle. That is 175 µs of a vCPU a bid, and 120 of them
+verify it. A perfectly filled machine would do 45,700 bids/s, so 47,000 needs cheaper verification, whatever the scheduling.
+
+### Thursday on one machine
+
+21 nodes on 32 vCPUs have 152 µs a bid at the peak. Three runs fell behind 17, 27 and 35 s before the close, with a p99 of 7.8 to
+9.0 s; the first pass had 16 s.
+
+| Share of all CPU samples | Constant 9,000 bids/s | Thursday, 12 s before the close |
+|---|---|---|
+| Workers, in the program | 67% | 51% |
+| Replicas and network threads, with their system calls | 19% | 19% |
+| Proxies | 5% | 4% |
+| The kernel giving out new pages, in any thread | 3% | 18% |
+
+The last row surprised me. By then the nodes' tmpfs holds over 50 GB, and this virtual machine's memory is slow on first touch.
+So I expected the disk to do better, with direct I/O and no new pages. It was the worst of the three runs: that disk writes
+857 MB/s, and the peak needs 770. Without either cost the machine would still end near 9,000 bids/s.
+
 ### Counted and not built
 
 | Idea | Why not |

@@ -109,6 +109,14 @@ The trigger is now the links alone: an own batch without 7 acknowledgements afte
 36 of 480 simulated runs with delays just under `grace` lost a bid. The freeze now also waits two grace periods after the last
 delayed batch was sent. [The simulator's journal](simulator.md) has the runs.
 
+**And a second one.** The origin ignored requests for a delayed batch for 5 s after sending it. If a partition dropped that
+batch, nobody could fetch it before the freeze: 24 of 300 simulated runs lost an admitted bid. The origin now answers `Missing` for
+1 s and then sends the batch, and 500 such runs lost none. Both bugs were found by [readers who had not written the
+window](final-promise-check.md#the-review), after my own tests had passed.
+
+**On the 2-vCPU machines** the first workload of this page left 0 of 130,000 bids uncounted in both runs with the window. Both
+precede the second fix. In the later one the set closed after 6.4 s and the p99 was 15.9 s, against 20 to 23 s with holding.
+
 **What remains.** On a link that is one FIFO queue, heartbeats queue too, so the round trip that is subtracted from a batch's
 delay absorbs some of the congestion. At 250 kB/s, 383 of 3,628 bids were lost, with delays beyond P7's proviso. The lowest
 round trip of the round would be a better baseline there, and a worse one after a route changes; it was not built.

@@ -28,6 +28,18 @@ The two rows for shares are scaled from one chunk of 128 lanes, and should gain 
 under different load. The `k = 4` decoding rows are single runs. Its worst lane is extrapolated with the fourth power
 of the bid count, from 3.5 s at 6,000 bids and 53 s at 12,000.
 
+On a committee, with 6,000 carriers so that both layouts are allowed: `benchmarks/run steps:8000:3 steps:8000:4`, three times
+in turn, with 21 nodes on 32 otherwise idle vCPUs. That rate is near the machine's ceiling for `k = 3`.
+
+| 8,000 bids/s for 10 s | k = 3 | k = 4 |
+|---|---|---|
+| Receipt p99, ms | 1,552, 681, 1,444 | 484, 582, 485 |
+| CPU time of the busiest node, s | 28.7, 25.0, 27.0 | 21.4, 21.9, 21.5 |
+| Close to result, s | 9.2, 9.0, 9.0 | 7.5, 8.2, 8.2 |
+| Archive, MB | 413 | 328 |
+
+So `k = 4` saves a fifth of a node's whole CPU time, and is right wherever its worst lane decodes.
+
 ## Decision
 
 `k = 3` for 40,000 carriers. `k = 4` saves 1 to 2 core-seconds after close on shares, and then loses up to 13 on an
