@@ -122,6 +122,8 @@ The last row surprised me. By then the nodes' tmpfs holds over 50 GB, and this v
 So I expected the disk to do better, with direct I/O and no new pages. It was the worst of the three runs: that disk writes
 857 MB/s, and the peak needs 770. Without either cost the machine would still end near 9,000 bids/s.
 
+With 7 nodes killed or paused 60 s before the close, the other 14 kept up to the end, with a p99 of 578 and 575 ms over the round.
+
 ### Counted and not built
 
 | Idea | Why not |
