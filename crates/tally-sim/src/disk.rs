@@ -10,7 +10,7 @@ use tally_protocol::{Certificate, Checkpoint, RoundId};
 use tally_replica::{Batch, BatchId, BatchSource, Commit, Directory, StoredState, Write};
 use zeroize::Zeroizing;
 
-use crate::{Damage, Random};
+use crate::{Damage, Random, Trigger};
 
 pub(crate) const DIRECTORIES: [Directory; 2] = [Directory::Data, Directory::Key];
 
@@ -81,6 +81,8 @@ impl BatchSource for RoundFiles {
 struct DirectoryLog {
     /// Every durable change, so that any earlier state can be restored.
     history: Vec<Change>,
+    /// Copies of `history`, by the time at which they were taken.
+    backups: BTreeMap<Trigger, Vec<Change>>,
     unsynced: VecDeque<Write>,
     /// The number of the running replica's writes that are durable.
     synced_count: u64,
@@ -188,6 +190,13 @@ impl Disk {
         }
     }
 
+    /// Copies the durable state of both directories, for [`Damage::Backup`].
+    pub(crate) fn take_backup(&mut self, trigger: Trigger) {
+        for log in &mut self.logs {
+            log.backups.insert(trigger, log.history.clone());
+        }
+    }
+
     /// Restores `directory` to an earlier state. Only a node that is down may be damaged.
     pub(crate) fn apply_damage(
         &mut self,
@@ -195,10 +204,16 @@ impl Disk {
         damage: Damage,
         random: &mut Random,
     ) {
-        let history = &mut self.logs[directory as usize].history;
+        let DirectoryLog {
+            history, backups, ..
+        } = &mut self.logs[directory as usize];
         match damage {
             Damage::Intact => return,
             Damage::Empty => history.clear(),
+            Damage::Backup(trigger) => match backups.get(&trigger) {
+                Some(backup) => history.clone_from(backup),
+                None => return,
+            },
             // A state that is only a few writes old is the hardest to notice.
             Damage::Old if random.random() => {
                 history.truncate(history.len().saturating_sub(random.random_range(1..=6)));

@@ -21,6 +21,8 @@ pub(crate) struct FaultSchedule {
     countdowns: BTreeMap<usize, u64>,
     /// An active fault ends at `Duration::MAX`.
     periods: BTreeMap<usize, Range<Duration>>,
+    /// The latest time at which a fault is scheduled to start or end.
+    pub(crate) last_event_time: Duration,
     /// The nodes that lost their signing state and have not recovered since.
     pub(crate) unrecovered: NodeSet,
     /// The nodes whose key directory was ever damaged.
@@ -90,6 +92,7 @@ impl Simulation<'_> {
                     .iter()
                     .for_each(|node| self.crash_node(node, data, key));
             }
+            Fault::ClockStep(nodes, step_ms) => self.step_clocks(nodes, step_ms),
             Fault::CorruptBatches(node) => {
                 self.hosts[usize::from(node.0) - 1]
                     .disk
@@ -108,8 +111,24 @@ impl Simulation<'_> {
         self.faults.periods.insert(index, self.now()..Duration::MAX);
         if let FaultEnd::After(duration_ms) = scheduled.end {
             let end_time = self.now() + Duration::from_millis(duration_ms);
-            self.progress_time = self.progress_time.max(end_time);
-            self.queue.schedule_at(end_time, Task::EndFault(index));
+            self.schedule_fault_task(end_time, Task::EndFault(index));
+        }
+    }
+
+    /// Schedules the start or end of a fault. The run does not finish before `time`, and a stall
+    /// is measured from the end.
+    pub(crate) fn schedule_fault_task(&mut self, time: Duration, task: Task) {
+        self.faults.last_event_time = self.faults.last_event_time.max(time);
+        if matches!(task, Task::EndFault(_)) {
+            self.progress_time = self.progress_time.max(time);
+        }
+        self.queue.schedule_at(time, task);
+    }
+
+    /// Nothing wakes the replicas, whose timers are on the monotonic clock.
+    fn step_clocks(&mut self, nodes: NodeSet, step_ms: i64) {
+        for node in nodes.iter() {
+            self.host_mut(node).clock_offset_ms += step_ms;
         }
     }
 
@@ -123,6 +142,9 @@ impl Simulation<'_> {
             .periods
             .entry(index)
             .and_modify(|period| period.end = now);
+        if let Fault::ClockStep(nodes, step_ms) = self.scenario.faults[index].fault {
+            self.step_clocks(nodes, -step_ms);
+        }
         for node in self.scenario.nodes().iter() {
             if self.host(node).replica.is_some() {
                 self.resume_host(node);

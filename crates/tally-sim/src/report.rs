@@ -16,6 +16,8 @@ pub struct Report {
     pub duration: Duration,
     /// The time of each milestone, by round index.
     pub milestones: BTreeMap<(usize, Milestone), Duration>,
+    /// When each block was first committed.
+    pub commit_times: Vec<Duration>,
     /// The number of times that a round stalled because fewer than a quorum had key shares.
     pub stall_count: u64,
     /// The number of rounds with a result.
@@ -42,6 +44,13 @@ pub struct Report {
     pub counted_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that some node admitted before its close.
     pub admitted_bid_count: u64,
+    /// The number of carriers' lanes with a valid bid that reached a running node before the
+    /// close, in true time.
+    pub timely_bid_count: u64,
+    /// The number of such bids that a client saw refused as `late`.
+    pub timely_refused_as_late_count: u64,
+    /// The number of counted bids that were made after the close, in true time.
+    pub counted_late_bid_count: u64,
     /// The number of counted bids for which the proviso of P7 held.
     pub guaranteed_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that no node sent within 500 ms of an admission.

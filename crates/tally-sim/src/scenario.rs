@@ -57,6 +57,10 @@ pub struct RoundPlan {
     pub carrier_count: u32,
     /// The number of lanes, at least 3. The last one gets too few bids to be decrypted.
     pub lane_count: u32,
+    /// Whether the last carrier bids after the close. It never bids before it.
+    pub has_late_bids: bool,
+    /// A carrier splits its bids into submissions of at most this many, each at its own time.
+    pub max_submission_size: usize,
     /// The manifest's `step_count`.
     pub step_count: u16,
     /// When the exchange proposes an extension, relative to the close, and the length of it.
@@ -73,6 +77,8 @@ impl Default for RoundPlan {
             claim_period_ms: 4_000,
             carrier_count: 6,
             lane_count: 3,
+            has_late_bids: true,
+            max_submission_size: usize::MAX,
             step_count: 6,
             extension_ms: None,
             cancellation_ms: None,
@@ -87,6 +93,8 @@ pub enum Milestone {
     Proposal,
     /// A node sends its dealing.
     Dealing,
+    /// A node sends its confirmation of the dealings.
+    Confirmation,
     /// A node serves the certified keys.
     Open,
     /// The manifest's `close_time`. It is known from [`Self::Open`] on, so offsets can be negative.
@@ -99,12 +107,14 @@ pub enum Milestone {
     Shares,
     /// A node serves the certified result.
     Result,
+    /// The manifest's claim period after [`Self::Result`], and known from then on.
+    ClaimDeadline,
     /// A node ends the round.
     Checkpoint,
 }
 
 /// A time relative to a milestone.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Trigger {
     /// An index into [`Scenario::rounds`].
     pub round_index: usize,
@@ -144,6 +154,8 @@ pub enum Damage {
     Old,
     /// It is emptied.
     Empty,
+    /// It is restored from a backup that was taken at this time, or stays intact before that time.
+    Backup(Trigger),
 }
 
 /// Where a crash falls relative to a sync.
@@ -176,6 +188,8 @@ pub enum Fault {
         /// The side of the sync.
         side: SyncSide,
     },
+    /// The nodes' wall clocks step by this many milliseconds, and step back when the fault ends.
+    ClockStep(NodeSet, i64),
     /// The nodes handle no event, and their queues grow.
     Pause(NodeSet),
     /// Messages between the nodes and all others are dropped.
@@ -288,6 +302,17 @@ impl Scenario {
     pub fn with_fault(mut self, start: Trigger, end: FaultEnd, fault: Fault) -> Self {
         self.faults.push(ScheduledFault { start, end, fault });
         self
+    }
+
+    /// Crashes every group of nodes at `start`, and restarts each group at its own time.
+    pub fn with_outage(
+        self,
+        start: Trigger,
+        restarts: impl IntoIterator<Item = (NodeSet, Trigger)>,
+    ) -> Self {
+        restarts.into_iter().fold(self, |scenario, (nodes, end)| {
+            scenario.with_fault(start, FaultEnd::At(end), Fault::crash(nodes))
+        })
     }
 
     /// Gives the first round about 4,800 bids, most of them in the last 4 s, and each node one

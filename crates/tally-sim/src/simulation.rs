@@ -13,7 +13,7 @@ use crate::faults::FaultSchedule;
 use crate::fixture::{add_offset, create_committee};
 use crate::host::{Host, HostTask};
 use crate::queue::EventQueue;
-use crate::{Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
+use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
 
 /// How long the committee may go without reaching a milestone while no timed fault is active.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
@@ -28,6 +28,7 @@ pub(crate) enum Task {
     /// The index is into [`Scenario::faults`].
     StartFault(usize),
     EndFault(usize),
+    TakeBackups(Trigger),
 }
 
 pub(crate) struct Simulation<'a> {
@@ -93,6 +94,11 @@ impl<'a> Simulation<'a> {
                 Task::Carrier(task) => self.run_carrier_task(task)?,
                 Task::StartFault(index) => self.start_fault(index),
                 Task::EndFault(index) => self.end_fault(index),
+                Task::TakeBackups(trigger) => {
+                    for host in &mut self.hosts {
+                        host.disk.take_backup(trigger);
+                    }
+                }
             }
         }
         self.check_rounds()?;
@@ -122,6 +128,7 @@ impl<'a> Simulation<'a> {
         self.report
             .milestones
             .contains_key(&(round_count - 1, Milestone::Checkpoint))
+            && self.now() > self.faults.last_event_time
             && self
                 .hosts
                 .iter()
@@ -179,12 +186,22 @@ impl<'a> Simulation<'a> {
         };
         for (index, fault) in self.scenario.faults.iter().enumerate() {
             if let Some(start_time) = get_time(fault.start) {
-                self.queue.schedule_at(start_time, Task::StartFault(index));
+                self.schedule_fault_task(start_time, Task::StartFault(index));
             }
             if let FaultEnd::At(trigger) = fault.end
                 && let Some(end_time) = get_time(trigger)
             {
-                self.queue.schedule_at(end_time, Task::EndFault(index));
+                self.schedule_fault_task(end_time, Task::EndFault(index));
+            }
+            if let Fault::Crash { data, key, .. } = fault.fault {
+                for damage in [data, key] {
+                    if let Damage::Backup(trigger) = damage
+                        && let Some(backup_time) = get_time(trigger)
+                    {
+                        self.queue
+                            .schedule_at(backup_time, Task::TakeBackups(trigger));
+                    }
+                }
             }
         }
         true

@@ -77,15 +77,18 @@ impl Simulation<'_> {
             } else {
                 plan.lane_count - 1
             };
-            let time = self.draw_bid_time(plan, close_time);
-            self.schedule_intent(
-                time,
-                round_index,
-                carrier_index,
-                Intent::Bid((0..lane_count).collect()),
-            );
-            if self.random.random_bool(0.3) {
-                self.schedule_intent(time, round_index, carrier_index, Intent::Bid(vec![0]));
+            let lanes: Vec<_> = (0..lane_count).collect();
+            for lanes in lanes.chunks(plan.max_submission_size) {
+                let time = self.draw_bid_time(plan, close_time);
+                self.schedule_intent(
+                    time,
+                    round_index,
+                    carrier_index,
+                    Intent::Bid(lanes.to_vec()),
+                );
+                if lanes[0] == 0 && self.random.random_bool(0.3) {
+                    self.schedule_intent(time, round_index, carrier_index, Intent::Bid(vec![0]));
+                }
             }
             if self.random.random_bool(0.5) {
                 let defect = *DEFECTS
@@ -96,7 +99,7 @@ impl Simulation<'_> {
             }
         }
         let grace_ms = i64::from(self.scenario.grace_ms);
-        for lane in 0..LATE_BID_COUNT {
+        for lane in (0..LATE_BID_COUNT).filter(|_| plan.has_late_bids) {
             let delay_ms = i64::from(lane) * grace_ms + self.random.random_range(0..grace_ms);
             self.schedule_intent(
                 add_offset(close_time, delay_ms),

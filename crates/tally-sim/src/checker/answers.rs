@@ -61,6 +61,12 @@ impl Checker {
             return;
         };
         open.handled_at = Some(time);
+        if let Request::Submit(submission) = &open.request {
+            let record = &mut self.rounds[get_round_index(submission.header().round)];
+            for id in &submission.header().item_ids {
+                record.arrival_times.entry(*id).or_insert(time);
+            }
+        }
         if let Request::Submit(submission) = &open.request
             && let header = submission.header()
             && (header.kind, header.round) == (ItemKind::Bid, status.round)

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use tally_protocol::api::NodeStatus;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_protocol::{ItemId, NodeId, NodeSet, Reason, RoundId};
 use tally_replica::Replica;
 
 use super::answers::Admission;
@@ -132,6 +132,26 @@ impl Simulation<'_> {
                 guaranteed_slots.insert(slot);
             }
         }
+        let close_time = to_simulated_time(record.model.close_time.unwrap_or_default());
+        let is_timely = |id: &ItemId| {
+            record
+                .arrival_times
+                .get(id)
+                .is_some_and(|time| *time < close_time)
+                && record.items[id].defect.is_none()
+        };
+        let timely_slots: BTreeSet<_> = (record.items.iter())
+            .filter(|(id, _)| is_timely(id))
+            .map(|(_, facts)| (facts.carrier_index, facts.content.item.lane))
+            .collect();
+        let items = (self.carriers.clients.iter()).flat_map(|client| client.delivery.items());
+        self.report.timely_bid_count += timely_slots.len() as u64;
+        self.report.timely_refused_as_late_count += items
+            .filter(|item| item.verdict.reason() == Some(Reason::Late) && is_timely(&item.id))
+            .count() as u64;
+        self.report.counted_late_bid_count += (record.model.counted_bids.iter())
+            .filter(|(_, id)| record.items[id].created_at >= close_time)
+            .count() as u64;
         self.report.admitted_bid_count += admitted_slots.len() as u64;
         self.report.delayed_bid_count += delayed_slots.len() as u64;
         self.report.guaranteed_bid_count += guaranteed_slots.len() as u64;
@@ -170,7 +190,7 @@ impl Simulation<'_> {
             match fault {
                 Fault::Crash {
                     nodes,
-                    data: Damage::Old | Damage::Empty,
+                    data: Damage::Old | Damage::Empty | Damage::Backup(_),
                     ..
                 } => candidates = candidates.difference(*nodes),
                 Fault::CorruptBatches(node) => candidates.remove(*node),

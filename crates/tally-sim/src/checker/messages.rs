@@ -50,6 +50,9 @@ impl Simulation<'_> {
             require!(Promise::P5, is_equal, "node {node} serves a second result");
             self.check_erasure(node, round_id)?;
             if self.set_milestone(round_index, Milestone::Result, now) {
+                let period =
+                    Duration::from_millis(self.scenario.rounds[round_index].claim_period_ms);
+                self.set_milestone(round_index, Milestone::ClaimDeadline, now + period);
                 self.schedule_claims(round_index);
             }
         }
@@ -136,6 +139,7 @@ impl Simulation<'_> {
             });
         }
         record.model.blocks.push(block);
+        self.report.commit_times.push(self.queue.now());
         if let Some(extended_time) = record
             .model
             .close_time
@@ -262,6 +266,9 @@ impl Simulation<'_> {
         let (now, round_index) = (self.now(), get_round_index(round));
         match body {
             RecordBody::Dealing(_) => _ = self.set_milestone(round_index, Milestone::Dealing, now),
+            RecordBody::Confirm(_) => {
+                _ = self.set_milestone(round_index, Milestone::Confirmation, now)
+            }
             RecordBody::Seal {
                 kind: ItemKind::Bid,
                 ..

@@ -71,6 +71,8 @@ pub(crate) struct RoundRecord {
     /// The items with a certified refusal, or one that an honest node signed.
     refused_items: BTreeSet<ItemId>,
     admissions: Vec<Admission>,
+    /// When each item first reached a running node.
+    arrival_times: BTreeMap<ItemId, Duration>,
 }
 
 #[derive(Default)]

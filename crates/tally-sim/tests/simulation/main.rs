@@ -3,6 +3,7 @@
 
 mod close;
 mod crashes;
+mod faults;
 mod malicious;
 mod overload;
 mod quorum;
