@@ -141,7 +141,7 @@ export class Monitor extends Observable {
       return (await Promise.all(probes)).every(Boolean);
     };
     const sleep = () => new Wakeup().wait(PROBE_HEDGE_DELAY_MS);
-    const firstNodes = this.#pollOrder.splice(0, this.committee.witnessThreshold);
+    const firstNodes = this.#pollOrder.splice(0, this.committee.weakQuorum);
     const otherNodes = [...this.#pollOrder];
     this.#pollOrder.push(...firstNodes);
     const first = probeNodes(firstNodes);

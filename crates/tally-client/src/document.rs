@@ -70,7 +70,7 @@ pub fn decode_claims(
     Ok(claims)
 }
 
-/// How far the committee is, by the word of [`Committee::witness_threshold`] nodes.
+/// How far the committee is, by the word of [`Committee::weak_quorum`] nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct RoundStatus {
     /// The current round.
@@ -85,7 +85,7 @@ pub struct RoundStatus {
 
 /// Combines `statuses`, at most one per node, or returns `None` if there are too few.
 ///
-/// Every field only grows. Taking its `witness_threshold`-th highest value gives one that an honest
+/// Every field only grows. Taking its `weak_quorum`-th highest value gives one that an honest
 /// node has reached.
 pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Option<RoundStatus> {
     fn select<T: Ord>(
@@ -100,10 +100,7 @@ pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Opt
             .map(|status| (status.round, get_field(status)))
             .collect();
         values.sort_unstable();
-        values
-            .into_iter()
-            .rev()
-            .nth(committee.witness_threshold() - 1)
+        values.into_iter().rev().nth(committee.weak_quorum() - 1)
     }
     let (round, phase) = select(committee, statuses, |status| status.phase)?;
     let (_, close_time) = select(committee, statuses, |status| status.close_time)?;

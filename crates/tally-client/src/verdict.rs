@@ -48,7 +48,7 @@ pub enum Evidence {
         /// For a duplicate, the receipt of the accepted item.
         first: Option<Receipt>,
     },
-    /// Matching refusals of [`Committee::witness_threshold`] nodes.
+    /// Matching refusals of [`Committee::weak_quorum`] nodes.
     Refusals(Vec<Arc<Signed<Refusal>>>),
 }
 
@@ -72,7 +72,7 @@ pub enum EvidenceError {
     SignerCount {
         /// The number of distinct signers.
         actual: usize,
-        /// [`Committee::witness_threshold`].
+        /// [`Committee::weak_quorum`].
         expected: usize,
     },
 }
@@ -159,7 +159,7 @@ impl Verdict {
                     refusal.verify(committee)?;
                     signers.insert(refusal.signer);
                 }
-                let (actual, expected) = (signers.len(), committee.witness_threshold());
+                let (actual, expected) = (signers.len(), committee.weak_quorum());
                 if actual < expected {
                     return Err(EvidenceError::SignerCount { actual, expected });
                 }

@@ -88,9 +88,9 @@ impl Timeline {
             .any(has_quorum)
     }
 
-    /// Returns the highest value of `get_value` that `witness_threshold` nodes each reach in some
+    /// Returns the highest value of `get_value` that `weak_quorum` nodes each reach in some
     /// state from `start_ms` on.
-    pub(crate) fn get_witnessed_maximum(
+    pub(crate) fn get_weak_quorum_maximum(
         &self,
         committee: &Committee,
         start_ms: i64,
@@ -102,7 +102,7 @@ impl Timeline {
         };
         let mut values: Vec<_> = committee.nodes().iter().map(get_maximum).collect();
         values.sort_unstable();
-        values[values.len() - committee.witness_threshold()]
+        values[values.len() - committee.weak_quorum()]
     }
 
     /// Returns those of `nodes` that were up and on the side of `node` from `start_ms` to `end_ms`,

@@ -145,7 +145,7 @@ impl Committee {
 
     /// The number of matching statements that include an honest one: 7 of 21. It is the overlap of
     /// two quorums, but no more than the `n - t + 1` nodes that can block a quorum.
-    pub fn witness_threshold(&self) -> usize {
+    pub fn weak_quorum(&self) -> usize {
         let (node_count, threshold) = (self.node_count(), self.threshold());
         (2 * threshold - node_count).min(node_count - threshold + 1)
     }

@@ -166,7 +166,7 @@ pub enum RefusalScope {
 }
 
 /// One node's refusal of something that has no outcome in the log. A client believes it when
-/// [`Committee::witness_threshold`] nodes say so.
+/// [`Committee::weak_quorum`] nodes say so.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refusal {
     /// The round.

@@ -57,7 +57,7 @@ impl Replica {
                 );
             }
             self.relayed_proposals.insert(digest);
-            self.pool
+            self.mempool
                 .publish_record(&mut self.context, RecordBody::Propose(signed));
         }
         Ok(digest)

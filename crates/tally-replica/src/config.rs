@@ -136,7 +136,8 @@ pub struct Limits {
     /// The number of client requests that can wait for outcomes.
     pub max_waiting_requests: usize,
     /// The bytes that one peer, or this node, can have stored here without 7 acknowledgements.
-    pub max_unwitnessed_bytes: usize,
+    #[serde(alias = "max_unwitnessed_bytes")]
+    pub max_uncertified_bytes: usize,
     /// The bytes that one peer can send in a round before they have 7 acknowledgements.
     pub max_origin_bytes: u64,
     /// The bytes of batches that can wait for a sync.
@@ -158,7 +159,7 @@ impl Default for Limits {
             heartbeat_interval_ms: 150,
             key_generation_timeout_ms: 15_000,
             max_waiting_requests: 20_000,
-            max_unwitnessed_bytes: 64 << 20,
+            max_uncertified_bytes: 64 << 20,
             max_origin_bytes: 64 << 30,
             max_unsynced_bytes: 256 << 20,
             max_cached_bytes: 512 << 20,

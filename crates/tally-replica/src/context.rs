@@ -182,7 +182,7 @@ impl Context {
         std::mem::take(&mut self.actions)
     }
 
-    /// Starts a poll, during which every pending timer calls [`Self::is_due`] again.
+    /// Starts a poll, during which every pending timer calls [`Self::poll_deadline`] again.
     pub fn reset_wakeup(&mut self) {
         self.next_wakeup = Duration::MAX;
     }
@@ -192,12 +192,12 @@ impl Context {
     }
 
     /// Returns whether the monotonic time `deadline` has come, and otherwise asks for a poll then.
-    pub fn is_due(&mut self, deadline: Duration) -> bool {
-        let is_due = deadline <= self.now.monotonic;
-        if !is_due {
+    pub fn poll_deadline(&mut self, deadline: Duration) -> bool {
+        let poll_deadline = deadline <= self.now.monotonic;
+        if !poll_deadline {
             self.next_wakeup = self.next_wakeup.min(deadline);
         }
-        is_due
+        poll_deadline
     }
 
     /// Returns the monotonic time after `delay`, and asks for a poll then.

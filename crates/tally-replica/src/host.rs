@@ -40,9 +40,9 @@ pub enum Write {
     Commit(Bytes),
     /// Atomically replaces the round's encoded [`ArchivePlan`](crate::ArchivePlan).
     ArchivePlan(Bytes),
-    /// Appends to the current vote log.
+    /// Appends to the current WAL.
     Votes(Bytes),
-    /// Deletes the previous vote log, and makes the current one the previous one.
+    /// Deletes the previous WAL, and makes the current one the previous one.
     RotateVotes,
     /// Atomically replaces the round's secrets, and erases the replaced ones.
     Secrets(Zeroizing<Vec<u8>>),
@@ -67,7 +67,7 @@ pub struct StoredState {
     pub batches: Vec<BatchId>,
     /// The intact records of the current round's commit log.
     pub commits: Vec<Bytes>,
-    /// The intact records of the current round's previous vote log, then of its current one.
+    /// The intact records of the current round's previous WAL, then of its current one.
     pub votes: Vec<Bytes>,
     /// The current round's secrets.
     pub secrets: Option<Zeroizing<Vec<u8>>>,
@@ -155,6 +155,6 @@ pub enum Action {
     /// Answer a client.
     Respond(RequestId, Result<Answers, ApiError>),
     /// The last action of this replica. The host syncs the certificate, erases the round's secrets
-    /// and vote logs, discards outstanding events, and creates a replica for the next round.
+    /// and WALs, discards outstanding events, and creates a replica for the next round.
     EndRound(Certificate<Checkpoint>),
 }

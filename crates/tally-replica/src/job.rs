@@ -6,7 +6,8 @@ use rand_core::CryptoRng;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::Digest;
 
-use crate::duties::{DecryptionOutput, KeyOutput, RepairOutput, SharingOutput};
+use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
+use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::VerifiedBatch;
 use crate::{Batch, BatchId, BatchSource};
 
@@ -44,6 +45,6 @@ pub(crate) enum Output {
     ManifestCheck(Digest, Option<String>),
     Keys(KeyOutput),
     Repair(RepairOutput),
-    Sharing(SharingOutput),
+    PartialDecryption(PartialDecryptionOutput),
     Decryption(DecryptionOutput),
 }

@@ -5,35 +5,39 @@
 //!
 //! | Module | What it does |
 //! |---|---|
-//! | `client` | Admits a submission into a [`Batch`], and later returns its receipts |
-//! | `overload` | Sends the batch, through a window if the links are full near a deadline |
-//! | `dissemination` | Gets the batch onto every disk, and counts acknowledgements |
+//! | `ingress` | Admits a submission into a [`Batch`], and later returns its receipts |
+//! | `mempool` | Gets the batch onto every disk, and counts acknowledgements |
 //! | `consensus` | Orders the batch's id in a [`Block`] |
 //! | `ledger` | Applies the log's records, and decides whether the block is before the close |
 //! | `execution` | Verifies the bid, gives it a verdict, adds it to its lane and signs the outcome |
-//! | `duties` | Generates keys, seals the set, decrypts the totals and ends the round |
+//! | `close` | Decides when this node seals the set |
+//! | `decryption` | Releases partial decryptions of the totals, and certifies the result |
+//!
+//! Before bidding, `approval` answers the exchange and `dkg` generates the keys. `checkpoint` ends
+//! the round.
 
+mod approval;
 mod archive_plan;
 mod batch;
-mod client;
-#[cfg(test)]
-mod close_tests;
+mod checkpoint;
+mod close;
 mod commands;
 mod config;
 mod consensus;
 mod context;
-mod dissemination;
-mod duties;
+mod decryption;
+mod dkg;
 mod execution;
 #[cfg(test)]
 #[allow(dead_code, clippy::expect_used)]
 #[path = "../tests/replica/harness.rs"]
 mod harness;
 mod host;
+mod ingress;
 mod job;
 mod ledger;
+mod mempool;
 mod message;
-mod overload;
 mod peers;
 mod replica;
 mod status;

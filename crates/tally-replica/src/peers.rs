@@ -115,7 +115,7 @@ impl Peers {
             Duration::ZERO
         };
         if !(context.now.monotonic + advance >= self.next_heartbeat
-            || context.is_due(self.next_heartbeat))
+            || context.poll_deadline(self.next_heartbeat))
         {
             return;
         }

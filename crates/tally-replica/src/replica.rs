@@ -11,15 +11,18 @@ use tally_protocol::{
     VerifiedRound,
 };
 
-use crate::client::{self, Clients};
+use crate::approval::Approval;
+use crate::checkpoint::Checkpointer;
+use crate::close::Close;
 use crate::consensus::Consensus;
 use crate::context::Context;
-use crate::dissemination::{FETCH_WINDOW, Pool, SyncedBatch};
-use crate::duties::{Approval, Conclusion, Decryption, Participant, Repair, Sealing, Secrets};
+use crate::decryption::Decryption;
+use crate::dkg::{Participant, Repair, Secrets};
 use crate::execution::Execution;
+use crate::ingress::{self, Ingress};
 use crate::job::Output;
 use crate::ledger::Ledger;
-use crate::overload::Overload;
+use crate::mempool::{Broadcaster, FETCH_WINDOW, Mempool, SyncedBatch};
 use crate::peers::{OwnState, Peers};
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
@@ -38,21 +41,21 @@ pub struct Replica {
     pub(crate) context: Context,
     pub(crate) checkpoints: Vec<Certificate<Checkpoint>>,
     pub(crate) peers: Peers,
-    pub(crate) pool: Pool,
+    pub(crate) mempool: Mempool,
     pub(crate) consensus: Consensus,
     pub(crate) ledger: Ledger,
     pub(crate) execution: Execution,
-    clients: Clients,
-    pub(crate) overload: Overload,
+    ingress: Ingress,
+    pub(crate) broadcaster: Broadcaster,
 
     secrets: Secrets,
     pub(crate) approval: Approval,
     pub(crate) relayed_proposals: BTreeSet<Digest>,
     participant: Participant,
     pub(crate) repair: Repair,
-    sealing: Sealing,
+    close: Close,
     pub(crate) decryption: Decryption,
-    pub(crate) conclusion: Conclusion,
+    pub(crate) checkpointer: Checkpointer,
 
     /// The records of an earlier run that are not read yet.
     unloaded_records: Vec<BatchId>,
@@ -78,8 +81,8 @@ impl Replica {
     ) -> Self {
         let round = get_current_round(&config.committee, &stored.checkpoints);
         let mut context = Context::new(config, round, rng, now);
-        let mut pool = Pool::new(&stored.batches);
-        let consensus = Consensus::new(&mut context, &mut pool, &stored.commits, &stored.votes);
+        let mut mempool = Mempool::new(&stored.batches);
+        let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
         let mut execution = Execution::default();
         let (mut records, items): (Vec<_>, Vec<_>) =
             stored.batches.into_iter().partition(|id| id.kind.is_none());
@@ -91,20 +94,20 @@ impl Replica {
             context,
             checkpoints: stored.checkpoints,
             peers: Peers::default(),
-            pool,
+            mempool,
             consensus,
             ledger: Ledger::default(),
             execution,
-            clients: Clients::default(),
-            overload: Overload::default(),
+            ingress: Ingress::default(),
+            broadcaster: Broadcaster::default(),
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
             participant: Participant::default(),
             repair: Repair::default(),
-            sealing: Sealing::default(),
+            close: Close::default(),
             decryption: Decryption::default(),
-            conclusion: Conclusion::default(),
+            checkpointer: Checkpointer::default(),
             unloaded_records: records,
             is_loading_records: false,
             is_ready: false,
@@ -135,7 +138,7 @@ impl Replica {
 
     /// Returns the layout of the archive up to the result, once that is certified.
     pub fn get_archive_plan(&self) -> Option<Arc<ArchivePlan>> {
-        self.conclusion.plan.clone()
+        self.checkpointer.plan.clone()
     }
 
     /// The monotonic time at which to poll if no event comes first.
@@ -154,14 +157,14 @@ impl Replica {
                 write_count,
             } => self.context.handle_synced(directory, write_count),
             Event::JobDone(output) => self.handle_output(output.0),
-            Event::BatchUnreadable(id) => self.pool.handle_unreadable(&self.context, id),
+            Event::BatchUnreadable(id) => self.mempool.handle_unreadable(&self.context, id),
             Event::Request {
                 id,
                 request,
                 max_wait,
             } => {
-                self.serve_clients(|clients, environment| {
-                    clients.handle_request(environment, id, request, max_wait)
+                self.serve_clients(|ingress, environment| {
+                    ingress.handle_request(environment, id, request, max_wait)
                 });
             }
         }
@@ -193,7 +196,7 @@ impl Replica {
     fn handle_message(&mut self, peer: NodeId, message: Message) {
         let Self {
             context,
-            pool,
+            mempool,
             consensus,
             execution,
             ..
@@ -202,29 +205,29 @@ impl Replica {
             Message::Heartbeat(heartbeat) => self.peers.handle_heartbeat(context, peer, heartbeat),
             Message::Batch(batch) => {
                 self.update_deadline();
-                self.pool.handle_batch(&mut self.context, peer, batch);
+                self.mempool.handle_batch(&mut self.context, peer, batch);
             }
             Message::Acknowledge(message) => {
                 self.update_deadline();
-                self.pool
+                self.mempool
                     .handle_acknowledgement(&mut self.context, peer, &message);
             }
             Message::Fetch(mut ids) => {
                 ids.truncate(FETCH_WINDOW);
-                ids.retain(|id| !self.overload.is_waiting(id));
+                ids.retain(|id| !self.broadcaster.is_waiting(id));
                 // `Missing` makes the peer ask again soon, where no answer would cost it a timeout.
                 let (just_sent, ids): (Vec<_>, Vec<_>) =
-                    (ids.into_iter()).partition(|id| self.overload.is_just_sent(context, id));
+                    (ids.into_iter()).partition(|id| self.broadcaster.is_just_sent(context, id));
                 if !just_sent.is_empty() {
                     context.send(peer, Message::Missing(just_sent));
                 }
-                pool.handle_fetch(context, peer, &ids);
+                mempool.handle_fetch(context, peer, &ids);
             }
-            Message::Missing(ids) => pool.handle_missing(peer, &ids),
+            Message::Missing(ids) => mempool.handle_missing(peer, &ids),
             Message::Suspects(id, suspects) => execution.handle_suspects(peer, id, suspects),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
             Message::GetCommit(height) => consensus.handle_commit_request(peer, height),
-            Message::Commit(commit) => consensus.handle_commit(context, pool, commit),
+            Message::Commit(commit) => consensus.handle_commit(context, mempool, commit),
             Message::GetRecoveryReport(nonce) => {
                 consensus.send_recovery_report(context, peer, nonce)
             }
@@ -269,29 +272,34 @@ impl Replica {
     fn handle_output(&mut self, output: Output) {
         let Self {
             context,
-            pool,
+            mempool,
             ledger,
             secrets,
             ..
         } = self;
         match output {
-            Output::Verdicts(verdicts) => self.execution.handle_verdicts(context, pool, verdicts),
+            Output::Verdicts(verdicts) => {
+                self.execution.handle_verdicts(context, mempool, verdicts)
+            }
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)
             }
             Output::Keys(output) => self
                 .participant
-                .handle_output(context, pool, ledger, secrets, output),
+                .handle_output(context, mempool, ledger, secrets, output),
             Output::Repair(output) => self.repair.handle_output(context, secrets, output),
-            Output::Sharing(output) => self.decryption.sharing.handle_output(context, pool, output),
-            Output::Decryption(output) => self.decryption.handle_output(context, pool, output),
+            Output::PartialDecryption(output) => self
+                .decryption
+                .partial
+                .handle_output(context, mempool, output),
+            Output::Decryption(output) => self.decryption.handle_output(context, mempool, output),
             Output::Records(batches) => {
                 self.is_loading_records = false;
                 for (id, batch) in batches {
                     match batch {
                         Some(batch) => self.add_record(&batch),
-                        None => self.pool.handle_unreadable(&self.context, id),
+                        None => self.mempool.handle_unreadable(&self.context, id),
                     }
                 }
             }
@@ -308,12 +316,12 @@ impl Replica {
             self.advance_log(reconnected);
             self.publish_batches();
             self.advance_round();
-            self.serve_clients(Clients::advance);
+            self.serve_clients(Ingress::advance);
             let state = OwnState {
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
                 has_key_share: self.get_key_share().is_some(),
-                expired: self.sealing.expired(),
+                expired: self.close.expired(),
             };
             self.peers.send_heartbeats(&mut self.context, &state);
             self.end_round();
@@ -337,12 +345,12 @@ impl Replica {
                 )
             });
         }
-        while let Some(SyncedBatch { batch, sender }) = self.pool.take_synced(&self.context) {
-            self.decryption.sharing.handle_synced(batch.id());
+        while let Some(SyncedBatch { batch, sender }) = self.mempool.take_synced(&self.context) {
+            self.decryption.partial.handle_synced(batch.id());
             if batch.record().is_some() {
                 self.add_record(&batch);
             } else {
-                self.clients.index_batch(&batch);
+                self.ingress.index_batch(&batch);
                 self.execution
                     .add_batch(&self.context, batch.id(), Some((batch, sender)));
             }
@@ -354,7 +362,7 @@ impl Replica {
             self.ledger.add_record(batch.id(), record);
             self.decryption
                 .add_record(&self.context, batch.id(), record);
-            self.conclusion.add_record(&self.context, record);
+            self.checkpointer.add_record(&self.context, record);
         }
     }
 
@@ -362,24 +370,24 @@ impl Replica {
     fn advance_log(&mut self, reconnected: NodeSet) {
         let Self {
             context,
-            pool,
+            mempool,
             peers,
             consensus,
             ledger,
             execution,
             ..
         } = self;
-        pool.send_acknowledgements(context, peers, reconnected);
-        consensus.advance(context, pool, peers, reconnected);
+        mempool.send_acknowledgements(context, peers, reconnected);
+        consensus.advance(context, mempool, peers, reconnected);
         for block in consensus.take_ordered_blocks() {
-            ledger.add_block(context, pool, block);
+            ledger.add_block(context, mempool, block);
         }
         while let Some(block) = ledger.advance(context) {
-            execution.add_block(context, pool, block);
+            execution.add_block(context, mempool, block);
         }
         for kind in [ItemKind::Bid, ItemKind::Claim] {
             if ledger.is_closed(kind) && execution.close(kind) {
-                pool.close(kind);
+                mempool.close(kind);
             }
         }
         self.is_ready |= !consensus.is_recovering() && ledger.is_idle();
@@ -387,28 +395,28 @@ impl Replica {
     }
 
     fn update_deadline(&mut self) {
-        self.sealing
+        self.close
             .update_deadline(&mut self.context, &self.peers, &self.ledger);
-        self.pool
-            .tracker
-            .set_timely_kind(self.sealing.timely_kind());
+        self.mempool
+            .availability
+            .set_timely_kind(self.close.timely_kind());
     }
 
     fn publish_batches(&mut self) {
-        while let Some(batch) = self.clients.take_due_batch(&mut self.context) {
-            self.overload
-                .publish(&mut self.context, &mut self.pool, batch);
+        while let Some(batch) = self.ingress.take_due_batch(&mut self.context) {
+            self.broadcaster
+                .publish(&mut self.context, &mut self.mempool, batch);
         }
-        let cutoff = self.sealing.get_cutoff(&self.context);
-        self.overload
-            .advance(&mut self.context, &mut self.pool, &self.peers, cutoff);
+        let cutoff = self.close.get_cutoff(&self.context);
+        self.broadcaster
+            .advance(&mut self.context, &mut self.mempool, &self.peers, cutoff);
     }
 
     /// Execution, and this node's duties.
     fn advance_round(&mut self) {
         let Self {
             context,
-            pool,
+            mempool,
             peers,
             ledger,
             execution,
@@ -428,20 +436,20 @@ impl Replica {
                 context,
                 round,
                 decryption.result.as_ref(),
-                self.overload.may_verify(),
+                self.broadcaster.may_verify(),
             );
             if self.is_ready && decryption.result.is_none() {
                 decryption
-                    .sharing
-                    .advance(context, pool, ledger, keys, execution, secrets);
-                decryption.advance(context, pool, round, keys);
+                    .partial
+                    .advance(context, mempool, ledger, keys, execution, secrets);
+                decryption.advance(context, mempool, round, keys);
             }
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
-            self.approval.advance(context, pool, ledger);
+            self.approval.advance(context, mempool, ledger);
             if !secrets.is_erased() {
-                self.participant.advance(context, pool, ledger, secrets);
+                self.participant.advance(context, mempool, ledger, secrets);
                 if let Some(keys) = &ledger.key_generation.keys
                     && secrets.get_key_share(keys.statement.dealers).is_none()
                     && !self.participant.is_opening()
@@ -449,38 +457,42 @@ impl Replica {
                     self.repair.advance(context, peers, keys);
                 }
             }
-            self.sealing
-                .advance(context, pool, peers, self.overload.last_delayed_send());
-            self.conclusion
-                .advance(context, pool, ledger, execution, decryption);
+            self.close.advance(
+                context,
+                mempool,
+                peers,
+                self.broadcaster.last_delayed_send(),
+            );
+            self.checkpointer
+                .advance(context, mempool, ledger, execution, decryption);
         }
-        pool.fetch_missing(context, peers);
+        mempool.fetch_missing(context, peers);
     }
 
     fn end_round(&mut self) {
         let end = self
             .received_end
             .take()
-            .or_else(|| self.conclusion.get_end(&mut self.context, &self.peers));
+            .or_else(|| self.checkpointer.get_end(&mut self.context, &self.peers));
         if let Some(certificate) = end {
             tracing::info!(round = %certificate.statement.round, "the round has ended");
-            self.serve_clients(Clients::respond_to_all);
+            self.serve_clients(Ingress::respond_to_all);
             self.context.push_action(Action::EndRound(certificate));
             self.has_ended = true;
         }
     }
 
-    fn serve_clients(&mut self, serve: impl FnOnce(&mut Clients, &mut client::Environment)) {
-        let environment = &mut client::Environment {
+    fn serve_clients(&mut self, serve: impl FnOnce(&mut Ingress, &mut ingress::Environment)) {
+        let environment = &mut ingress::Environment {
             context: &mut self.context,
-            pool: &mut self.pool,
+            mempool: &mut self.mempool,
             ledger: &self.ledger,
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,
             is_ready: self.is_ready,
-            timely_kind: self.sealing.timely_kind(),
+            timely_kind: self.close.timely_kind(),
         };
-        serve(&mut self.clients, environment);
+        serve(&mut self.ingress, environment);
     }
 
     /// Returns this node's share of the round's final keys.

@@ -128,7 +128,7 @@ impl Replica {
             },
             _ => describe(
                 "signatures on the end of the round",
-                self.conclusion.endorsements.signers().len(),
+                self.checkpointer.endorsements.signers().len(),
             ),
         }
     }

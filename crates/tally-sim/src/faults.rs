@@ -215,7 +215,7 @@ impl Simulation<'_> {
             .difference(self.faults.unrecovered);
         reliable.remove(node);
         let is_allowed =
-            self.committee.node_count() - reliable.len() < self.committee.witness_threshold();
+            self.committee.node_count() - reliable.len() < self.committee.weak_quorum();
         if is_allowed {
             self.faults.unrecovered.insert(node);
             self.faults.key_losers.insert(node);

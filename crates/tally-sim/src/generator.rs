@@ -154,7 +154,7 @@ impl Generator {
     /// Spends part of the fault bound on malicious nodes and wrong clocks. The simulation spends
     /// the rest on lost key directories.
     fn choose_faulty_nodes(&mut self) {
-        let fault_bound = create_committee(&self.scenario).witness_threshold() - 1;
+        let fault_bound = create_committee(&self.scenario).weak_quorum() - 1;
         let any_count = self.random.random_range(0..=fault_bound);
         let faulty_count = self.choose(&[0, any_count, fault_bound]);
         let common_behaviour = self.choose(MaliciousBehaviour::ALL);

@@ -100,7 +100,7 @@ impl Host {
 fn create_tight_limits() -> Limits {
     Limits {
         max_waiting_requests: 4,
-        max_unwitnessed_bytes: 4 << 10,
+        max_uncertified_bytes: 4 << 10,
         max_unsynced_bytes: 32 << 10,
         max_cached_bytes: 0,
         ..Limits::default()

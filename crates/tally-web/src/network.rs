@@ -22,7 +22,7 @@ define_views! {
     pub struct CommitteeView {
         fingerprint: String,
         threshold: usize,
-        witness_threshold: usize,
+        weak_quorum: usize,
         first_round: u64,
         max_document_size: usize,
         nodes: Vec<NodeView>,
@@ -60,7 +60,7 @@ impl Network {
         let view = CommitteeView {
             fingerprint: self.committee.id().to_string(),
             threshold: file.threshold,
-            witness_threshold: self.committee.witness_threshold(),
+            weak_quorum: self.committee.weak_quorum(),
             first_round: file.first_round.0,
             max_document_size: MAX_DOCUMENT_SIZE,
             nodes: nodes.collect(),

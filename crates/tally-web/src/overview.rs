@@ -86,11 +86,11 @@ impl StatusTable {
     }
 
     pub fn get_overview(&self, now: Duration) -> Overview {
-        let witness_count = self.committee.witness_threshold();
+        let weak_quorum = self.committee.weak_quorum();
         let mut recent: Vec<_> = self.entries.iter().collect();
         recent.sort_by_key(|(_, entry)| std::cmp::Reverse(entry.received_at));
         let oldest_needed = recent
-            .get(witness_count - 1)
+            .get(weak_quorum - 1)
             .map(|(_, entry)| entry.received_at);
         recent.retain(|(_, entry)| Some(entry.received_at + POLL_DURATION) >= oldest_needed);
 
@@ -161,7 +161,7 @@ impl StatusTable {
                 reporters.entry(ended.round.0).or_default().insert(node);
             }
         }
-        reporters.retain(|_, nodes| nodes.len() >= self.committee.witness_threshold());
+        reporters.retain(|_, nodes| nodes.len() >= self.committee.weak_quorum());
         reporters.into_keys().collect()
     }
 }

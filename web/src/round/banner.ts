@@ -53,7 +53,7 @@ function listWarnings(monitor: Monitor): string[] {
   const warnings: string[] = [];
   if (monitor.hasPolled && !overview.isCurrent) {
     warnings.push(
-      `Fewer than ${committee.witnessThreshold} nodes answer, so this page may be out of date. Check your connection; the page keeps trying.`,
+      `Fewer than ${committee.weakQuorum} nodes answer, so this page may be out of date. Check your connection; the page keeps trying.`,
     );
   } else if (progress && progress.round === monitor.selectedRound) {
     if (overview.liveNodes.length < committee.threshold) {

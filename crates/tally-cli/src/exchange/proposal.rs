@@ -202,8 +202,8 @@ fn decide_proposal(
     digest: Digest,
     is_cancellation: bool,
 ) -> Decision {
-    let is_witnessed = |predicate: &dyn Fn(&NodeStatus) -> bool| {
-        statuses.iter().filter(|status| predicate(status)).count() >= committee.witness_threshold()
+    let has_weak_quorum = |predicate: &dyn Fn(&NodeStatus) -> bool| {
+        statuses.iter().filter(|status| predicate(status)).count() >= committee.weak_quorum()
     };
     let is_proposal = |status: &NodeStatus, predicate: &dyn Fn(&ProposalStatus) -> bool| {
         status
@@ -219,15 +219,15 @@ fn decide_proposal(
         })
     };
     let spare_count = committee.node_count() - committee.threshold();
-    if is_witnessed(&|status| {
+    if has_weak_quorum(&|status| {
         is_proposal(status, &|proposal| proposal.is_adopted) || has_ended(status, true)
     }) {
         Decision::Adopted
-    } else if is_witnessed(&|status| {
+    } else if has_weak_quorum(&|status| {
         is_proposal(status, &|proposal| proposal.objections.len() > spare_count)
     }) {
         Decision::Declined
-    } else if is_witnessed(&|status| has_ended(status, false)) {
+    } else if has_weak_quorum(&|status| has_ended(status, false)) {
         Decision::Expired
     } else {
         Decision::Pending

@@ -177,7 +177,7 @@ pub async fn is_cancelled(client: &Client, round: RoundId) -> bool {
             .iter()
             .any(|ended| ended.round == round && ended.is_cancelled)
     });
-    statuses.len() >= client.committee().witness_threshold()
+    statuses.len() >= client.committee().weak_quorum()
 }
 
 fn read_archive(

@@ -47,14 +47,14 @@ pub fn describe_phase(status: &RoundStatus) -> String {
 }
 
 /// Returns a value whose `get_key` an honest node has reached, if enough nodes report one.
-fn select_witnessed<T, K: Ord>(
+fn select_by_weak_quorum<T, K: Ord>(
     committee: &Committee,
     values: impl Iterator<Item = T>,
     get_key: impl Fn(&T) -> K,
 ) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     values.sort_by_key(|value| Reverse(get_key(value)));
-    values.into_iter().nth(committee.witness_threshold() - 1)
+    values.into_iter().nth(committee.weak_quorum() - 1)
 }
 
 /// Returns one node's view of the proposal with `digest`, no further along than an honest node's.
@@ -69,7 +69,7 @@ pub fn find_proposal<'a>(
             .iter()
             .find(|proposal| proposal.digest == digest)
     });
-    select_witnessed(committee, views, |view| {
+    select_by_weak_quorum(committee, views, |view| {
         (
             view.is_adopted,
             view.approvals.len() + view.objections.len(),
@@ -130,7 +130,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     statuses.retain(|status| status.round == summary.round);
 
     let select_count = |get_count: fn(&NodeStatus) -> u64| {
-        select_witnessed(&committee, statuses.iter().map(get_count), |count| *count)
+        select_by_weak_quorum(&committee, statuses.iter().map(get_count), |count| *count)
     };
     let bid_count = select_count(|status| status.accepted_bid_count).unwrap_or(0);
     let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
@@ -153,7 +153,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         .iter()
         .copied()
         .max_by_key(count_reason)
-        .filter(|_| delay_reasons.len() >= committee.witness_threshold());
+        .filter(|_| delay_reasons.len() >= committee.weak_quorum());
     let digests: BTreeSet<_> = statuses
         .iter()
         .flat_map(|status| &status.proposals)

@@ -142,7 +142,7 @@ impl ItemTracker {
                     .iter()
                     .filter(|(other, _)| is_matching(reason, *other))
             };
-            if matching().count() >= committee.witness_threshold() {
+            if matching().count() >= committee.weak_quorum() {
                 let is_unrecorded =
                     matching().any(|(other, _)| *other == Reason::NotRecordedBeforeClose);
                 item.verdict = Verdict::Refused {

@@ -244,7 +244,7 @@ impl Delivery {
         // A final error is unsigned, so it ends the delivery but proves no verdict.
         if self.next_wakeup.is_none()
             || now >= end
-            || self.rejecting.len() >= self.committee.witness_threshold()
+            || self.rejecting.len() >= self.committee.weak_quorum()
         {
             self.next_wakeup = None;
             return Vec::new();

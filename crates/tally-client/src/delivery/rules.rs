@@ -124,10 +124,7 @@ impl Delivery {
                 // A node signs a refusal of a submission only if it gets the bytes. Doubling the
                 // uploads is fast if the refusal is true, and costs one broadcast if it is not.
                 let signed_count = self.refusing_submission.len();
-                let missing_count = self
-                    .committee
-                    .witness_threshold()
-                    .saturating_sub(signed_count);
+                let missing_count = self.committee.weak_quorum().saturating_sub(signed_count);
                 for _ in 0..signed_count.min(missing_count).max(1) {
                     if let Some((node, _)) = self.choose_node(now, health, refusing) {
                         self.start_upload(now, node, requests);
@@ -254,12 +251,7 @@ impl Delivery {
             // it worth waiting at a node for the closed set.
             0 => usize::from(!self.holders.is_empty() || self.is_closing),
             // Two spare queries hide a slow node.
-            _ => {
-                self.committee
-                    .witness_threshold()
-                    .saturating_sub(signed_count)
-                    + 2
-            }
+            _ => self.committee.weak_quorum().saturating_sub(signed_count) + 2,
         };
         let is_live =
             |health: &HealthTable, node| health.get_condition(now, node) < Condition::Unreachable;

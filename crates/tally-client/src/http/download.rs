@@ -264,7 +264,7 @@ impl Client {
         let mut queue = self.0.health.rank_nodes(self.now()).into_iter();
         let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::<ClientError>::new());
         let is_final = |error: &&ClientError| error.code().is_some_and(|code| !code.is_retryable());
-        while errors.iter().filter(is_final).count() < self.committee().witness_threshold() {
+        while errors.iter().filter(is_final).count() < self.committee().weak_quorum() {
             requests.extend(queue.next().map(post));
             match tokio::time::timeout(PROPOSAL_HEDGE_DELAY, requests.next()).await {
                 Ok(Some(Ok(_))) => return Ok(proposal.proposal.get_digest(self.committee())),

@@ -284,7 +284,7 @@ impl Client {
     }
 
     /// Returns the current round and its phase, by the first `threshold` nodes that answer, or by
-    /// at least `witness_threshold` if no more do soon after. A carrier just before the close cannot
+    /// at least `weak_quorum` if no more do soon after. A carrier just before the close cannot
     /// wait for paused nodes.
     ///
     /// All nodes recover for a moment when a round starts, so that answer is retried for a while.
@@ -313,7 +313,7 @@ impl Client {
         let (mut statuses, mut errors) = (Vec::new(), Vec::new());
         let (started_at, mut deadline) = (Instant::now(), None);
         while statuses.len() < self.committee().threshold() {
-            if statuses.len() >= self.committee().witness_threshold() {
+            if statuses.len() >= self.committee().weak_quorum() {
                 deadline.get_or_insert_with(|| {
                     Instant::now() + STRAGGLER_TIMEOUT.max(2 * started_at.elapsed())
                 });

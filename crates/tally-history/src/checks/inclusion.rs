@@ -50,7 +50,7 @@ impl Proviso<'_> {
         };
         group.contains(node)
             && group.len() > nodes.len() - run.committee.threshold()
-            && nodes.iter().filter(is_faulty).count() < run.committee.witness_threshold()
+            && nodes.iter().filter(is_faulty).count() < run.committee.weak_quorum()
     }
 
     /// Returns whether the proviso held for `node` from `start_ms` on. A group must stay connected
@@ -124,7 +124,7 @@ pub(super) fn check_admitted_bids(run: &Run, check: &mut Check) {
         let is_stored = || {
             let inventories = run.inventories.values();
             let disks = inventories.filter(|inventory| inventory.bids.contains(&send.id));
-            disks.count() >= run.committee.witness_threshold()
+            disks.count() >= run.committee.weak_quorum()
         };
         let mut uploads = sends.iter().flat_map(|(send, _)| &send.uploads);
         let is_covered_upload = run.counted_bids.is_some()

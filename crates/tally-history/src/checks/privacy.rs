@@ -31,12 +31,12 @@ pub(super) fn list_shares<'a>(
     })
 }
 
-/// The set closes only after the grace period has ended on the clocks of `witness_threshold` nodes.
+/// The set closes only after the grace period has ended on the clocks of `weak_quorum` nodes.
 pub(super) fn check_close_time(run: &Run, check: &mut Check) {
     let lead_ms = run
         .history
         .timeline
-        .get_witnessed_maximum(run.committee, i64::MIN, |state| state.clock_offset_ms);
+        .get_weak_quorum_maximum(run.committee, i64::MIN, |state| state.clock_offset_ms);
     let earliest_ms =
         (run.get_grace_ms() - i64::from(run.options.clock_tolerance_ms)).saturating_sub(lead_ms);
     for time_ms in run.list_closed_set_times_ms() {

@@ -74,7 +74,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
                     .map(|index| &refusals[*index]);
                 let matching = valid.filter(|refusal| says_absent(&refusal.statement, send));
                 let signers: NodeSet = matching.map(|refusal| refusal.signer).collect();
-                signers.len() >= run.committee.witness_threshold() && send.ended_at_ms >= 0
+                signers.len() >= run.committee.weak_quorum() && send.ended_at_ms >= 0
             }
             _ => false,
         };
@@ -199,12 +199,12 @@ fn list_late_bids<'a>(run: &Run<'a>, limit_ms: i64) -> Vec<&'a SendRecord> {
         .collect()
 }
 
-/// A bid counts only if `witness_threshold` nodes, each by its own clock, see it within `grace`.
+/// A bid counts only if `weak_quorum` nodes, each by its own clock, see it within `grace`.
 pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
     let lag_ms = run
         .history
         .timeline
-        .get_witnessed_maximum(run.committee, 0, get_lag_ms);
+        .get_weak_quorum_maximum(run.committee, 0, get_lag_ms);
     for send in list_late_bids(run, run.get_grace_ms().saturating_add(lag_ms)) {
         let sends = &run.sends_by_id[&send.id];
         let is_accepted = sends.iter().any(|(_, answer)| answer.is_accepted());

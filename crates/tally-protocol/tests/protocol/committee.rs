@@ -69,12 +69,12 @@ fn fingerprint_covers_what_is_trusted_and_no_address() {
 }
 
 #[test]
-fn witness_threshold_is_7_of_21() {
+fn weak_quorum_is_7_of_21() {
     for (node_count, threshold, expected) in
         [(21, 14, 7), (4, 3, 2), (7, 5, 3), (4, 4, 1), (5, 3, 1)]
     {
         assert_eq!(
-            create_committee(node_count, threshold).witness_threshold(),
+            create_committee(node_count, threshold).weak_quorum(),
             expected
         );
     }

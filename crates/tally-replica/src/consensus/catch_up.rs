@@ -42,12 +42,12 @@ impl CatchUp {
     pub fn send_replies(&mut self, context: &mut Context, chain: &Chain) {
         self.peer_requests.retain(|peer, height| {
             let next_reply = self.next_replies.entry(*peer).or_default();
-            let is_due = context.is_due(*next_reply);
-            if is_due && let Some(commit) = chain.get_commit_after(*height) {
+            let poll_deadline = context.poll_deadline(*next_reply);
+            if poll_deadline && let Some(commit) = chain.get_commit_after(*height) {
                 *next_reply = context.now.monotonic + PAUSE_PER_BLOCK * commit.blocks.len() as u32;
                 context.send(*peer, Message::Commit(commit));
             }
-            !is_due
+            !poll_deadline
         });
     }
 
@@ -64,10 +64,10 @@ impl CatchUp {
             .select(|heartbeat| heartbeat.height > height + 1)
             .is_empty();
         let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 2;
-        if (is_far_behind || context.is_due(since + LAG_TOLERANCE))
+        if (is_far_behind || context.poll_deadline(since + LAG_TOLERANCE))
             && self
                 .requested_at
-                .is_none_or(|time| context.is_due(time + timeout))
+                .is_none_or(|time| context.poll_deadline(time + timeout))
         {
             self.last_peer = peer;
             self.requested_at = Some(context.now.monotonic);

@@ -78,7 +78,7 @@ impl Chain {
                 .retain(|(author, _)| *author != block.author);
             self.recent_authors
                 .push_front((block.author, block.unresponsive));
-            self.recent_authors.truncate(committee.witness_threshold());
+            self.recent_authors.truncate(committee.weak_quorum());
             self.blocks.push(block);
         }
         let anchor = self.certificates.keys().nth_back(1).copied().unwrap_or(0);
@@ -109,7 +109,7 @@ impl Chain {
             .recent_authors
             .front()
             .map_or(NodeId(0), |(author, _)| *author);
-        let skipped = if self.recent_authors.len() == committee.witness_threshold() {
+        let skipped = if self.recent_authors.len() == committee.weak_quorum() {
             let sets = self
                 .recent_authors
                 .iter()

@@ -18,7 +18,7 @@ use tally_protocol::{Certificate, NodeId, Signature, Signed};
 
 use super::malachite::{self, Height, Leaders, Log, Node, get_view};
 use super::recovery::Recovery;
-use super::vote_log::{Record, Step, VoteLog};
+use super::wal::{Record, Step, Wal};
 use super::{Block, BlockProposal, Commit, ConsensusMessage, Vote, VoteKind};
 use crate::Message;
 use crate::context::Context;
@@ -29,7 +29,7 @@ const UNSIGNED: Signature = Signature([0; 64]);
 /// What the engine borrows while it runs.
 pub(super) struct Environment<'a> {
     pub context: &'a mut Context,
-    pub log: &'a mut VoteLog,
+    pub log: &'a mut Wal,
     pub recovery: &'a Recovery,
 }
 
@@ -61,7 +61,7 @@ impl Engine {
             address: Node(context.node),
             threshold_params: ThresholdParams {
                 quorum: at_least(committee.threshold()),
-                honest: at_least(committee.witness_threshold()),
+                honest: at_least(committee.weak_quorum()),
             },
             value_payload: ValuePayload::ProposalAndParts,
             enabled: true,

@@ -10,7 +10,7 @@ use malachite_types::{
 };
 use tally_protocol::{Certificate, Digest, NodeId, RoundId, Signature, Signed};
 
-use super::vote_log::{Record, Step};
+use super::wal::{Record, Step};
 use super::{Block, BlockProposal, ConsensusMessage, Vote, VoteKind};
 
 /// Malachite's `Context`: the log of one bidding round.

@@ -11,7 +11,7 @@ mod malachite;
 mod recovery;
 mod timeouts;
 mod types;
-mod vote_log;
+mod wal;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -27,9 +27,9 @@ use self::recovery::Recovery;
 pub use self::types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-use self::vote_log::{Record, VoteLog, verify_view};
+use self::wal::{Record, Wal, verify_view};
 use crate::context::{Context, WriteTicket};
-use crate::dissemination::Pool;
+use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::{BatchId, Message, Write};
 
@@ -48,7 +48,7 @@ pub(crate) struct OrderedBlock {
 
 pub(crate) struct Consensus {
     chain: Chain,
-    log: VoteLog,
+    log: Wal,
     recovery: Recovery,
     catch_up: CatchUp,
     /// The next height, once recovery is complete.
@@ -62,8 +62,13 @@ pub(crate) struct Consensus {
 }
 
 impl Consensus {
-    pub fn new(context: &mut Context, pool: &mut Pool, commits: &[Bytes], votes: &[Bytes]) -> Self {
-        let (log, repeated_commits) = VoteLog::load(votes);
+    pub fn new(
+        context: &mut Context,
+        mempool: &mut Mempool,
+        commits: &[Bytes],
+        votes: &[Bytes],
+    ) -> Self {
+        let (log, repeated_commits) = Wal::load(votes);
         let mut consensus = Self {
             chain: Chain::new(context.round),
             log,
@@ -83,13 +88,13 @@ impl Consensus {
         commits.sort_by_key(|commit| commit.certificate.statement.height);
         for commit in commits {
             if let Some(commit) = consensus.chain.trim_commit(commit) {
-                consensus.extend_chain(context, pool, commit, WriteTicket::default());
+                consensus.extend_chain(context, mempool, commit, WriteTicket::default());
             }
         }
         consensus.log.forget_committed(consensus.height());
         for commit in repeated_commits {
             if let Some(commit) = consensus.chain.trim_commit(commit) {
-                consensus.commit(context, pool, commit);
+                consensus.commit(context, mempool, commit);
             }
         }
         consensus
@@ -136,11 +141,11 @@ impl Consensus {
         }
     }
 
-    pub fn handle_commit(&mut self, context: &mut Context, pool: &mut Pool, commit: Commit) {
+    pub fn handle_commit(&mut self, context: &mut Context, mempool: &mut Mempool, commit: Commit) {
         if let Some(commit) = self.chain.trim_commit(commit)
             && is_valid_commit(context.committee(), context.round, &commit.certificate)
         {
-            self.commit(context, pool, commit);
+            self.commit(context, mempool, commit);
             self.catch_up.handle_progress();
         }
     }
@@ -165,10 +170,10 @@ impl Consensus {
             .handle_report(context, &mut self.log, peer, report);
     }
 
-    fn commit(&mut self, context: &mut Context, pool: &mut Pool, commit: Commit) {
+    fn commit(&mut self, context: &mut Context, mempool: &mut Mempool, commit: Commit) {
         let ticket = context.write(Write::Commit(encode_versioned(&commit).into()));
         self.log.handle_commit(context, ticket, &commit);
-        self.extend_chain(context, pool, commit, ticket);
+        self.extend_chain(context, mempool, commit, ticket);
         self.engine = None;
         self.waiting_proposals.clear();
         self.next_rebroadcast = None;
@@ -177,7 +182,7 @@ impl Consensus {
     fn extend_chain(
         &mut self,
         context: &Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         commit: Commit,
         ticket: WriteTicket,
     ) {
@@ -186,7 +191,7 @@ impl Consensus {
                 .batches
                 .iter()
                 .copied()
-                .filter(|id| pool.mark_ordered(*id))
+                .filter(|id| mempool.mark_ordered(*id))
                 .collect();
             self.ordered_blocks.push(OrderedBlock {
                 height: block.height,
@@ -200,7 +205,7 @@ impl Consensus {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         peers: &Peers,
         reconnected: NodeSet,
     ) {
@@ -209,16 +214,21 @@ impl Consensus {
                 .advance(context, reconnected, self.chain.height());
         }
         while !self.is_recovering()
-            && let Some(commit) = self.run_height(context, pool, peers)
+            && let Some(commit) = self.run_height(context, mempool, peers)
         {
-            self.commit(context, pool, commit);
+            self.commit(context, mempool, commit);
         }
         self.catch_up.send_replies(context, &self.chain);
         self.catch_up.advance(context, peers, self.chain.height());
     }
 
     /// Feeds the engine whatever is ready, and returns the block if it decides one.
-    fn run_height(&mut self, context: &mut Context, pool: &Pool, peers: &Peers) -> Option<Commit> {
+    fn run_height(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        peers: &Peers,
+    ) -> Option<Commit> {
         let Self {
             chain,
             log,
@@ -256,13 +266,16 @@ impl Consensus {
                 return Some(commit);
             }
             let view = engine.view();
-            let has_work = pool.tracker.has_orderable() || !waiting_proposals.is_empty();
+            let has_work = mempool.availability.has_orderable() || !waiting_proposals.is_empty();
             let is_available = |_: &u32, proposal: &mut Signed<BlockProposal>| {
                 let block = &proposal.statement.block;
                 // If 7 nodes voted for the block, an honest one found its batches available.
-                block.batches.iter().all(|id| pool.tracker.is_available(id))
+                block
+                    .batches
+                    .iter()
+                    .all(|id| mempool.availability.is_available(id))
                     || environment.log.get_supporters(height, block.get_id()).len()
-                        >= environment.context.committee().witness_threshold()
+                        >= environment.context.committee().weak_quorum()
             };
             let available = waiting_proposals.extract_if(.., is_available).next();
             if let Some((_, proposal)) = available {
@@ -286,7 +299,7 @@ impl Consensus {
                         parent: chain.last_id(),
                         author: environment.context.node,
                         unresponsive: peers.get_unresponsive(environment.context, height),
-                        batches: pool.tracker.get_orderable(),
+                        batches: mempool.availability.get_orderable(),
                     };
                     engine.propose(environment, block);
                 }
@@ -304,7 +317,7 @@ impl Consensus {
             let latest = environment.context.now.monotonic + interval;
             let deadline =
                 next_rebroadcast.insert(next_rebroadcast.map_or(latest, |time| time.min(latest)));
-            if environment.context.is_due(*deadline) {
+            if environment.context.poll_deadline(*deadline) {
                 *deadline = environment.context.schedule(interval);
                 engine.rebroadcast(environment);
             }
@@ -345,7 +358,7 @@ fn is_authentic(
         }
         ConsensusMessage::ViewChange { is_skip, votes } => {
             let is_sufficient = if *is_skip {
-                votes.len() >= committee.witness_threshold()
+                votes.len() >= committee.weak_quorum()
             } else {
                 votes.len() >= committee.threshold()
                     && votes

@@ -16,7 +16,7 @@ use std::time::Duration;
 use tally_protocol::{NodeId, NodeSet};
 
 use super::chain::{Chain, is_valid_commit};
-use super::vote_log::{Record, VoteLog, verify_view};
+use super::wal::{Record, Wal, verify_view};
 use super::{ConsensusMessage, RecoveryReport};
 use crate::Message;
 use crate::context::Context;
@@ -73,7 +73,7 @@ impl Recovery {
     pub fn handle_report(
         &mut self,
         context: &Context,
-        log: &mut VoteLog,
+        log: &mut Wal,
         peer: NodeId,
         report: RecoveryReport,
     ) {
@@ -86,7 +86,7 @@ impl Recovery {
         {
             self.committed_height = self.committed_height.max(certificate.statement.height);
         }
-        if report.latest_votes.len() >= committee.witness_threshold()
+        if report.latest_votes.len() >= committee.weak_quorum()
             && let Some((height, view)) = verify_view(context, &report.latest_votes)
         {
             let latest = self.latest_views.entry(height).or_default();
@@ -106,7 +106,7 @@ impl Recovery {
     pub fn advance(&mut self, context: &mut Context, reconnected: NodeSet, height: u64) {
         if self.reporters.len() < context.committee().threshold() {
             let mut to = reconnected;
-            if context.is_due(self.next_request) {
+            if context.poll_deadline(self.next_request) {
                 self.next_request = context.schedule(REQUEST_INTERVAL);
                 to = context.peers();
             }
@@ -119,7 +119,8 @@ impl Recovery {
         self.progress
             .take_if(|(last_height, _)| *last_height != height);
         let (_, since) = *self.progress.get_or_insert((height, context.now.monotonic));
-        self.is_complete = height >= self.committed_height || context.is_due(since + STALL_TIMEOUT);
+        self.is_complete =
+            height >= self.committed_height || context.poll_deadline(since + STALL_TIMEOUT);
     }
 }
 
@@ -128,14 +129,14 @@ impl Recovery {
 pub(super) fn create_report(
     context: &Context,
     chain: &Chain,
-    log: &VoteLog,
+    log: &Wal,
     requester: NodeId,
     nonce: u64,
 ) -> RecoveryReport {
     RecoveryReport {
         nonce,
         last_commit: chain.last_certificate().cloned(),
-        latest_votes: log.find_latest_view(context.committee().witness_threshold()),
+        latest_votes: log.find_latest_view(context.committee().weak_quorum()),
         requester_votes: log
             .get_votes_of(requester)
             .take(MAX_REQUESTER_VOTES)

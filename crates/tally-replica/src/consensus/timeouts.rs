@@ -9,7 +9,7 @@ use tally_protocol::NodeSet;
 
 use super::VoteKind;
 use super::engine::{Engine, Environment};
-use super::vote_log::{Step, get_signers};
+use super::wal::{Step, get_signers};
 use crate::peers::Peers;
 
 const PROPOSE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -39,9 +39,8 @@ pub(super) fn take_elapsed(
                 .filter(|vote| vote.statement.block.is_none()),
         )
     };
-    let is_idle = !has_work
-        && view == 0
-        && get_voters(VoteKind::Prevote).len() < committee.witness_threshold();
+    let is_idle =
+        !has_work && view == 0 && get_voters(VoteKind::Prevote).len() < committee.weak_quorum();
     // Shortcuts rely on guesses about liveness. Later views do without them, so that wrong guesses
     // cannot prevent progress.
     let allows_shortcuts = (view as usize) < node_count;
@@ -76,7 +75,7 @@ pub(super) fn take_elapsed(
         let deadline =
             *start.get_or_insert(context.now.monotonic) + duration + INCREMENT_PER_VIEW * view;
         let is_blocked = nil_voters.len() > node_count - threshold;
-        if allows_shortcuts && (is_hopeless || is_blocked) || context.is_due(deadline) {
+        if allows_shortcuts && (is_hopeless || is_blocked) || context.poll_deadline(deadline) {
             elapsed = Some(step);
             break;
         }

@@ -24,7 +24,7 @@ pub(crate) use self::verify::VerifiedBatch;
 use self::verify::Verifier;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::dissemination::Pool;
+use crate::mempool::Mempool;
 use crate::{Batch, BatchId};
 
 /// The number of hints that can wait for the sync of their batch.
@@ -82,9 +82,9 @@ impl Execution {
         }
     }
 
-    pub fn add_block(&mut self, context: &Context, pool: &mut Pool, block: OrderedBlock) {
+    pub fn add_block(&mut self, context: &Context, mempool: &mut Mempool, block: OrderedBlock) {
         for id in &block.batches {
-            pool.require(context, *id);
+            mempool.require(context, *id);
             self.scheduler.mark_ordered(*id);
         }
         self.blocks.push_back(block);
@@ -129,11 +129,11 @@ impl Execution {
     pub fn handle_verdicts(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
     ) {
         for id in self.scheduler.handle_verdicts(context, verdicts) {
-            pool.handle_unreadable(context, id);
+            mempool.handle_unreadable(context, id);
         }
     }
 

@@ -158,7 +158,7 @@ impl Receipts {
             .awaited_heights
             .iter()
             .any(|heights| !heights.is_empty())
-            && context.is_due(self.next_request)
+            && context.poll_deadline(self.next_request)
         {
             self.next_request = context.schedule(REQUEST_INTERVAL);
             let [recent, earlier] = std::mem::take(&mut self.awaited_heights);

@@ -25,9 +25,9 @@ const SUSPECTS_DELAY: Duration = Duration::from_millis(25);
 /// The guess for a batch that an earlier run stored.
 const ASSUMED_ITEM_COUNT: usize = 32;
 
-/// From most to least urgent.
+/// From highest to lowest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Urgency {
+enum Priority {
     /// A receipt is waiting for it.
     Ordered,
     /// This node admitted it, and the other nodes are waiting for its suspects.
@@ -51,14 +51,14 @@ enum State {
 }
 
 struct Entry {
-    priority: (Urgency, u64),
+    queue_key: (Priority, u64),
     state: State,
 }
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     entries: HashMap<BatchId, Entry>,
-    queue: BTreeMap<(Urgency, u64), BatchId>,
+    queue: BTreeMap<(Priority, u64), BatchId>,
     sequence: u64,
     queued_item_count: usize,
     cached_bytes: usize,
@@ -70,9 +70,9 @@ impl Scheduler {
         self.queued_item_count
     }
 
-    fn create_priority(&mut self, urgency: Urgency) -> (Urgency, u64) {
+    fn create_queue_key(&mut self, priority: Priority) -> (Priority, u64) {
         self.sequence += 1;
-        (urgency, self.sequence)
+        (priority, self.sequence)
     }
 
     pub fn is_known(&self, id: &BatchId) -> bool {
@@ -88,13 +88,13 @@ impl Scheduler {
     ) {
         let (batch, sender) = content.unzip();
         let is_own = sender == Some(context.node) && context.limits().screen_proofs;
-        let priority = self.create_priority(if is_own {
-            Urgency::Own
+        let queue_key = self.create_queue_key(if is_own {
+            Priority::Own
         } else {
-            Urgency::Unordered
+            Priority::Unordered
         });
         let entry = self.entries.entry(id).or_insert(Entry {
-            priority,
+            queue_key,
             state: State::Absent,
         });
         if !matches!(entry.state, State::Absent) {
@@ -117,7 +117,7 @@ impl Scheduler {
             item_count,
             arrival: context.now.monotonic,
         });
-        self.queue.insert(entry.priority, id);
+        self.queue.insert(entry.queue_key, id);
     }
 
     /// Only a batch's sender may name suspects, so a malicious node slows only its own batches.
@@ -134,39 +134,40 @@ impl Scheduler {
 
     /// Moves `id` ahead of every unordered batch, and behind the batches ordered before it.
     pub fn mark_ordered(&mut self, id: BatchId) {
-        let priority = self.create_priority(Urgency::Ordered);
+        let queue_key = self.create_queue_key(Priority::Ordered);
         let entry = self.entries.entry(id).or_insert(Entry {
-            priority,
+            queue_key,
             state: State::Absent,
         });
         if self
             .queue
-            .remove(&std::mem::replace(&mut entry.priority, priority))
+            .remove(&std::mem::replace(&mut entry.queue_key, queue_key))
             .is_some()
         {
-            self.queue.insert(priority, id);
+            self.queue.insert(queue_key, id);
         }
     }
 
     /// Drops the batches of `kind` that were not ordered.
     pub fn close(&mut self, kind: ItemKind) {
-        let is_void = |id: &BatchId, urgency| id.kind == Some(kind) && urgency != Urgency::Ordered;
+        let is_void =
+            |id: &BatchId, priority| id.kind == Some(kind) && priority != Priority::Ordered;
         let queued: Vec<_> = self
             .queue
             .iter()
-            .filter(|((urgency, _), id)| is_void(id, *urgency))
+            .filter(|((priority, _), id)| is_void(id, *priority))
             .map(|(_, id)| *id)
             .collect();
         queued.iter().for_each(|id| _ = self.dequeue(id));
         self.entries
-            .retain(|id, entry| !is_void(id, entry.priority.0));
+            .retain(|id, entry| !is_void(id, entry.queue_key.0));
     }
 
     fn dequeue(&mut self, id: &BatchId) -> Option<Input> {
         let entry = self.entries.get_mut(id)?;
-        self.queue.remove(&entry.priority);
+        self.queue.remove(&entry.queue_key);
         let running = State::Running {
-            is_own: entry.priority.0 == Urgency::Own,
+            is_own: entry.queue_key.0 == Priority::Own,
         };
         let State::Queued(queued) = std::mem::replace(&mut entry.state, running) else {
             return None;
@@ -180,17 +181,17 @@ impl Scheduler {
         Some(queued.input)
     }
 
-    fn peek(&self) -> Option<(Urgency, &Queued)> {
-        let ((urgency, _), id) = self.queue.first_key_value()?;
+    fn peek(&self) -> Option<(Priority, &Queued)> {
+        let ((priority, _), id) = self.queue.first_key_value()?;
         match &self.entries.get(id)?.state {
-            State::Queued(queued) => Some((*urgency, queued)),
+            State::Queued(queued) => Some((*priority, queued)),
             _ => None,
         }
     }
 
     pub fn start_jobs(&mut self, context: &mut Context, verifier: &Verifier) {
         while self.running_job_count < context.worker_count()
-            && let Some((first_urgency, first)) = self.peek()
+            && let Some((first_priority, first)) = self.peek()
         {
             let kind = first.input.id.kind;
             let job_size = if kind == Some(ItemKind::Claim) {
@@ -204,17 +205,18 @@ impl Scheduler {
                 COALESCING_DELAY
             };
             if kind == Some(ItemKind::Claim) && verifier.result.is_none()
-                || first_urgency == Urgency::Unordered && !context.is_due(first.arrival + delay)
+                || first_priority == Priority::Unordered
+                    && !context.poll_deadline(first.arrival + delay)
             {
                 return;
             }
             let (mut inputs, mut item_count) = (Vec::new(), 0);
             while item_count < job_size
-                && let Some((urgency, queued)) = self.peek()
+                && let Some((priority, queued)) = self.peek()
                 && queued.input.id.kind == kind
                 // Nobody has screened this node's own batches, so they do not share a check.
-                && (urgency == Urgency::Own) == (first_urgency == Urgency::Own)
-                && (urgency != Urgency::Unordered || queued.arrival + SUSPECTS_DELAY <= context.now.monotonic)
+                && (priority == Priority::Own) == (first_priority == Priority::Own)
+                && (priority != Priority::Unordered || queued.arrival + SUSPECTS_DELAY <= context.now.monotonic)
             {
                 item_count += queued.item_count;
                 let id = queued.input.id;

@@ -134,8 +134,7 @@ impl KeyGeneration {
         let is_complete = |phase, done: NodeSet, expected: NodeSet, count: usize| {
             let timeouts = self.timeouts.get(&phase).map_or(0, |nodes| nodes.len());
             count >= committee.threshold()
-                && (expected.difference(done).is_empty()
-                    || timeouts >= committee.witness_threshold())
+                && (expected.difference(done).is_empty() || timeouts >= committee.weak_quorum())
         };
         if self.parameters.is_none()
             && is_complete(

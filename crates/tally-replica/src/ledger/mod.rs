@@ -23,8 +23,8 @@ pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, Proposals};
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::dissemination::Pool;
 use crate::job::Output;
+use crate::mempool::Mempool;
 use crate::{BatchId, Deadline};
 
 /// A record's index among the round's records, and its batch.
@@ -158,14 +158,14 @@ impl Ledger {
             .insert(id, (!is_ignored).then(|| record.clone()));
     }
 
-    pub fn add_block(&mut self, context: &Context, pool: &mut Pool, mut block: OrderedBlock) {
+    pub fn add_block(&mut self, context: &Context, mempool: &mut Mempool, mut block: OrderedBlock) {
         let records: Vec<_> = block
             .batches
             .extract_if(.., |id| id.kind.is_none())
             .collect();
         self.queue.push_back(Entry::Items(block));
         for id in records {
-            pool.require(context, id);
+            mempool.require(context, id);
             self.queue.push_back(Entry::Record(id));
         }
     }

@@ -35,16 +35,16 @@ fn one_signer_gets_4096_records_stored_whoever_sends_them() {
     node.receive(3, Message::Batch(other_record.clone()));
     assert!(node.has_stored(other_record.id()));
 
-    let witnessed_record = create_record(&node, 2, 5_000);
-    node.acknowledge(2..=8, witnessed_record.id());
-    node.receive(2, Message::Batch(witnessed_record.clone()));
-    assert!(node.has_stored(witnessed_record.id()));
+    let certified_record = create_record(&node, 2, 5_000);
+    node.acknowledge(2..=8, certified_record.id());
+    node.receive(2, Message::Batch(certified_record.clone()));
+    assert!(node.has_stored(certified_record.id()));
 }
 
 #[test]
 fn relayed_records_do_not_use_up_the_relayers_quota() {
     let limits = Limits {
-        max_unwitnessed_bytes: 10_000,
+        max_uncertified_bytes: 10_000,
         ..Limits::default()
     };
     let mut node = Harness::new(limits, StoredState::default());

@@ -1,7 +1,7 @@
 //! Tests of one replica, whose peers are played by the test. `tally-sim` tests whole committees.
 
 mod consensus;
-mod dissemination;
 mod encoding;
 mod floods;
 mod harness;
+mod mempool;

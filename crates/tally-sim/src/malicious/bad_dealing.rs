@@ -39,7 +39,7 @@ fn forge_dealing(context: &mut Context, body: &RecordBody) -> Option<RecordBody>
         _ => {
             let victim_count = context
                 .random
-                .random_range(1..=context.committee.witness_threshold());
+                .random_range(1..=context.committee.weak_quorum());
             let victims = context
                 .honest_nodes
                 .iter()

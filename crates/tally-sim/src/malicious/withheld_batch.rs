@@ -45,7 +45,7 @@ impl Behaviour for WithheldBatch {
                     context.acknowledge_batches(context.peers(), vec![absent_id]);
                     let count = context
                         .random
-                        .random_range(0..=context.committee.witness_threshold());
+                        .random_range(0..=context.committee.weak_quorum());
                     let recipients = context.honest_nodes.iter().sample(context.random, count);
                     context.send_forgery(recipients.into_iter().collect(), message);
                 }

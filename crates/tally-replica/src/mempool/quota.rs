@@ -44,7 +44,7 @@ struct Charge {
 
 #[derive(Clone, Copy, Default)]
 struct Usage {
-    unwitnessed_bytes: usize,
+    uncertified_bytes: usize,
     total_bytes: u64,
     batch_count: u64,
 }
@@ -60,7 +60,7 @@ impl Quotas {
     /// Returns whether `account` may store another batch.
     pub fn has_capacity(&self, limits: &Limits, account: Account) -> bool {
         let usage = self.usages.get(&account).copied().unwrap_or_default();
-        usage.unwitnessed_bytes < limits.max_unwitnessed_bytes
+        usage.uncertified_bytes < limits.max_uncertified_bytes
             && usage.total_bytes < limits.max_origin_bytes
             && (usage.batch_count < MAX_RECORDS_PER_SIGNER
                 || !matches!(account, Account::Records(_)))
@@ -71,7 +71,7 @@ impl Quotas {
         let min_amount = MIN_ENTRY_SIZE * batch.items().count().max(1);
         let amount = batch.bytes().len().max(min_amount);
         let usage = self.usages.entry(account).or_default();
-        usage.unwitnessed_bytes += amount;
+        usage.uncertified_bytes += amount;
         usage.total_bytes += amount as u64;
         usage.batch_count += 1;
         self.charges.insert(batch.id(), Charge { account, amount });
@@ -88,10 +88,10 @@ impl Quotas {
         displaced
     }
 
-    /// Stops counting batch `id` as unwitnessed.
+    /// Stops counting batch `id` as uncertified.
     pub fn release(&mut self, id: &BatchId) {
         if let Some(Charge { account, amount }) = self.charges.remove(id) {
-            self.usages.entry(account).or_default().unwitnessed_bytes -= amount;
+            self.usages.entry(account).or_default().uncertified_bytes -= amount;
         }
     }
 }

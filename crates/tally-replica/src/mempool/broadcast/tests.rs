@@ -23,8 +23,8 @@ fn publish_batch(node: &mut Harness, lane: u32) -> BatchId {
     let batch = Batch::from_submissions(ItemKind::Bid, (100..104).map(create_submission).collect());
     let (id, replica) = (batch.id(), &mut node.replica);
     replica
-        .overload
-        .publish(&mut replica.context, &mut replica.pool, batch);
+        .broadcaster
+        .publish(&mut replica.context, &mut replica.mempool, batch);
     node.poll();
     id
 }
@@ -59,7 +59,7 @@ fn window_applies_only_to_congestion_near_the_expiry() {
     ] {
         let (node, _) = publish_burst(wall, delay);
         assert_eq!(count_sent_batches(&node), expected_count);
-        assert_eq!(node.replica.overload.may_verify(), expected_count == 20);
+        assert_eq!(node.replica.broadcaster.may_verify(), expected_count == 20);
     }
 }
 
@@ -81,7 +81,7 @@ fn window_outlasts_the_congestion_and_follows_the_delay() {
     node.acknowledge(2..=6, ids[0]);
     assert_eq!(count_sent_batches(&node), 1);
     node.acknowledge(7..=7, ids[0]);
-    assert!(node.replica.overload.may_verify());
+    assert!(node.replica.broadcaster.may_verify());
     let mut acknowledge_after = |index: usize, delay: Duration| {
         node.advance_time(delay.as_millis() as u64);
         node.acknowledge(2..=7, ids[index]);
@@ -99,14 +99,18 @@ fn lost_batch_leaves_the_window_and_can_be_fetched() {
     node.advance_time(FLIGHT_TIMEOUT.as_millis() as u64);
     assert_eq!(count_sent_batches(&node), 2);
     let crate::Replica {
-        overload, context, ..
+        broadcaster,
+        context,
+        ..
     } = &node.replica;
-    assert!(overload.is_just_sent(context, &ids[1]));
+    assert!(broadcaster.is_just_sent(context, &ids[1]));
     node.advance_time(RESEND_DELAY.as_millis() as u64);
     let crate::Replica {
-        overload, context, ..
+        broadcaster,
+        context,
+        ..
     } = &node.replica;
-    assert!(!overload.is_just_sent(context, &ids[1]) && !overload.is_waiting(&ids[1]));
+    assert!(!broadcaster.is_just_sent(context, &ids[1]) && !broadcaster.is_waiting(&ids[1]));
 }
 
 #[test]
@@ -124,7 +128,7 @@ fn adopted_batch_is_sent_only_near_the_expiry_and_only_to_peers_without_it() {
     node.receive(2, Message::Batch(batch.clone()));
     node.acknowledge(2..=3, batch.id());
     node.receive(4, Message::Missing(Vec::new()));
-    assert!(node.replica.pool.adopt(batch.id()));
+    assert!(node.replica.mempool.adopt(batch.id()));
     node.poll();
     assert_eq!(node.sent_stored, []);
     node.now.wall = NEAR;

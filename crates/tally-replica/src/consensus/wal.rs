@@ -49,7 +49,7 @@ struct Frame {
 }
 
 #[derive(Default)]
-pub(super) struct VoteLog {
+pub(super) struct Wal {
     /// The records of the heights that are not committed.
     records: BTreeMap<u64, Vec<Record>>,
     /// The votes in `records`, by height and view.
@@ -62,7 +62,7 @@ pub(super) struct VoteLog {
     rotation_ticket: WriteTicket,
 }
 
-impl VoteLog {
+impl Wal {
     /// Loads stored frames, and returns the commits in them.
     pub fn load(frames: &[Bytes]) -> (Self, Vec<Commit>) {
         let mut log = Self {

@@ -18,9 +18,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::close::Cutoff;
 use crate::context::Context;
-use crate::dissemination::Pool;
-use crate::duties::Cutoff;
+use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::{Batch, BatchId, Message};
 
@@ -33,7 +33,7 @@ const TARGET_DELAY: Duration = Duration::from_millis(200);
 /// After the expiry no upload or id is urgent, and the freeze comes if batches stop arriving. So this
 /// window is fixed, and a batch leaves it after half a grace period at the latest.
 const WINDOW_AFTER_EXPIRY: usize = 4 << 20;
-/// A batch that is not witnessed this long after it was sent counts as lost.
+/// A batch that is not weakly certified this long after it was sent counts as lost.
 const FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A delayed batch is not sent again for this long. A link may have dropped it, so peers must be able
 /// to fetch it before the freeze, also with the shortest grace period.
@@ -48,7 +48,7 @@ struct InFlight {
 }
 
 #[derive(Default)]
-pub(crate) struct Overload {
+pub(crate) struct Broadcaster {
     is_congested: bool,
     /// Own batches that are stored and not sent, each with the time at which it was stored.
     waiting: VecDeque<(Duration, Arc<Batch>)>,
@@ -58,7 +58,7 @@ pub(crate) struct Overload {
     last_delayed_send: Option<Duration>,
 }
 
-impl Overload {
+impl Broadcaster {
     pub fn may_verify(&self) -> bool {
         !self.is_congested
     }
@@ -84,8 +84,8 @@ impl Overload {
     }
 
     /// Stores an own batch of submissions, and queues it for [`Self::advance`].
-    pub fn publish(&mut self, context: &mut Context, pool: &mut Pool, batch: Batch) {
-        if let Some(batch) = pool.store_own(context, batch) {
+    pub fn publish(&mut self, context: &mut Context, mempool: &mut Mempool, batch: Batch) {
+        if let Some(batch) = mempool.store_own(context, batch) {
             self.waiting.push_back((context.now.monotonic, batch));
         }
     }
@@ -94,7 +94,7 @@ impl Overload {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         peers: &Peers,
         cutoff: Cutoff,
     ) {
@@ -102,9 +102,11 @@ impl Overload {
         let get_delay =
             |batch: &InFlight| now.saturating_sub(batch.sent_at + peers.quorum_round_trip());
         let has_left = |batch: &mut InFlight| {
-            pool.tracker.is_settled(&batch.id)
-                || pool.tracker.is_witnessed(context, &batch.id)
-                || context.is_due(batch.sent_at + FLIGHT_TIMEOUT)
+            mempool.availability.is_settled(&batch.id)
+                || mempool
+                    .availability
+                    .has_weak_certificate(context, &batch.id)
+                || context.poll_deadline(batch.sent_at + FLIGHT_TIMEOUT)
         };
         for batch in self.in_flight.extract_if(.., has_left) {
             self.window = if get_delay(&batch) < TARGET_DELAY {
@@ -122,11 +124,11 @@ impl Overload {
         // Earlier, peers have time to fetch an adopted batch. Clients resend when links are full, so
         // sending it at once would multiply the load when it is highest.
         if window.is_some() {
-            pool.send_adopted(context, peers);
+            mempool.send_adopted(context, peers);
         }
         let outbound_delay = self.in_flight.first().map_or(Duration::ZERO, get_delay);
         self.is_congested = window.is_some()
-            && outbound_delay.max(pool.get_inbound_delay(context)) >= CONGESTED_DELAY;
+            && outbound_delay.max(mempool.get_inbound_delay(context)) >= CONGESTED_DELAY;
         // The window ends the congestion, and sending all that waits would bring it back.
         let has_backlog = self.waiting.front().is_some_and(|(time, _)| *time < now);
         let window = window.filter(|_| self.is_congested || has_backlog);
@@ -140,7 +142,7 @@ impl Overload {
     fn send_batches(&mut self, context: &mut Context, window: usize, max_age: Duration) {
         let now = context.now.monotonic;
         let recent =
-            (self.in_flight.iter()).filter(|batch| !context.is_due(batch.sent_at + max_age));
+            (self.in_flight.iter()).filter(|batch| !context.poll_deadline(batch.sent_at + max_age));
         let mut in_flight_size: usize = recent.map(|batch| batch.size).sum();
         while in_flight_size <= window
             && let Some((stored_at, batch)) = self.waiting.pop_front()

@@ -143,12 +143,13 @@ impl Repair {
     pub fn advance(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
         let is_over = |attempt: &mut Attempt| {
             attempt.contributions.len() == attempt.request.helpers.len()
-                || context.is_due(attempt.deadline)
+                || context.poll_deadline(attempt.deadline)
         };
         if let Some(attempt) = self.attempt.take_if(is_over) {
             self.finish_attempt(context, keys, attempt);
         }
-        if self.attempt.is_some() || self.is_combining || !context.is_due(self.next_attempt) {
+        if self.attempt.is_some() || self.is_combining || !context.poll_deadline(self.next_attempt)
+        {
             return;
         }
         self.next_attempt = context.schedule(RETRY_DELAY);

@@ -7,7 +7,7 @@ use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
 
 use super::batcher::Batcher;
 use crate::context::Context;
-use crate::dissemination::Pool;
+use crate::mempool::Mempool;
 use crate::{Batch, BatchId};
 
 /// A resend and a duplicate or two on every lane stay within a carrier's quota.
@@ -88,7 +88,7 @@ impl Admission {
     /// carrier's quota by its items, or by its bytes in units of `max_item_size` if that is more.
     pub fn admit(
         &mut self,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         carrier: CarrierIndex,
         submission: Submission,
         max_item_size: usize,
@@ -105,7 +105,7 @@ impl Admission {
         if self
             .batches
             .get(&submission.id())
-            .is_some_and(|id| pool.adopt(*id))
+            .is_some_and(|id| mempool.adopt(*id))
         {
             return;
         }

@@ -49,7 +49,7 @@ fn untimely_batch_needs_7_acknowledgements() {
 #[test]
 fn quota_stops_one_peer_until_7_nodes_acknowledge() {
     let limits = Limits {
-        max_unwitnessed_bytes: 10_000,
+        max_uncertified_bytes: 10_000,
         ..Limits::default()
     };
     let mut node = Harness::new(limits, StoredState::default());

@@ -8,9 +8,9 @@ use tally_protocol::{NodeId, NodeSet, RecordBody, TimeoutPhase};
 
 use super::Secrets;
 use crate::context::Context;
-use crate::dissemination::Pool;
 use crate::job::Output;
 use crate::ledger::Ledger;
+use crate::mempool::Mempool;
 
 pub(crate) enum KeyOutput {
     Dealt(Vec<u8>),
@@ -53,14 +53,14 @@ impl Participant {
     pub fn handle_output(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         secrets: &mut Secrets,
         output: KeyOutput,
     ) {
         let (dealers, result) = match output {
             KeyOutput::Dealt(dealing) => {
-                return pool.publish_record(context, RecordBody::Dealing(dealing));
+                return mempool.publish_record(context, RecordBody::Dealing(dealing));
             }
             KeyOutput::Opened(dealers, result) => (dealers, result),
         };
@@ -73,7 +73,7 @@ impl Participant {
             // can still be dropped.
             Err(complaints) if ledger.key_generation.keys.is_none() => {
                 for Complaint { dealer, proof } in complaints {
-                    pool.publish_record(
+                    mempool.publish_record(
                         context,
                         RecordBody::Complaint {
                             dealer: NodeId(dealer),
@@ -89,7 +89,7 @@ impl Participant {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         secrets: &mut Secrets,
     ) {
@@ -102,12 +102,12 @@ impl Participant {
                 .phase_deadlines
                 .entry(phase)
                 .or_insert(context.now.monotonic + timeout);
-            if context.is_due(deadline) && self.start(Task::TimeOut(phase)) {
-                pool.publish_record(context, RecordBody::Timeout(phase));
+            if context.poll_deadline(deadline) && self.start(Task::TimeOut(phase)) {
+                mempool.publish_record(context, RecordBody::Timeout(phase));
             }
         }
         let Some(parameters) = &state.parameters else {
-            return self.register_key(context, pool, ledger, secrets);
+            return self.register_key(context, mempool, ledger, secrets);
         };
         if state.keys.is_none() && !state.dealt.contains(node) && self.start(Task::Deal) {
             let parameters = parameters.clone();
@@ -121,7 +121,7 @@ impl Participant {
         if secrets.get_key_share(dealers).is_some() {
             let is_awaited = state.keys.is_none() && !state.confirmations.contains(node);
             if is_awaited && secrets.is_synced(context) && self.start(Task::Confirm(dealers)) {
-                pool.publish_record(context, RecordBody::Confirm(dealers));
+                mempool.publish_record(context, RecordBody::Confirm(dealers));
             }
         } else if let Some(secret) = secrets.transport_secret()
             && self.start(Task::Open(dealers))
@@ -143,7 +143,7 @@ impl Participant {
             && self.start(Task::Endorse)
         {
             let signature = context.sign(keys.statement.clone()).signature;
-            pool.publish_record(context, RecordBody::EndorseKeys(signature));
+            mempool.publish_record(context, RecordBody::EndorseKeys(signature));
         }
     }
 
@@ -151,7 +151,7 @@ impl Participant {
     fn register_key(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         secrets: &mut Secrets,
     ) {
@@ -165,7 +165,7 @@ impl Participant {
             None => 0,
         };
         if secrets.is_synced(context) && self.start(Task::RegisterKey(sequence)) {
-            pool.publish_record(context, RecordBody::TransportKey { sequence, key });
+            mempool.publish_record(context, RecordBody::TransportKey { sequence, key });
         }
     }
 }

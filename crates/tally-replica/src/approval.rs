@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tally_protocol::{Digest, Motion, RecordBody};
 
 use crate::context::Context;
-use crate::dissemination::Pool;
 use crate::job::Output;
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
+use crate::mempool::Mempool;
 
 enum Review {
     Checking,
@@ -34,7 +34,7 @@ impl Approval {
         self.reviews.insert(digest, Review::Checked(defect));
     }
 
-    pub fn advance(&mut self, context: &mut Context, pool: &mut Pool, ledger: &Ledger) {
+    pub fn advance(&mut self, context: &mut Context, mempool: &mut Mempool, ledger: &Ledger) {
         for proposal in ledger.proposals.iter() {
             let (digest, motion) = (proposal.digest, &proposal.motion);
             if proposal.approvals.contains(context.node) || ledger.check_motion(motion).is_err() {
@@ -80,7 +80,7 @@ impl Approval {
             };
             *review = next_review;
             if let Some(answer) = answer {
-                pool.publish_record(context, answer);
+                mempool.publish_record(context, answer);
             }
         }
     }

@@ -37,9 +37,7 @@ impl Congestion {
             .map(|(_, lateness)| *lateness)
             .collect();
         values.sort_unstable();
-        let index = values
-            .len()
-            .checked_sub(context.committee().witness_threshold());
+        let index = values.len().checked_sub(context.committee().weak_quorum());
         index.map_or(Duration::ZERO, |index| values[index])
     }
 }

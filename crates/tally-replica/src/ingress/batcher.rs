@@ -32,7 +32,7 @@ impl Batcher {
     /// Returns the next batch if it is full, or the previous one is old enough.
     pub fn take_due_batch(&mut self, context: &mut Context) -> Option<Batch> {
         let kind = self.submissions.front()?.header().kind;
-        if !is_full(self.item_count, self.byte_count) && !context.is_due(self.next_batch) {
+        if !is_full(self.item_count, self.byte_count) && !context.poll_deadline(self.next_batch) {
             return None;
         }
         let (mut submissions, mut item_count, mut byte_count) = (Vec::new(), 0, 0);

@@ -1,5 +1,8 @@
 //! Where each batch stands on its way into the log: whether it is in time, who has acknowledged it,
 //! and whether it can be or has been ordered. It knows batches only by their ids.
+//!
+//! The acknowledgements of a weak quorum (7) are a weak certificate: an honest node holds the batch.
+//! Those of a quorum (14) are an availability certificate, with which the batch can be ordered.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -20,12 +23,12 @@ struct Unordered {
     acknowledgers: NodeSet,
     /// One message per acknowledger.
     acknowledgements: Vec<Arc<Signed<Acknowledgement>>>,
-    /// The key in [`Tracker::orderable`].
+    /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
 }
 
 #[derive(Default)]
-pub(crate) struct Tracker {
+pub(crate) struct Availability {
     unordered: BTreeMap<BatchId, Unordered>,
     /// The unordered batches with a quorum of acknowledgements: records first, then oldest first.
     orderable: BTreeMap<(bool, u64), BatchId>,
@@ -36,7 +39,7 @@ pub(crate) struct Tracker {
     closed_kinds: Vec<ItemKind>,
 }
 
-impl Tracker {
+impl Availability {
     pub fn set_timely_kind(&mut self, kind: Option<ItemKind>) {
         self.timely_kind = kind;
     }
@@ -81,8 +84,8 @@ impl Tracker {
     }
 
     /// Returns whether `id` is unordered and has 7 acknowledgements.
-    pub fn is_witnessed(&self, context: &Context, id: &BatchId) -> bool {
-        self.get_acknowledgers(id).len() >= context.committee().witness_threshold()
+    pub fn has_weak_certificate(&self, context: &Context, id: &BatchId) -> bool {
+        self.get_acknowledgers(id).len() >= context.committee().weak_quorum()
     }
 
     pub(super) fn has_unordered(&self) -> bool {
@@ -121,7 +124,7 @@ impl Tracker {
         }
     }
 
-    /// Counts `message` for `id`, which is not settled, and returns whether `id` is then witnessed.
+    /// Counts `message` for `id`, which is not settled, and returns whether `id` is then weakly certified.
     pub(super) fn count_acknowledgement(
         &mut self,
         context: &Context,
@@ -142,7 +145,7 @@ impl Tracker {
                 self.orderable_count += 1;
             }
         }
-        count >= context.committee().witness_threshold()
+        count >= context.committee().weak_quorum()
     }
 
     /// Drops the acknowledgement of `node`, and returns whether that leaves `id` without any.
@@ -185,24 +188,24 @@ impl Tracker {
     }
 
     /// Returns the unordered batches that satisfy `predicate` and have 7 valid signatures.
-    pub(super) fn find_provably_witnessed(
+    pub(super) fn find_with_valid_weak_certificate(
         &self,
         context: &Context,
         predicate: impl Fn(&BatchId) -> bool,
     ) -> Vec<BatchId> {
         let committee = context.committee();
         let mut verdicts = HashMap::new();
-        let mut is_witnessed = |entry: &Unordered| {
+        let mut has_weak_certificate = |entry: &Unordered| {
             let valid = entry.acknowledgements.iter().filter(|message| {
                 *verdicts
                     .entry(Arc::as_ptr(message))
                     .or_insert_with(|| message.verify(committee).is_ok())
             });
-            valid.take(committee.witness_threshold()).count() == committee.witness_threshold()
+            valid.take(committee.weak_quorum()).count() == committee.weak_quorum()
         };
         let entries = self.unordered.iter();
         entries
-            .filter(|(id, entry)| predicate(id) && is_witnessed(entry))
+            .filter(|(id, entry)| predicate(id) && has_weak_certificate(entry))
             .map(|(id, _)| *id)
             .collect()
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_protocol::NodeSet;
 
-use super::Tracker;
+use super::Availability;
 use crate::BatchId;
 use crate::context::Context;
 use crate::peers::Peers;
@@ -29,20 +29,21 @@ impl Acknowledger {
     }
 
     /// Returns the batches whose first acknowledgement is due.
-    pub fn take_new(&mut self, context: &mut Context, tracker: &Tracker) -> Vec<BatchId> {
-        let interval = if tracker.has_orderable() {
+    pub fn take_new(&mut self, context: &mut Context, availability: &Availability) -> Vec<BatchId> {
+        let interval = if availability.has_orderable() {
             BUSY_INTERVAL
         } else {
             IDLE_INTERVAL
         };
         if self.unacknowledged.is_empty()
-            || !(context.is_sending_vote() || context.is_due(self.last_acknowledgement + interval))
+            || !(context.is_sending_vote()
+                || context.poll_deadline(self.last_acknowledgement + interval))
         {
             return Vec::new();
         }
         self.last_acknowledgement = context.now.monotonic;
         let mut ids = std::mem::take(&mut self.unacknowledged);
-        ids.retain(|id| !tracker.is_settled(id));
+        ids.retain(|id| !availability.is_settled(id));
         ids
     }
 
@@ -52,11 +53,11 @@ impl Acknowledger {
         &mut self,
         context: &mut Context,
         peers: &Peers,
-        tracker: &Tracker,
+        availability: &Availability,
         reconnected: NodeSet,
     ) -> Option<(NodeSet, Vec<BatchId>)> {
-        if tracker.has_unordered() && context.is_due(self.next_repeat) {
-            let ids = tracker.find_acknowledged(context, REPEAT_INTERVAL);
+        if availability.has_unordered() && context.poll_deadline(self.next_repeat) {
+            let ids = availability.find_acknowledged(context, REPEAT_INTERVAL);
             // A long stall leaves many batches unordered; this bounds the bandwidth of repeats.
             let backoff = Duration::from_micros(200) * ids.len() as u32;
             self.next_repeat = context.schedule(REPEAT_INTERVAL + backoff);
@@ -65,7 +66,7 @@ impl Acknowledger {
         (!reconnected.is_empty()).then(|| {
             (
                 reconnected,
-                tracker.find_acknowledged(context, Duration::ZERO),
+                availability.find_acknowledged(context, Duration::ZERO),
             )
         })
     }

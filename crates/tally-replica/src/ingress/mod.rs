@@ -17,15 +17,15 @@ use tally_protocol::{
 
 use self::admission::Admission;
 use crate::context::Context;
-use crate::dissemination::Pool;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
+use crate::mempool::Mempool;
 use crate::{Action, Batch, Request, RequestId};
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
-    pub pool: &'a mut Pool,
+    pub mempool: &'a mut Mempool,
     pub ledger: &'a Ledger,
     pub execution: &'a mut Execution,
     pub checkpoints: &'a [Certificate<Checkpoint>],
@@ -44,7 +44,7 @@ struct Waiter {
 }
 
 #[derive(Default)]
-pub(crate) struct Clients {
+pub(crate) struct Ingress {
     admission: Admission,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
@@ -52,7 +52,7 @@ pub(crate) struct Clients {
     completeness: [bool; 3],
 }
 
-impl Clients {
+impl Ingress {
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
     pub fn index_batch(&mut self, batch: &Batch) {
         self.admission.index_batch(batch);
@@ -181,7 +181,7 @@ impl Clients {
     ) -> Result<Option<Answers>, ApiError> {
         let Environment {
             context,
-            pool,
+            mempool,
             ledger,
             execution,
             timely_kind,
@@ -243,7 +243,7 @@ impl Clients {
                 carrier,
                 execution.outcomes.get_invalid_count(carrier),
             )?;
-            if !pool.has_capacity(context) {
+            if !mempool.has_capacity(context) {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,
                     "too many of this node's batches wait for its disk or its peers",
@@ -251,7 +251,8 @@ impl Clients {
             }
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
-        self.admission.admit(pool, carrier, submission, claim_size);
+        self.admission
+            .admit(mempool, carrier, submission, claim_size);
         Ok(None)
     }
 
@@ -273,7 +274,7 @@ impl Clients {
             );
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
-            && environment.context.is_due(deadline)
+            && environment.context.poll_deadline(deadline)
         {
             self.deadlines.pop_first();
             finished.extend(self.waiters.remove_entry(&id));

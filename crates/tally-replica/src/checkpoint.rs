@@ -9,11 +9,11 @@ use std::time::Duration;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Certificate, Checkpoint, ItemKind, Record, RecordBody, Signed};
 
-use super::Decryption;
 use crate::context::{Context, WriteTicket};
-use crate::dissemination::Pool;
+use crate::decryption::Decryption;
 use crate::execution::Execution;
 use crate::ledger::{Endorsements, Ledger, Stage};
+use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::{ArchivePlan, Write};
 
@@ -21,7 +21,7 @@ use crate::{ArchivePlan, Write};
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(crate) struct Conclusion {
+pub(crate) struct Checkpointer {
     /// The archive up to the result. The whole one is stored when the round ends.
     pub plan: Option<Arc<ArchivePlan>>,
     /// The statement to sign when the write of the whole plan is synced.
@@ -31,7 +31,7 @@ pub(crate) struct Conclusion {
     end_time: Option<Duration>,
 }
 
-impl Conclusion {
+impl Checkpointer {
     /// Takes an authentic, synced record.
     pub fn add_record(&mut self, context: &Context, record: &Signed<Record>) {
         if let RecordBody::EndorseCheckpoint {
@@ -48,7 +48,7 @@ impl Conclusion {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         execution: &Execution,
         decryption: &Decryption,
@@ -112,7 +112,7 @@ impl Conclusion {
             .take_if(|(_, ticket)| context.is_synced(*ticket))
         {
             let signature = context.sign(checkpoint).signature;
-            pool.publish_record(
+            mempool.publish_record(
                 context,
                 RecordBody::EndorseCheckpoint {
                     checkpoint,
@@ -135,6 +135,6 @@ impl Conclusion {
             .get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
-        (is_everyone_done || context.is_due(end_time)).then(|| certificate.clone())
+        (is_everyone_done || context.poll_deadline(end_time)).then(|| certificate.clone())
     }
 }

@@ -3,6 +3,8 @@
 //! Shares and endorsements prove themselves and any valid quorum of them gives the same result, so
 //! they are used as soon as they are synced. The log only makes sure that every node gets them.
 
+mod partial;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -14,9 +16,9 @@ use tally_protocol::{
     Record, RecordBody, ResultSummary, Signed, VerifiedRound,
 };
 
-use super::Sharing;
+pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
 use crate::context::Context;
-use crate::dissemination::Pool;
+use crate::mempool::Mempool;
 
 use crate::job::Output;
 use crate::ledger::{Endorsements, FinalKeys};
@@ -60,7 +62,7 @@ impl Chunk {
 
 #[derive(Default)]
 pub(crate) struct Decryption {
-    pub sharing: Sharing,
+    pub partial: PartialDecryption,
     decoder: Option<Arc<Decoder>>,
     chunks: BTreeMap<usize, Chunk>,
     running_job_count: usize,
@@ -77,7 +79,7 @@ impl Decryption {
         match &record.statement.body {
             RecordBody::Shares { chunk, .. } if (*chunk as usize) < MAX_CHUNKS => {
                 if record.signer == context.node {
-                    self.sharing.released_chunks.insert(*chunk as usize);
+                    self.partial.released_chunks.insert(*chunk as usize);
                 }
                 let chunk = self.chunks.entry(*chunk as usize).or_default();
                 if !chunk.candidates.contains(&(record.signer, id)) {
@@ -97,7 +99,7 @@ impl Decryption {
     /// Returns the number of nodes whose shares of the least advanced chunk are here.
     pub fn get_share_count(&self) -> Option<usize> {
         let chunks =
-            (0..self.sharing.closed_set()?.chunks.len()).map(|index| self.chunks.get(&index));
+            (0..self.partial.closed_set()?.chunks.len()).map(|index| self.chunks.get(&index));
         chunks
             .map(|chunk| chunk.map_or(0, |chunk| chunk.choose_candidates(self.faulty_nodes).len()))
             .min()
@@ -113,7 +115,12 @@ impl Decryption {
             .collect()
     }
 
-    pub fn handle_output(&mut self, context: &Context, pool: &mut Pool, output: DecryptionOutput) {
+    pub fn handle_output(
+        &mut self,
+        context: &Context,
+        mempool: &mut Mempool,
+        output: DecryptionOutput,
+    ) {
         self.running_job_count -= 1;
         let chunk = self.chunks.entry(output.chunk).or_default();
         chunk.is_running = false;
@@ -121,9 +128,9 @@ impl Decryption {
             Ok(plaintext) => chunk.plaintext = Some(plaintext),
             // The record becomes a candidate again if a peer has it. None may have this node's own.
             Err(Failure::Unreadable(id)) => {
-                pool.handle_unreadable(context, id);
+                mempool.handle_unreadable(context, id);
                 if chunk.candidates.contains(&(context.node, id)) {
-                    self.sharing.released_chunks.remove(&output.chunk);
+                    self.partial.released_chunks.remove(&output.chunk);
                 }
                 chunk.candidates.retain(|(_, candidate)| *candidate != id);
             }
@@ -147,16 +154,16 @@ impl Decryption {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         round: &VerifiedRound,
         keys: &FinalKeys,
     ) {
-        let Some(set) = self.sharing.closed_set().cloned() else {
+        let Some(set) = self.partial.closed_set().cloned() else {
             return;
         };
         if self.own_result.is_none() {
             self.start_jobs(context, round, &keys.key_set, &set);
-            self.endorse_result(context, pool, round, &set);
+            self.endorse_result(context, mempool, round, &set);
         }
         if let Some(certificate) = self.endorsements.certificate()
             && let Some((_, lanes)) = self
@@ -184,7 +191,7 @@ impl Decryption {
             Arc::new(Decoder::with_backend(round.layout(), key_set.get_backend()))
         });
         for (&index, chunk) in self.chunks.range_mut(..set.chunks.len()) {
-            if self.running_job_count + self.sharing.running_job_count >= context.worker_count() {
+            if self.running_job_count + self.partial.running_job_count >= context.worker_count() {
                 return;
             }
             if chunk.is_running || chunk.plaintext.is_some() {
@@ -193,7 +200,7 @@ impl Decryption {
             let mut candidates = chunk.choose_candidates(self.faulty_nodes);
             candidates.truncate(threshold);
             let Some(totals) = self
-                .sharing
+                .partial
                 .get_totals(index)
                 .filter(|_| candidates.len() == threshold)
             else {
@@ -227,7 +234,7 @@ impl Decryption {
     fn endorse_result(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         round: &VerifiedRound,
         set: &ClosedSet,
     ) {
@@ -244,7 +251,7 @@ impl Decryption {
         self.own_result = Some((summary, lanes));
         if !self.endorsements.signers().contains(context.node) {
             let signature = context.sign(summary).signature;
-            pool.publish_record(
+            mempool.publish_record(
                 context,
                 RecordBody::EndorseResult {
                     summary,

@@ -15,8 +15,8 @@ use std::time::Duration;
 use tally_protocol::{ItemKind, RecordBody};
 
 use crate::context::Context;
-use crate::dissemination::Pool;
 use crate::ledger::Ledger;
+use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::{BatchId, Deadline};
 
@@ -53,13 +53,13 @@ pub(crate) enum Cutoff {
 }
 
 #[derive(Default)]
-pub(crate) struct Sealing {
+pub(crate) struct Close {
     deadline: Option<Deadline>,
     grace: Duration,
     state: State,
 }
 
-impl Sealing {
+impl Close {
     /// The deadline, if its grace period is over.
     pub fn expired(&self) -> Option<Deadline> {
         self.deadline
@@ -106,8 +106,8 @@ impl Sealing {
             return;
         };
         let remaining = self.get_time_to_expiry(context, deadline);
-        let witnesses = peers.select(|heartbeat| heartbeat.expired == Some(deadline));
-        if remaining.is_zero() || witnesses.len() >= context.committee().witness_threshold() {
+        let expired_peers = peers.select(|heartbeat| heartbeat.expired == Some(deadline));
+        if remaining.is_zero() || expired_peers.len() >= context.committee().weak_quorum() {
             self.state = State::Expired { wait_start: None };
         } else {
             context.schedule(remaining);
@@ -119,7 +119,7 @@ impl Sealing {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         peers: &Peers,
         last_delayed_send: Option<Duration>,
     ) {
@@ -131,10 +131,10 @@ impl Sealing {
         if let State::Expired { wait_start } = &mut self.state
             && let start = *wait_start.get_or_insert(context.now.monotonic)
             && let arrival_time = last_delayed_send.map_or(start, |time| time + self.grace)
-            && let quiet_time = start.max(pool.last_timely_sync()).max(arrival_time) + self.grace
-            && context.is_due(quiet_time.min(start + self.grace * MAX_GRACE_PERIODS))
+            && let quiet_time = start.max(mempool.last_timely_sync()).max(arrival_time) + self.grace
+            && context.poll_deadline(quiet_time.min(start + self.grace * MAX_GRACE_PERIODS))
         {
-            let unordered = pool.find_witnessed(context, deadline.kind);
+            let unordered = mempool.find_weakly_certified(context, deadline.kind);
             self.state = State::Frozen {
                 unordered,
                 next_relay: Duration::ZERO,
@@ -147,20 +147,27 @@ impl Sealing {
         else {
             return;
         };
-        while unordered.pop_if(|id| pool.tracker.is_settled(id)).is_some() {}
+        while unordered
+            .pop_if(|id| mempool.availability.is_settled(id))
+            .is_some()
+        {}
         if unordered.is_empty() {
             self.state = State::Sealed;
-            pool.publish_record(
+            mempool.publish_record(
                 context,
                 RecordBody::Seal {
                     kind: deadline.kind,
                     deadline: deadline.time,
                 },
             );
-        } else if context.is_due(*next_relay) {
+        } else if context.poll_deadline(*next_relay) {
             *next_relay = context.schedule(RELAY_INTERVAL);
-            pool.tracker
+            mempool
+                .availability
                 .relay_acknowledgements(context, peers, unordered);
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -13,10 +13,11 @@
 //! The link authenticates an acknowledgement, so its signature is checked only when it is relayed.
 
 mod acknowledger;
+mod availability;
+mod broadcast;
 mod congestion;
 mod fetch;
 mod quota;
-mod tracker;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
@@ -25,10 +26,11 @@ use std::time::Duration;
 use tally_protocol::{ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use self::acknowledger::Acknowledger;
+use self::availability::Availability;
+pub(crate) use self::broadcast::Broadcaster;
 use self::fetch::Fetcher;
 pub(crate) use self::fetch::WINDOW as FETCH_WINDOW;
 use self::quota::{Account, Quotas};
-use self::tracker::Tracker;
 use crate::context::{Context, WriteTicket};
 use crate::peers::Peers;
 use crate::{Acknowledgement, Action, Batch, BatchId, Message, Write};
@@ -40,11 +42,11 @@ pub(crate) struct SyncedBatch {
 }
 
 #[derive(Default)]
-pub(crate) struct Pool {
+pub(crate) struct Mempool {
     stored: HashMap<BatchId, WriteTicket>,
     unsynced: VecDeque<(WriteTicket, SyncedBatch)>,
     unsynced_bytes: usize,
-    pub tracker: Tracker,
+    pub availability: Availability,
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
     /// The batches of other nodes that this node answers for, and has not sent.
@@ -55,26 +57,26 @@ pub(crate) struct Pool {
     fetcher: Fetcher,
 }
 
-impl Pool {
+impl Mempool {
     /// Starts with the batches on disk. Those that stay unordered are acknowledged again.
     pub fn new(stored: &[BatchId]) -> Self {
-        let mut pool = Self::default();
+        let mut mempool = Self::default();
         for id in stored {
-            pool.stored.insert(*id, WriteTicket::default());
-            pool.acknowledger.add_synced(*id);
+            mempool.stored.insert(*id, WriteTicket::default());
+            mempool.acknowledger.add_synced(*id);
         }
-        pool
+        mempool
     }
 
     /// Forgets the unordered batches of `kind`, which can no longer count.
     pub fn close(&mut self, kind: ItemKind) {
-        for id in self.tracker.close(kind) {
+        for id in self.availability.close(kind) {
             self.quotas.release(&id);
         }
     }
 
-    fn is_required_or_witnessed(&self, context: &Context, id: &BatchId) -> bool {
-        self.required.contains(id) || self.tracker.is_witnessed(context, id)
+    fn is_required_or_certified(&self, context: &Context, id: &BatchId) -> bool {
+        self.required.contains(id) || self.availability.has_weak_certificate(context, id)
     }
 
     /// When this node last synced an unordered batch of submissions that was in time.
@@ -122,8 +124,8 @@ impl Pool {
         if self.stored.contains_key(&id) || self.unsynced_bytes >= limits.max_unsynced_bytes {
             return;
         }
-        let is_admissible = self.is_required_or_witnessed(context, &id)
-            || self.tracker.is_timely(&id) && self.quotas.has_capacity(limits, account);
+        let is_admissible = self.is_required_or_certified(context, &id)
+            || self.availability.is_timely(&id) && self.quotas.has_capacity(limits, account);
         let is_authentic = |record: &Arc<Signed<Record>>| {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };
@@ -140,9 +142,9 @@ impl Pool {
         batch: Arc<Batch>,
     ) {
         let id = batch.id();
-        if !self.tracker.is_settled(&id) && !self.is_required_or_witnessed(context, &id) {
+        if !self.availability.is_settled(&id) && !self.is_required_or_certified(context, &id) {
             self.quotas.charge_batch(account, &batch);
-            self.tracker.insert(context, id);
+            self.availability.insert(context, id);
         }
         let ticket = context.write(Write::Batch(batch.clone()));
         self.required.remove(&id);
@@ -159,7 +161,7 @@ impl Pool {
             .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
         self.unsynced_bytes -= synced.batch.bytes().len();
         let id = synced.batch.id();
-        if id.kind.is_some() && self.tracker.is_timely(&id) {
+        if id.kind.is_some() && self.availability.is_timely(&id) {
             self.last_timely_sync = context.now.monotonic;
         }
         self.acknowledger.add_synced(id);
@@ -182,11 +184,11 @@ impl Pool {
         }
 
         for id in batches {
-            if self.tracker.is_settled(id) {
+            if self.availability.is_settled(id) {
                 continue;
             }
             if !self.stored.contains_key(id) {
-                let holders = self.tracker.get_acknowledgers(id);
+                let holders = self.availability.get_acknowledgers(id);
                 let is_new = !holders.contains(message.signer);
                 if is_new
                     && let Some(displaced) = self.quotas.add_unknown_batch(message.signer, *id)
@@ -204,11 +206,11 @@ impl Pool {
         }
     }
 
-    /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or witnessed.
+    /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or weakly certified.
     fn forget_acknowledgement(&mut self, context: &Context, node: NodeId, id: &BatchId) {
         if !self.stored.contains_key(id)
-            && !self.is_required_or_witnessed(context, id)
-            && self.tracker.forget_acknowledgement(node, id)
+            && !self.is_required_or_certified(context, id)
+            && self.availability.forget_acknowledgement(node, id)
         {
             self.quotas.release(id);
             self.fetcher.cancel(id);
@@ -221,7 +223,10 @@ impl Pool {
         id: BatchId,
         message: &Arc<Signed<Acknowledgement>>,
     ) {
-        if self.tracker.count_acknowledgement(context, id, message) {
+        if self
+            .availability
+            .count_acknowledgement(context, id, message)
+        {
             self.quotas.release(&id);
         }
     }
@@ -261,17 +266,19 @@ impl Pool {
     /// node no longer has it.
     pub fn adopt(&mut self, id: BatchId) -> bool {
         let is_held = self.stored.contains_key(&id);
-        if is_held && !self.tracker.is_settled(&id) {
+        if is_held && !self.availability.is_settled(&id) {
             self.adopted.insert(id);
         }
-        is_held || self.tracker.is_settled(&id)
+        is_held || self.availability.is_settled(&id)
     }
 
     /// Sends the adopted batches to the live peers that have not acknowledged them.
     pub fn send_adopted(&mut self, context: &mut Context, peers: &Peers) {
         for id in std::mem::take(&mut self.adopted) {
-            let to = peers.live().difference(self.tracker.get_acknowledgers(&id));
-            if !to.is_empty() && !self.tracker.is_settled(&id) {
+            let to = peers
+                .live()
+                .difference(self.availability.get_acknowledgers(&id));
+            if !to.is_empty() && !self.availability.is_settled(&id) {
                 self.send_batch(context, to, &id);
             }
         }
@@ -281,7 +288,7 @@ impl Pool {
     pub fn mark_ordered(&mut self, id: BatchId) -> bool {
         self.quotas.release(&id);
         self.adopted.remove(&id);
-        self.tracker.mark_ordered(id)
+        self.availability.mark_ordered(id)
     }
 
     /// Fetches `id` from any peer unless it is stored.
@@ -307,9 +314,10 @@ impl Pool {
 
     /// Returns the stored, unordered batches of `kind` for which this node can show 7 valid
     /// signatures. Only those can it get ordered whatever the other nodes have seen.
-    pub fn find_witnessed(&self, context: &Context, kind: ItemKind) -> Vec<BatchId> {
+    pub fn find_weakly_certified(&self, context: &Context, kind: ItemKind) -> Vec<BatchId> {
         let is_held = |id: &BatchId| id.kind == Some(kind) && self.stored.contains_key(id);
-        self.tracker.find_provably_witnessed(context, is_held)
+        self.availability
+            .find_with_valid_weak_certificate(context, is_held)
     }
 
     /// Sends the acknowledgements that are due. `reconnected` are the peers that were silent until now.
@@ -319,11 +327,11 @@ impl Pool {
         peers: &Peers,
         reconnected: NodeSet,
     ) {
-        let ids = self.acknowledger.take_new(context, &self.tracker);
+        let ids = self.acknowledger.take_new(context, &self.availability);
         self.acknowledge(context, context.peers(), &ids);
         if let Some((to, ids)) =
             self.acknowledger
-                .take_repeats(context, peers, &self.tracker, reconnected)
+                .take_repeats(context, peers, &self.availability, reconnected)
         {
             self.acknowledge(context, to, &ids);
         }
@@ -334,15 +342,15 @@ impl Pool {
         if self.unsynced_bytes < context.limits().max_unsynced_bytes / 2 {
             let mut fetcher = std::mem::take(&mut self.fetcher);
             let all_peers = context.peers();
-            let witness_threshold = context.committee().witness_threshold();
+            let weak_quorum = context.committee().weak_quorum();
             fetcher.advance(context, peers, |id| {
                 if self.required.contains(id) {
                     return Some(all_peers);
                 }
-                let holders = self.tracker.get_acknowledgers(id);
+                let holders = self.availability.get_acknowledgers(id);
                 let is_needed = !self.stored.contains_key(id)
                     && !holders.is_empty()
-                    && (self.tracker.is_timely(id) || holders.len() >= witness_threshold);
+                    && (self.availability.is_timely(id) || holders.len() >= weak_quorum);
                 is_needed.then_some(holders)
             });
             self.fetcher = fetcher;

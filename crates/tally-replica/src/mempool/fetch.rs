@@ -18,7 +18,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
-struct Need {
+struct PendingFetch {
     id: BatchId,
     /// The peers that have failed to deliver since the last pause.
     tried: NodeSet,
@@ -32,20 +32,20 @@ pub(super) struct Fetcher {
     expected_times: HashMap<BatchId, Duration>,
     pub congestion: Congestion,
     /// The batches that are in `queue` or in `requests`, each with its latest key in `queue`.
-    needed: HashMap<BatchId, (Duration, u64)>,
+    pending: HashMap<BatchId, (Duration, u64)>,
     /// Keyed by the earliest time of the request, then by a sequence number.
-    queue: BTreeMap<(Duration, u64), Need>,
+    queue: BTreeMap<(Duration, u64), PendingFetch>,
     sequence: u64,
     /// The outstanding requests to each peer, with the times at which they were sent.
-    requests: BTreeMap<NodeId, Vec<(Need, Duration)>>,
+    requests: BTreeMap<NodeId, Vec<(PendingFetch, Duration)>>,
 }
 
 impl Fetcher {
     /// Fetches `id` from `start` on, unless it is already expected or being fetched.
     pub fn request(&mut self, id: BatchId, start: Duration) {
-        if !self.needed.contains_key(&id) && !self.expected_times.contains_key(&id) {
+        if !self.pending.contains_key(&id) && !self.expected_times.contains_key(&id) {
             self.enqueue(
-                Need {
+                PendingFetch {
                     id,
                     tried: NodeSet::default(),
                 },
@@ -56,7 +56,7 @@ impl Fetcher {
 
     /// Fetches `id`, which a peer acknowledged at `now`, unless it arrives soon.
     pub fn request_if_overdue(&mut self, id: BatchId, now: Duration) {
-        if !self.needed.contains_key(&id) {
+        if !self.pending.contains_key(&id) {
             let time = *self.expected_times.entry(id).or_insert(now);
             self.expected.insert((time, id));
         }
@@ -73,17 +73,17 @@ impl Fetcher {
     /// Like [`Self::cancel`], but only if `id` is already overdue.
     pub fn cancel_request(&mut self, id: &BatchId) {
         if self
-            .needed
+            .pending
             .get(id)
             .is_some_and(|key| self.queue.remove(key).is_some())
         {
-            self.needed.remove(id);
+            self.pending.remove(id);
         }
     }
 
     /// Notes that `peer` has sent batch `id`.
     pub fn handle_arrival(&mut self, context: &Context, peer: NodeId, id: &BatchId) {
-        if self.needed.contains_key(id) {
+        if self.pending.contains_key(id) {
             return self.handle_reply(peer, id);
         }
         let lateness = self
@@ -94,33 +94,37 @@ impl Fetcher {
             .add_sample(context, peer, lateness.unwrap_or_default());
     }
 
-    fn enqueue(&mut self, need: Need, start: Duration) {
+    fn enqueue(&mut self, fetch: PendingFetch, start: Duration) {
         self.sequence += 1;
-        self.needed.insert(need.id, (start, self.sequence));
-        self.queue.insert((start, self.sequence), need);
+        self.pending.insert(fetch.id, (start, self.sequence));
+        self.queue.insert((start, self.sequence), fetch);
     }
 
     /// Returns whether a request to `peer` for `id` is outstanding.
     pub fn is_awaited(&self, peer: NodeId, id: &BatchId) -> bool {
         let mut requests = self.requests.get(&peer).into_iter().flatten();
-        requests.any(|(need, _)| need.id == *id)
+        requests.any(|(fetch, _)| fetch.id == *id)
     }
 
     /// Ends the request to `peer` for `id`. The batch is requested elsewhere if it is still missing.
     pub fn handle_reply(&mut self, peer: NodeId, id: &BatchId) {
-        self.end_requests(peer, |need, _| need.id == *id);
+        self.end_requests(peer, |fetch, _| fetch.id == *id);
     }
 
-    fn end_requests(&mut self, peer: NodeId, mut has_ended: impl FnMut(&Need, Duration) -> bool) {
+    fn end_requests(
+        &mut self,
+        peer: NodeId,
+        mut has_ended: impl FnMut(&PendingFetch, Duration) -> bool,
+    ) {
         let Some(requests) = self.requests.get_mut(&peer) else {
             return;
         };
         let ended: Vec<_> = requests
-            .extract_if(.., |(need, sent_at)| has_ended(need, *sent_at))
+            .extract_if(.., |(fetch, sent_at)| has_ended(fetch, *sent_at))
             .collect();
-        for (mut need, _) in ended {
-            need.tried.insert(peer);
-            self.enqueue(need, Duration::ZERO);
+        for (mut fetch, _) in ended {
+            fetch.tried.insert(peer);
+            self.enqueue(fetch, Duration::ZERO);
         }
     }
 
@@ -132,14 +136,14 @@ impl Fetcher {
         peers: &Peers,
         get_holders: impl Fn(&BatchId) -> Option<NodeSet>,
     ) {
-        if self.expected.is_empty() && self.needed.is_empty() {
+        if self.expected.is_empty() && self.pending.is_empty() {
             return;
         }
         // Asking for a batch that is only queued would double the load on a link that is full.
         let delay =
             FETCH_DELAY + (peers.quorum_round_trip() + self.congestion.get_lateness(context)) * 2;
         while let Some(&(time, id)) = self.expected.first()
-            && context.is_due(time + delay)
+            && context.poll_deadline(time + delay)
         {
             self.expected.pop_first();
             self.expected_times.remove(&id);
@@ -148,20 +152,20 @@ impl Fetcher {
         let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
         for peer in context.peers().iter() {
             self.end_requests(peer, |_, sent_at| {
-                !peers.live().contains(peer) || context.is_due(sent_at + timeout)
+                !peers.live().contains(peer) || context.poll_deadline(sent_at + timeout)
             });
         }
 
         let mut messages = BTreeMap::<NodeId, Vec<BatchId>>::new();
-        while let Some((&key, &need)) = self.queue.first_key_value()
-            && context.is_due(key.0)
+        while let Some((&key, &fetch)) = self.queue.first_key_value()
+            && context.poll_deadline(key.0)
         {
-            let Some(holders) = get_holders(&need.id) else {
+            let Some(holders) = get_holders(&fetch.id) else {
                 self.queue.remove(&key);
-                self.needed.remove(&need.id);
+                self.pending.remove(&fetch.id);
                 continue;
             };
-            let candidates = holders.intersection(peers.live()).difference(need.tried);
+            let candidates = holders.intersection(peers.live()).difference(fetch.tried);
             let get_load = |peer: &NodeId| self.requests.get(peer).map_or(0, Vec::len);
             // Starting at a different node on each receiver spreads requests for the same batch.
             let get_rank = |peer: &NodeId| (get_load(peer), peer.0.wrapping_sub(context.node.0));
@@ -169,7 +173,7 @@ impl Fetcher {
                 .iter()
                 .min_by_key(get_rank)
                 .filter(|peer| get_load(peer) < WINDOW);
-            if peer.is_none() && candidates.len() >= context.committee().witness_threshold() {
+            if peer.is_none() && candidates.len() >= context.committee().weak_quorum() {
                 // An honest peer's window is full, and its reply causes the next poll.
                 break;
             }
@@ -179,15 +183,18 @@ impl Fetcher {
                 self.requests
                     .entry(peer)
                     .or_default()
-                    .push((need, context.now.monotonic));
-                messages.entry(peer).or_default().push(need.id);
+                    .push((fetch, context.now.monotonic));
+                messages.entry(peer).or_default().push(fetch.id);
             } else {
                 let tried = if candidates.is_empty() {
                     NodeSet::default()
                 } else {
-                    need.tried
+                    fetch.tried
                 };
-                self.enqueue(Need { tried, ..need }, context.schedule(RETRY_DELAY));
+                self.enqueue(
+                    PendingFetch { tried, ..fetch },
+                    context.schedule(RETRY_DELAY),
+                );
             }
         }
         for (peer, ids) in messages {

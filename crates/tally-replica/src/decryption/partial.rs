@@ -12,18 +12,18 @@ use tally_crypto::threshold::{EncodedTotal, KeyShare, PublicKeySet, create_decry
 use tally_protocol::{ClosedSet, Digest, ItemKind, RecordBody};
 use zeroize::Zeroizing;
 
-use super::Secrets;
 use crate::context::Context;
-use crate::dissemination::Pool;
+use crate::dkg::Secrets;
 use crate::execution::{Execution, Totals};
 use crate::job::Output;
 use crate::ledger::{FinalKeys, Ledger};
+use crate::mempool::Mempool;
 use crate::{BatchId, BatchSource};
 
 /// How long no bid must have been accepted, after the close, before a draft starts.
 const SETTLING_TIME: Duration = Duration::from_millis(250);
 
-pub(crate) struct SharingOutput {
+pub(crate) struct PartialDecryptionOutput {
     set: Digest,
     chunk: usize,
     progress: Progress,
@@ -52,7 +52,7 @@ struct Draft {
 }
 
 #[derive(Default)]
-pub(crate) struct Sharing {
+pub(crate) struct PartialDecryption {
     /// The number of accepted bids, and when it last changed. Bids are only ever added, so the
     /// number identifies the set.
     accepted: (usize, Duration),
@@ -63,7 +63,7 @@ pub(crate) struct Sharing {
     pub running_job_count: usize,
 }
 
-impl Sharing {
+impl PartialDecryption {
     /// The closed set, once this node has executed it.
     pub fn closed_set(&self) -> Option<&Arc<ClosedSet>> {
         self.draft
@@ -86,7 +86,12 @@ impl Sharing {
         }
     }
 
-    pub fn handle_output(&mut self, context: &Context, pool: &mut Pool, output: SharingOutput) {
+    pub fn handle_output(
+        &mut self,
+        context: &Context,
+        mempool: &mut Mempool,
+        output: PartialDecryptionOutput,
+    ) {
         self.running_job_count -= 1;
         let Some(draft) = self
             .draft
@@ -100,7 +105,7 @@ impl Sharing {
         match output.progress {
             Progress::Summed(Ok(totals)) => chunk.totals = Some(totals.into()),
             Progress::Summed(Err(id)) => {
-                pool.handle_unreadable(context, id);
+                mempool.handle_unreadable(context, id);
                 chunk.unreadable = Some(id);
             }
             Progress::Shared(shares) => chunk.unreleased_shares = Some(shares),
@@ -110,7 +115,7 @@ impl Sharing {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        pool: &mut Pool,
+        mempool: &mut Mempool,
         ledger: &Ledger,
         keys: &FinalKeys,
         execution: &Execution,
@@ -125,7 +130,7 @@ impl Sharing {
             if let Some(shares) = chunk.unreleased_shares.take_if(|_| may_release)
                 && self.released_chunks.insert(index)
             {
-                pool.publish_record(
+                mempool.publish_record(
                     context,
                     RecordBody::Shares {
                         chunk: index as u32,
@@ -168,7 +173,7 @@ impl Sharing {
             && (self.is_closed
                 || is_past_close
                     && execution.is_idle()
-                    && context.is_due(self.accepted.1 + SETTLING_TIME))
+                    && context.poll_deadline(self.accepted.1 + SETTLING_TIME))
             && let Some((set, totals)) = execution.get_accepted_set()
         {
             let chunks = vec![Chunk::default(); set.chunks.len()];
@@ -191,7 +196,7 @@ fn start_sum(context: &mut Context, set: &Arc<ClosedSet>, chunk: usize, totals: 
                 bid_count: set.lanes[lane.0 as usize].bid_count,
             })
         });
-        Output::Sharing(SharingOutput {
+        Output::PartialDecryption(PartialDecryptionOutput {
             set: set.digest,
             chunk,
             progress: Progress::Summed(sums.collect()),
@@ -211,7 +216,7 @@ fn start_shares(
     let (totals, key_set, share) = (totals.clone(), key_set.clone(), share.clone());
     context.run_job("create_shares", move |_, rng| {
         let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
-        Output::Sharing(SharingOutput {
+        Output::PartialDecryption(PartialDecryptionOutput {
             set: digest,
             chunk,
             progress: Progress::Shared(Zeroizing::new(shares)),
