@@ -1,6 +1,6 @@
 //! `summary.json`: latencies, rates, resource use and broken promises.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
 use tally_protocol::RoundId;
@@ -13,6 +13,8 @@ use crate::timeline::Liveness;
 use crate::workload::{BidKind, BidRow, Workload};
 
 const WINDOW_SECONDS: i64 = 10;
+/// The most rows of one carrier and send time that count for `small_receipt_p99_ms`.
+const MAX_SMALL_ROW_COUNT: usize = 50;
 
 /// The on-time rows that were scheduled in one second.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -49,6 +51,7 @@ pub struct Summary {
     pub honest_receipt_p50_ms: Option<f64>,
     pub honest_receipt_p99_ms: Option<f64>,
     pub honest_receipt_max_ms: Option<f64>,
+    pub small_receipt_p99_ms: Option<f64>,
     pub offered_bids_per_second: Option<f64>,
     pub achieved_bids_per_second: Option<f64>,
     pub generator_lag_p99_ms: Option<f64>,
@@ -102,6 +105,19 @@ type SentRow<'a> = (&'a BidRow, &'a RowOutcome);
 /// Latency is measured from the scheduled send time, so it includes the generator's own lag.
 fn get_latency((row, outcome): &SentRow<'_>) -> Option<f64> {
     Some(outcome.answer?.at_ms - row.send_at_ms as f64)
+}
+
+/// Returns the p99 of the valid rows that were sent in groups of at most [`MAX_SMALL_ROW_COUNT`].
+fn compute_small_p99(rows: &[SentRow<'_>]) -> Option<f64> {
+    let mut row_counts = HashMap::<_, usize>::new();
+    for (row, _) in rows {
+        *row_counts.entry((row.send_at_ms, row.carrier)).or_default() += 1;
+    }
+    let small_rows = rows.iter().filter(|(row, _)| {
+        row.kind == BidKind::Valid
+            && row_counts[&(row.send_at_ms, row.carrier)] <= MAX_SMALL_ROW_COUNT
+    });
+    compute_percentiles(small_rows.filter_map(get_latency), [0.99])[0]
 }
 
 /// Returns the rows of `rows`, which are sorted by time, from second `start` for `length` seconds.
@@ -220,6 +236,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
         honest_receipt_p50_ms,
         honest_receipt_p99_ms,
         honest_receipt_max_ms,
+        small_receipt_p99_ms: compute_small_p99(on_time),
         offered_bids_per_second: compute_rate(start_ms, send_times),
         achieved_bids_per_second: compute_rate(start_ms, acceptance_times),
         generator_lag_p99_ms,
@@ -269,6 +286,29 @@ mod tests {
         assert_eq!(compute_percentiles([].into_iter(), [0.5]), [None]);
     }
 
+    fn create_answered_outcome(row: &BidRow, latency_ms: f64) -> RowOutcome {
+        RowOutcome {
+            bid_id: ItemId([0; 32]),
+            sent_at_ms: 0.0,
+            answer: Some(RowAnswer {
+                at_ms: row.send_at_ms as f64 + latency_ms,
+                refusal: None,
+            }),
+        }
+    }
+
+    #[test]
+    fn small_p99_omits_large_submissions_and_invalid_rows() {
+        let text = "-3000,fleet,B,1,valid\n".to_owned()
+            + &"-3000,fleet,B,1,invalid_proof\n".repeat(50)
+            + "-2000,c,B,1,invalid_proof\n-1000,c,B,1,valid\n";
+        let workload = crate::workload::tests::read_bids(&text).unwrap();
+        let create_outcome = |row: &BidRow| create_answered_outcome(row, -row.send_at_ms as f64);
+        let outcomes: Vec<_> = workload.rows.iter().map(create_outcome).collect();
+        let rows: Vec<_> = workload.rows.iter().zip(&outcomes).collect();
+        assert_eq!(compute_small_p99(&rows), Some(1_000.0));
+    }
+
     #[test]
     fn worst_window_shows_a_stall_that_the_overall_p99_omits() {
         let text: String = (0..3_000)
@@ -281,15 +321,7 @@ mod tests {
             } else {
                 100.0
             };
-            let answer = Some(RowAnswer {
-                at_ms: row.send_at_ms as f64 + latency_ms,
-                refusal: None,
-            });
-            RowOutcome {
-                bid_id: ItemId([0; 32]),
-                sent_at_ms: 0.0,
-                answer,
-            }
+            create_answered_outcome(row, latency_ms)
         };
         let outcomes: Vec<_> = workload.rows.iter().map(create_outcome).collect();
         let rows: Vec<_> = workload.rows.iter().zip(&outcomes).collect();
