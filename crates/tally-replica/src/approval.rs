@@ -7,7 +7,6 @@ use tally_protocol::{Digest, Motion, RecordBody};
 use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
-use crate::mempool::Mempool;
 
 enum Review {
     Checking,
@@ -34,7 +33,7 @@ impl Approval {
         self.reviews.insert(digest, Review::Checked(defect));
     }
 
-    pub fn advance(&mut self, context: &mut Context, mempool: &mut Mempool, ledger: &Ledger) {
+    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger) {
         for proposal in ledger.proposals.iter() {
             let (digest, motion) = (proposal.digest, &proposal.motion);
             if proposal.approvals.contains(context.node) || ledger.check_motion(motion).is_err() {
@@ -80,7 +79,7 @@ impl Approval {
             };
             *review = next_review;
             if let Some(answer) = answer {
-                mempool.publish_record(context, answer);
+                context.publish_record(answer);
             }
         }
     }

@@ -13,8 +13,8 @@ use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
 use crate::execution::Execution;
 use crate::ledger::{Endorsements, Ledger, Stage};
-use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{ArchivePlan, Write};
 
 /// How long a certified round goes on for live nodes that have not finished their archive.
@@ -48,7 +48,6 @@ impl Checkpointer {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
         ledger: &Ledger,
         execution: &Execution,
         decryption: &Decryption,
@@ -112,13 +111,10 @@ impl Checkpointer {
             .take_if(|(_, ticket)| context.is_synced(*ticket))
         {
             let signature = context.sign(checkpoint).signature;
-            mempool.publish_record(
-                context,
-                RecordBody::EndorseCheckpoint {
-                    checkpoint,
-                    signature,
-                },
-            );
+            context.publish_record(RecordBody::EndorseCheckpoint {
+                checkpoint,
+                signature,
+            });
         }
     }
 
@@ -135,6 +131,7 @@ impl Checkpointer {
             .get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
-        (is_everyone_done || context.poll_deadline(end_time)).then(|| certificate.clone())
+        (is_everyone_done || context.poll_deadline(Timer::Linger, end_time))
+            .then(|| certificate.clone())
     }
 }

@@ -57,8 +57,7 @@ impl Replica {
                 );
             }
             self.relayed_proposals.insert(digest);
-            self.mempool
-                .publish_record(&mut self.context, RecordBody::Propose(signed));
+            self.context.publish_record(RecordBody::Propose(signed));
         }
         Ok(digest)
     }

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand_core::CryptoRng;
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, Signed, Statement};
+use tally_protocol::{Committee, NodeId, NodeSet, RecordBody, RoundId, Signed, Statement};
 
 use crate::job::Output;
+use crate::timer::{Timer, Wakeup};
 use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
 
 /// Names a write, so that its sync can be awaited. The default one is always synced.
@@ -29,11 +30,13 @@ pub(crate) struct Context {
     pub now: Now,
     pub rng: Box<dyn CryptoRng + Send>,
     actions: Vec<Action>,
+    /// The records that the parts have output, until the replica routes them to the mempool.
+    records: Vec<RecordBody>,
     write_counts: [WriteCounts; 2],
     /// Messages that wait for a sync of the key directory.
     held_messages: VecDeque<(WriteTicket, NodeSet, Message)>,
     has_sent_vote: bool,
-    next_wakeup: Duration,
+    wakeup: Wakeup,
 }
 
 impl Context {
@@ -46,10 +49,14 @@ impl Context {
             now,
             rng,
             actions: Vec::new(),
+            records: Vec::new(),
             write_counts: Default::default(),
             held_messages: VecDeque::new(),
             has_sent_vote: false,
-            next_wakeup: now.monotonic,
+            wakeup: Wakeup {
+                deadline: now.monotonic,
+                timer: Timer::Heartbeat,
+            },
         }
     }
 
@@ -106,6 +113,15 @@ impl Context {
 
     pub fn broadcast(&mut self, message: Message) {
         self.send(self.peers(), message);
+    }
+
+    /// Outputs a record of this node, to be signed and published in this poll or the next.
+    pub fn publish_record(&mut self, body: RecordBody) {
+        self.records.push(body);
+    }
+
+    pub fn take_records(&mut self) -> Vec<RecordBody> {
+        std::mem::take(&mut self.records)
     }
 
     pub fn write(&mut self, write: Write) -> WriteTicket {
@@ -184,26 +200,29 @@ impl Context {
 
     /// Starts a poll, during which every pending timer calls [`Self::poll_deadline`] again.
     pub fn reset_wakeup(&mut self) {
-        self.next_wakeup = Duration::MAX;
+        if self.wakeup.deadline <= self.now.monotonic {
+            tracing::trace!(node = %self.node, timer = ?self.wakeup.timer, "timer expired");
+        }
+        self.wakeup.deadline = Duration::MAX;
     }
 
     pub fn next_wakeup(&self) -> Duration {
-        self.next_wakeup
+        self.wakeup.deadline
     }
 
-    /// Returns whether the monotonic time `deadline` has come, and otherwise asks for a poll then.
-    pub fn poll_deadline(&mut self, deadline: Duration) -> bool {
-        let poll_deadline = deadline <= self.now.monotonic;
-        if !poll_deadline {
-            self.next_wakeup = self.next_wakeup.min(deadline);
+    /// Returns whether the monotonic time `deadline` has come, and otherwise arms `timer` for it.
+    pub fn poll_deadline(&mut self, timer: Timer, deadline: Duration) -> bool {
+        let has_elapsed = deadline <= self.now.monotonic;
+        if !has_elapsed {
+            self.wakeup = self.wakeup.min(Wakeup { deadline, timer });
         }
-        poll_deadline
+        has_elapsed
     }
 
-    /// Returns the monotonic time after `delay`, and asks for a poll then.
-    pub fn schedule(&mut self, delay: Duration) -> Duration {
+    /// Arms `timer` for the monotonic time after `delay`, and returns that time.
+    pub fn schedule(&mut self, timer: Timer, delay: Duration) -> Duration {
         let deadline = self.now.monotonic.saturating_add(delay);
-        self.next_wakeup = self.next_wakeup.min(deadline);
+        self.wakeup = self.wakeup.min(Wakeup { deadline, timer });
         deadline
     }
 }

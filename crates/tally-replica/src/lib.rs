@@ -41,6 +41,7 @@ mod message;
 mod peers;
 mod replica;
 mod status;
+mod timer;
 
 pub use archive_plan::{AcceptedItems, ArchivePlan};
 pub use batch::{Batch, BatchContent, BatchId};

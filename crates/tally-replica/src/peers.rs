@@ -8,6 +8,7 @@ use tally_protocol::api::PeerStatus;
 use tally_protocol::{NodeId, NodeSet, RoundId};
 
 use crate::context::Context;
+use crate::timer::Timer;
 use crate::{Deadline, Heartbeat, Message};
 
 /// The round trip time is the lowest of this many samples, which filters out pauses and queues.
@@ -115,11 +116,11 @@ impl Peers {
             Duration::ZERO
         };
         if !(context.now.monotonic + advance >= self.next_heartbeat
-            || context.poll_deadline(self.next_heartbeat))
+            || context.poll_deadline(Timer::Heartbeat, self.next_heartbeat))
         {
             return;
         }
-        self.next_heartbeat = context.schedule(interval);
+        self.next_heartbeat = context.schedule(Timer::Heartbeat, interval);
         let now = context.now;
         for node in context.peers().iter() {
             let received = self

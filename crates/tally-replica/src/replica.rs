@@ -287,7 +287,7 @@ impl Replica {
             }
             Output::Keys(output) => self
                 .participant
-                .handle_output(context, mempool, ledger, secrets, output),
+                .handle_output(context, ledger, secrets, output),
             Output::Repair(output) => self.repair.handle_output(context, secrets, output),
             Output::PartialDecryption(output) => self
                 .decryption
@@ -441,15 +441,15 @@ impl Replica {
             if self.is_ready && decryption.result.is_none() {
                 decryption
                     .partial
-                    .advance(context, mempool, ledger, keys, execution, secrets);
-                decryption.advance(context, mempool, round, keys);
+                    .advance(context, ledger, keys, execution, secrets);
+                decryption.advance(context, round, keys);
             }
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
-            self.approval.advance(context, mempool, ledger);
+            self.approval.advance(context, ledger);
             if !secrets.is_erased() {
-                self.participant.advance(context, mempool, ledger, secrets);
+                self.participant.advance(context, ledger, secrets);
                 if let Some(keys) = &ledger.key_generation.keys
                     && secrets.get_key_share(keys.statement.dealers).is_none()
                     && !self.participant.is_opening()
@@ -464,7 +464,10 @@ impl Replica {
                 self.broadcaster.last_delayed_send(),
             );
             self.checkpointer
-                .advance(context, mempool, ledger, execution, decryption);
+                .advance(context, ledger, execution, decryption);
+        }
+        for body in context.take_records() {
+            mempool.publish_record(context, body);
         }
         mempool.fetch_missing(context, peers);
     }

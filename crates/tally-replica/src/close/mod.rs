@@ -18,6 +18,7 @@ use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{BatchId, Deadline};
 
 /// The most grace periods between the expiry and the freeze. It bounds how long a malicious node
@@ -110,7 +111,7 @@ impl Close {
         if remaining.is_zero() || expired_peers.len() >= context.committee().weak_quorum() {
             self.state = State::Expired { wait_start: None };
         } else {
-            context.schedule(remaining);
+            context.schedule(Timer::CloseDeadline, remaining);
         }
     }
 
@@ -132,7 +133,10 @@ impl Close {
             && let start = *wait_start.get_or_insert(context.now.monotonic)
             && let arrival_time = last_delayed_send.map_or(start, |time| time + self.grace)
             && let quiet_time = start.max(mempool.last_timely_sync()).max(arrival_time) + self.grace
-            && context.poll_deadline(quiet_time.min(start + self.grace * MAX_GRACE_PERIODS))
+            && context.poll_deadline(
+                Timer::Freeze,
+                quiet_time.min(start + self.grace * MAX_GRACE_PERIODS),
+            )
         {
             let unordered = mempool.find_weakly_certified(context, deadline.kind);
             self.state = State::Frozen {
@@ -153,15 +157,12 @@ impl Close {
         {}
         if unordered.is_empty() {
             self.state = State::Sealed;
-            mempool.publish_record(
-                context,
-                RecordBody::Seal {
-                    kind: deadline.kind,
-                    deadline: deadline.time,
-                },
-            );
-        } else if context.poll_deadline(*next_relay) {
-            *next_relay = context.schedule(RELAY_INTERVAL);
+            context.publish_record(RecordBody::Seal {
+                kind: deadline.kind,
+                deadline: deadline.time,
+            });
+        } else if context.poll_deadline(Timer::AcknowledgementRelay, *next_relay) {
+            *next_relay = context.schedule(Timer::AcknowledgementRelay, RELAY_INTERVAL);
             mempool
                 .availability
                 .relay_acknowledgements(context, peers, unordered);

@@ -9,6 +9,7 @@ use super::chain::Chain;
 use crate::Message;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::timer::Timer;
 
 /// A peer that is one block ahead for less than this has just received the same votes earlier.
 const LAG_TOLERANCE: Duration = Duration::from_millis(60);
@@ -42,12 +43,12 @@ impl CatchUp {
     pub fn send_replies(&mut self, context: &mut Context, chain: &Chain) {
         self.peer_requests.retain(|peer, height| {
             let next_reply = self.next_replies.entry(*peer).or_default();
-            let poll_deadline = context.poll_deadline(*next_reply);
-            if poll_deadline && let Some(commit) = chain.get_commit_after(*height) {
+            let has_elapsed = context.poll_deadline(Timer::CatchUpReply, *next_reply);
+            if has_elapsed && let Some(commit) = chain.get_commit_after(*height) {
                 *next_reply = context.now.monotonic + PAUSE_PER_BLOCK * commit.blocks.len() as u32;
                 context.send(*peer, Message::Commit(commit));
             }
-            !poll_deadline
+            !has_elapsed
         });
     }
 
@@ -64,14 +65,14 @@ impl CatchUp {
             .select(|heartbeat| heartbeat.height > height + 1)
             .is_empty();
         let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 2;
-        if (is_far_behind || context.poll_deadline(since + LAG_TOLERANCE))
+        if (is_far_behind || context.poll_deadline(Timer::CatchUpRequest, since + LAG_TOLERANCE))
             && self
                 .requested_at
-                .is_none_or(|time| context.poll_deadline(time + timeout))
+                .is_none_or(|time| context.poll_deadline(Timer::CatchUpRequest, time + timeout))
         {
             self.last_peer = peer;
             self.requested_at = Some(context.now.monotonic);
-            context.schedule(timeout);
+            context.schedule(Timer::CatchUpRequest, timeout);
             context.send(peer, Message::GetCommit(height));
         }
     }

@@ -31,6 +31,7 @@ use self::wal::{Record, Wal, verify_view};
 use crate::context::{Context, WriteTicket};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{BatchId, Message, Write};
 
 /// The number of one peer's messages that wait for their height. The oldest is dropped.
@@ -317,8 +318,13 @@ impl Consensus {
             let latest = environment.context.now.monotonic + interval;
             let deadline =
                 next_rebroadcast.insert(next_rebroadcast.map_or(latest, |time| time.min(latest)));
-            if environment.context.poll_deadline(*deadline) {
-                *deadline = environment.context.schedule(interval);
+            if environment
+                .context
+                .poll_deadline(Timer::VoteRebroadcast, *deadline)
+            {
+                *deadline = environment
+                    .context
+                    .schedule(Timer::VoteRebroadcast, interval);
                 engine.rebroadcast(environment);
             }
         }

@@ -20,6 +20,7 @@ use super::wal::{Record, Wal, verify_view};
 use super::{ConsensusMessage, RecoveryReport};
 use crate::Message;
 use crate::context::Context;
+use crate::timer::Timer;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 /// A reported block may be held only by nodes that have since failed. After this long without
@@ -106,8 +107,8 @@ impl Recovery {
     pub fn advance(&mut self, context: &mut Context, reconnected: NodeSet, height: u64) {
         if self.reporters.len() < context.committee().threshold() {
             let mut to = reconnected;
-            if context.poll_deadline(self.next_request) {
-                self.next_request = context.schedule(REQUEST_INTERVAL);
+            if context.poll_deadline(Timer::Recovery, self.next_request) {
+                self.next_request = context.schedule(Timer::Recovery, REQUEST_INTERVAL);
                 to = context.peers();
             }
             context.send(
@@ -119,8 +120,8 @@ impl Recovery {
         self.progress
             .take_if(|(last_height, _)| *last_height != height);
         let (_, since) = *self.progress.get_or_insert((height, context.now.monotonic));
-        self.is_complete =
-            height >= self.committed_height || context.poll_deadline(since + STALL_TIMEOUT);
+        self.is_complete = height >= self.committed_height
+            || context.poll_deadline(Timer::Recovery, since + STALL_TIMEOUT);
     }
 }
 

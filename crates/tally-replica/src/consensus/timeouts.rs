@@ -11,6 +11,7 @@ use super::VoteKind;
 use super::engine::{Engine, Environment};
 use super::wal::{Step, get_signers};
 use crate::peers::Peers;
+use crate::timer::Timer;
 
 const PROPOSE_TIMEOUT: Duration = Duration::from_millis(250);
 const VOTE_TIMEOUT: Duration = Duration::from_millis(80);
@@ -75,7 +76,9 @@ pub(super) fn take_elapsed(
         let deadline =
             *start.get_or_insert(context.now.monotonic) + duration + INCREMENT_PER_VIEW * view;
         let is_blocked = nil_voters.len() > node_count - threshold;
-        if allows_shortcuts && (is_hopeless || is_blocked) || context.poll_deadline(deadline) {
+        if allows_shortcuts && (is_hopeless || is_blocked)
+            || context.poll_deadline(Timer::ConsensusStep, deadline)
+        {
             elapsed = Some(step);
             break;
         }

@@ -151,19 +151,13 @@ impl Decryption {
         }
     }
 
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        round: &VerifiedRound,
-        keys: &FinalKeys,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, round: &VerifiedRound, keys: &FinalKeys) {
         let Some(set) = self.partial.closed_set().cloned() else {
             return;
         };
         if self.own_result.is_none() {
             self.start_jobs(context, round, &keys.key_set, &set);
-            self.endorse_result(context, mempool, round, &set);
+            self.endorse_result(context, round, &set);
         }
         if let Some(certificate) = self.endorsements.certificate()
             && let Some((_, lanes)) = self
@@ -231,13 +225,7 @@ impl Decryption {
     }
 
     /// Signs the result once every chunk is decrypted from synced shares.
-    fn endorse_result(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        round: &VerifiedRound,
-        set: &ClosedSet,
-    ) {
+    fn endorse_result(&mut self, context: &mut Context, round: &VerifiedRound, set: &ClosedSet) {
         let decryptions = (0..set.chunks.len())
             .map(|index| Some(&self.chunks.get(&index)?.plaintext.as_ref()?.0));
         let Some(decryptions) = decryptions.collect::<Option<Vec<_>>>() else {
@@ -251,14 +239,11 @@ impl Decryption {
         self.own_result = Some((summary, lanes));
         if !self.endorsements.signers().contains(context.node) {
             let signature = context.sign(summary).signature;
-            mempool.publish_record(
-                context,
-                RecordBody::EndorseResult {
-                    summary,
-                    signature,
-                    time: context.now.wall,
-                },
-            );
+            context.publish_record(RecordBody::EndorseResult {
+                summary,
+                signature,
+                time: context.now.wall,
+            });
         }
     }
 }

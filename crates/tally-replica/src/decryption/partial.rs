@@ -18,6 +18,7 @@ use crate::execution::{Execution, Totals};
 use crate::job::Output;
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
+use crate::timer::Timer;
 use crate::{BatchId, BatchSource};
 
 /// How long no bid must have been accepted, after the close, before a draft starts.
@@ -115,7 +116,6 @@ impl PartialDecryption {
     pub fn advance(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
         ledger: &Ledger,
         keys: &FinalKeys,
         execution: &Execution,
@@ -130,13 +130,10 @@ impl PartialDecryption {
             if let Some(shares) = chunk.unreleased_shares.take_if(|_| may_release)
                 && self.released_chunks.insert(index)
             {
-                mempool.publish_record(
-                    context,
-                    RecordBody::Shares {
-                        chunk: index as u32,
-                        shares: shares.to_vec(),
-                    },
-                );
+                context.publish_record(RecordBody::Shares {
+                    chunk: index as u32,
+                    shares: shares.to_vec(),
+                });
             }
             if chunk.is_running
                 || chunk.unreadable.is_some()
@@ -173,7 +170,8 @@ impl PartialDecryption {
             && (self.is_closed
                 || is_past_close
                     && execution.is_idle()
-                    && context.poll_deadline(self.accepted.1 + SETTLING_TIME))
+                    && context
+                        .poll_deadline(Timer::DecryptionDraft, self.accepted.1 + SETTLING_TIME))
             && let Some((set, totals)) = execution.get_accepted_set()
         {
             let chunks = vec![Chunk::default(); set.chunks.len()];

@@ -10,7 +10,7 @@ use super::Secrets;
 use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::Ledger;
-use crate::mempool::Mempool;
+use crate::timer::Timer;
 
 pub(crate) enum KeyOutput {
     Dealt(Vec<u8>),
@@ -53,14 +53,13 @@ impl Participant {
     pub fn handle_output(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
         ledger: &Ledger,
         secrets: &mut Secrets,
         output: KeyOutput,
     ) {
         let (dealers, result) = match output {
             KeyOutput::Dealt(dealing) => {
-                return mempool.publish_record(context, RecordBody::Dealing(dealing));
+                return context.publish_record(RecordBody::Dealing(dealing));
             }
             KeyOutput::Opened(dealers, result) => (dealers, result),
         };
@@ -73,26 +72,17 @@ impl Participant {
             // can still be dropped.
             Err(complaints) if ledger.key_generation.keys.is_none() => {
                 for Complaint { dealer, proof } in complaints {
-                    mempool.publish_record(
-                        context,
-                        RecordBody::Complaint {
-                            dealer: NodeId(dealer),
-                            proof,
-                        },
-                    );
+                    context.publish_record(RecordBody::Complaint {
+                        dealer: NodeId(dealer),
+                        proof,
+                    });
                 }
             }
             _ => {}
         }
     }
 
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        ledger: &Ledger,
-        secrets: &mut Secrets,
-    ) {
+    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger, secrets: &mut Secrets) {
         let (node, state) = (context.node, &ledger.key_generation);
         if ledger.terms.is_some()
             && let Some((phase, _)) = state.get_waiting_phase()
@@ -102,12 +92,13 @@ impl Participant {
                 .phase_deadlines
                 .entry(phase)
                 .or_insert(context.now.monotonic + timeout);
-            if context.poll_deadline(deadline) && self.start(Task::TimeOut(phase)) {
-                mempool.publish_record(context, RecordBody::Timeout(phase));
+            if context.poll_deadline(Timer::DkgPhase, deadline) && self.start(Task::TimeOut(phase))
+            {
+                context.publish_record(RecordBody::Timeout(phase));
             }
         }
         let Some(parameters) = &state.parameters else {
-            return self.register_key(context, mempool, ledger, secrets);
+            return self.register_key(context, ledger, secrets);
         };
         if state.keys.is_none() && !state.dealt.contains(node) && self.start(Task::Deal) {
             let parameters = parameters.clone();
@@ -121,7 +112,7 @@ impl Participant {
         if secrets.get_key_share(dealers).is_some() {
             let is_awaited = state.keys.is_none() && !state.confirmations.contains(node);
             if is_awaited && secrets.is_synced(context) && self.start(Task::Confirm(dealers)) {
-                mempool.publish_record(context, RecordBody::Confirm(dealers));
+                context.publish_record(RecordBody::Confirm(dealers));
             }
         } else if let Some(secret) = secrets.transport_secret()
             && self.start(Task::Open(dealers))
@@ -143,18 +134,12 @@ impl Participant {
             && self.start(Task::Endorse)
         {
             let signature = context.sign(keys.statement.clone()).signature;
-            mempool.publish_record(context, RecordBody::EndorseKeys(signature));
+            context.publish_record(RecordBody::EndorseKeys(signature));
         }
     }
 
     /// Registers this node's key, replacing one whose secret it has lost.
-    fn register_key(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        ledger: &Ledger,
-        secrets: &mut Secrets,
-    ) {
+    fn register_key(&mut self, context: &mut Context, ledger: &Ledger, secrets: &mut Secrets) {
         let Some(secret) = secrets.transport_secret() else {
             return secrets.create_transport_secret(context);
         };
@@ -165,7 +150,7 @@ impl Participant {
             None => 0,
         };
         if secrets.is_synced(context) && self.start(Task::RegisterKey(sequence)) {
-            mempool.publish_record(context, RecordBody::TransportKey { sequence, key });
+            context.publish_record(RecordBody::TransportKey { sequence, key });
         }
     }
 }

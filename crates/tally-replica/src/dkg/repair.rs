@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::FinalKeys;
 use crate::peers::Peers;
+use crate::timer::Timer;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -143,16 +144,18 @@ impl Repair {
     pub fn advance(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
         let is_over = |attempt: &mut Attempt| {
             attempt.contributions.len() == attempt.request.helpers.len()
-                || context.poll_deadline(attempt.deadline)
+                || context.poll_deadline(Timer::ShareRepair, attempt.deadline)
         };
         if let Some(attempt) = self.attempt.take_if(is_over) {
             self.finish_attempt(context, keys, attempt);
         }
-        if self.attempt.is_some() || self.is_combining || !context.poll_deadline(self.next_attempt)
+        if self.attempt.is_some()
+            || self.is_combining
+            || !context.poll_deadline(Timer::ShareRepair, self.next_attempt)
         {
             return;
         }
-        self.next_attempt = context.schedule(RETRY_DELAY);
+        self.next_attempt = context.schedule(Timer::ShareRepair, RETRY_DELAY);
         let holders = peers
             .select(|heartbeat| heartbeat.has_key_share)
             .intersection(peers.live());
@@ -184,7 +187,10 @@ impl Repair {
             },
             secret,
             contributions: BTreeMap::new(),
-            deadline: context.schedule(BASE_TIMEOUT + peers.quorum_round_trip() * 4),
+            deadline: context.schedule(
+                Timer::ShareRepair,
+                BASE_TIMEOUT + peers.quorum_round_trip() * 4,
+            ),
         });
     }
 

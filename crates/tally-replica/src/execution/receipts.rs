@@ -15,6 +15,7 @@ use tally_protocol::{
 
 use crate::Message;
 use crate::context::Context;
+use crate::timer::Timer;
 
 const CACHED_TREE_COUNT: usize = 16;
 const MAX_HEIGHTS_PER_MESSAGE: usize = 256;
@@ -158,9 +159,9 @@ impl Receipts {
             .awaited_heights
             .iter()
             .any(|heights| !heights.is_empty())
-            && context.poll_deadline(self.next_request)
+            && context.poll_deadline(Timer::OutcomeSignatureRequest, self.next_request)
         {
-            self.next_request = context.schedule(REQUEST_INTERVAL);
+            self.next_request = context.schedule(Timer::OutcomeSignatureRequest, REQUEST_INTERVAL);
             let [recent, earlier] = std::mem::take(&mut self.awaited_heights);
             let is_missing = |height: &u64| {
                 !matches!(self.signatures.get(height), Some(Signatures::Certified(_)))

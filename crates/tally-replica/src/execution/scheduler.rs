@@ -12,6 +12,7 @@ use tally_protocol::{ItemKind, NodeId, Reason};
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::context::Context;
 use crate::job::Output;
+use crate::timer::Timer;
 use crate::{Batch, BatchId, Message};
 
 /// A job takes no further batch once it has this many items.
@@ -206,7 +207,7 @@ impl Scheduler {
             };
             if kind == Some(ItemKind::Claim) && verifier.result.is_none()
                 || first_priority == Priority::Unordered
-                    && !context.poll_deadline(first.arrival + delay)
+                    && !context.poll_deadline(Timer::Verification, first.arrival + delay)
             {
                 return;
             }

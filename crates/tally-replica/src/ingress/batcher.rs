@@ -7,6 +7,7 @@ use tally_protocol::Submission;
 
 use crate::Batch;
 use crate::context::Context;
+use crate::timer::Timer;
 
 /// Submissions that arrive within this time of the last batch share the next one.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -32,7 +33,9 @@ impl Batcher {
     /// Returns the next batch if it is full, or the previous one is old enough.
     pub fn take_due_batch(&mut self, context: &mut Context) -> Option<Batch> {
         let kind = self.submissions.front()?.header().kind;
-        if !is_full(self.item_count, self.byte_count) && !context.poll_deadline(self.next_batch) {
+        if !is_full(self.item_count, self.byte_count)
+            && !context.poll_deadline(Timer::Batch, self.next_batch)
+        {
             return None;
         }
         let (mut submissions, mut item_count, mut byte_count) = (Vec::new(), 0, 0);

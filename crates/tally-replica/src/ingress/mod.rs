@@ -20,6 +20,7 @@ use crate::context::Context;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
+use crate::timer::Timer;
 use crate::{Action, Batch, Request, RequestId};
 
 /// The parts of the replica that a request involves.
@@ -274,7 +275,9 @@ impl Ingress {
             );
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
-            && environment.context.poll_deadline(deadline)
+            && environment
+                .context
+                .poll_deadline(Timer::ClientRequest, deadline)
         {
             self.deadlines.pop_first();
             finished.extend(self.waiters.remove_entry(&id));

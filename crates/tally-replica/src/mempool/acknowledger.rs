@@ -8,6 +8,7 @@ use super::Availability;
 use crate::BatchId;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::timer::Timer;
 
 /// While the log is idle, batches synced within this time share one acknowledgement.
 const IDLE_INTERVAL: Duration = Duration::from_millis(15);
@@ -37,7 +38,8 @@ impl Acknowledger {
         };
         if self.unacknowledged.is_empty()
             || !(context.is_sending_vote()
-                || context.poll_deadline(self.last_acknowledgement + interval))
+                || context
+                    .poll_deadline(Timer::Acknowledgement, self.last_acknowledgement + interval))
         {
             return Vec::new();
         }
@@ -56,11 +58,13 @@ impl Acknowledger {
         availability: &Availability,
         reconnected: NodeSet,
     ) -> Option<(NodeSet, Vec<BatchId>)> {
-        if availability.has_unordered() && context.poll_deadline(self.next_repeat) {
+        if availability.has_unordered()
+            && context.poll_deadline(Timer::Acknowledgement, self.next_repeat)
+        {
             let ids = availability.find_acknowledged(context, REPEAT_INTERVAL);
             // A long stall leaves many batches unordered; this bounds the bandwidth of repeats.
             let backoff = Duration::from_micros(200) * ids.len() as u32;
-            self.next_repeat = context.schedule(REPEAT_INTERVAL + backoff);
+            self.next_repeat = context.schedule(Timer::Acknowledgement, REPEAT_INTERVAL + backoff);
             return Some((peers.live(), ids));
         }
         (!reconnected.is_empty()).then(|| {

@@ -22,6 +22,7 @@ use crate::close::Cutoff;
 use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{Batch, BatchId, Message};
 
 /// How long before the expiry these rules apply.
@@ -106,7 +107,7 @@ impl Broadcaster {
                 || mempool
                     .availability
                     .has_weak_certificate(context, &batch.id)
-                || context.poll_deadline(batch.sent_at + FLIGHT_TIMEOUT)
+                || context.poll_deadline(Timer::BroadcastWindow, batch.sent_at + FLIGHT_TIMEOUT)
         };
         for batch in self.in_flight.extract_if(.., has_left) {
             self.window = if get_delay(&batch) < TARGET_DELAY {
@@ -141,8 +142,9 @@ impl Broadcaster {
     /// Sends batches until those sent within `max_age` and still in flight exceed `window` bytes.
     fn send_batches(&mut self, context: &mut Context, window: usize, max_age: Duration) {
         let now = context.now.monotonic;
-        let recent =
-            (self.in_flight.iter()).filter(|batch| !context.poll_deadline(batch.sent_at + max_age));
+        let recent = (self.in_flight.iter()).filter(|batch| {
+            !context.poll_deadline(Timer::BroadcastWindow, batch.sent_at + max_age)
+        });
         let mut in_flight_size: usize = recent.map(|batch| batch.size).sum();
         while in_flight_size <= window
             && let Some((stored_at, batch)) = self.waiting.pop_front()
@@ -158,7 +160,7 @@ impl Broadcaster {
                 sent_at: now,
                 has_waited: stored_at < now,
             });
-            context.schedule(max_age);
+            context.schedule(Timer::BroadcastWindow, max_age);
             context.broadcast(Message::Batch(batch));
         }
     }

@@ -8,6 +8,7 @@ use tally_protocol::{NodeId, NodeSet};
 use super::congestion::Congestion;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{BatchId, Message};
 
 /// The number of batches that are requested from one peer at a time.
@@ -143,7 +144,7 @@ impl Fetcher {
         let delay =
             FETCH_DELAY + (peers.quorum_round_trip() + self.congestion.get_lateness(context)) * 2;
         while let Some(&(time, id)) = self.expected.first()
-            && context.poll_deadline(time + delay)
+            && context.poll_deadline(Timer::Fetch, time + delay)
         {
             self.expected.pop_first();
             self.expected_times.remove(&id);
@@ -152,13 +153,14 @@ impl Fetcher {
         let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
         for peer in context.peers().iter() {
             self.end_requests(peer, |_, sent_at| {
-                !peers.live().contains(peer) || context.poll_deadline(sent_at + timeout)
+                !peers.live().contains(peer)
+                    || context.poll_deadline(Timer::Fetch, sent_at + timeout)
             });
         }
 
         let mut messages = BTreeMap::<NodeId, Vec<BatchId>>::new();
         while let Some((&key, &fetch)) = self.queue.first_key_value()
-            && context.poll_deadline(key.0)
+            && context.poll_deadline(Timer::Fetch, key.0)
         {
             let Some(holders) = get_holders(&fetch.id) else {
                 self.queue.remove(&key);
@@ -179,7 +181,7 @@ impl Fetcher {
             }
             self.queue.remove(&key);
             if let Some(peer) = peer {
-                context.schedule(timeout);
+                context.schedule(Timer::Fetch, timeout);
                 self.requests
                     .entry(peer)
                     .or_default()
@@ -193,7 +195,7 @@ impl Fetcher {
                 };
                 self.enqueue(
                     PendingFetch { tried, ..fetch },
-                    context.schedule(RETRY_DELAY),
+                    context.schedule(Timer::Fetch, RETRY_DELAY),
                 );
             }
         }

@@ -1,0 +1,63 @@
+//! Every reason for which a replica asks to be polled without an event.
+//!
+//! A part keeps its own deadlines and arms them again in each poll, so no timer is ever cancelled.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Timer {
+    /// The next heartbeats are sent.
+    Heartbeat,
+
+    /// Admitted submissions become a batch.
+    Batch,
+    /// A client's `max_wait` ends.
+    ClientRequest,
+
+    /// Synced batches are acknowledged, or acknowledged again.
+    Acknowledgement,
+    /// An own batch leaves the congestion window.
+    BroadcastWindow,
+    /// A missing batch is requested, or its request times out.
+    Fetch,
+
+    /// A step of Tendermint times out.
+    ConsensusStep,
+    /// The votes of an undecided height are sent again.
+    VoteRebroadcast,
+    /// Committed blocks are requested from a peer that is ahead.
+    CatchUpRequest,
+    /// The rate limit on replies with committed blocks allows the next one.
+    CatchUpReply,
+    /// Recovery reports are requested again, or catching up with them times out.
+    Recovery,
+
+    /// Queued bids are verified although their job is not full.
+    Verification,
+    /// Missing signatures on outcome roots are requested.
+    OutcomeSignatureRequest,
+
+    /// A phase of key generation times out.
+    DkgPhase,
+    /// An attempt to repair this node's key share starts or times out.
+    ShareRepair,
+
+    /// The deadline of the open set, or the end of its grace period.
+    CloseDeadline,
+    /// The wait for announced batches ends.
+    Freeze,
+    /// The acknowledgements of frozen batches are relayed.
+    AcknowledgementRelay,
+
+    /// Partial decryptions are drafted for the bids accepted so far.
+    DecryptionDraft,
+    /// A certified round ends although some live nodes have not finished their archive.
+    Linger,
+}
+
+/// The earliest armed timer.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Wakeup {
+    pub deadline: Duration,
+    pub timer: Timer,
+}
