@@ -6,7 +6,7 @@ use std::io::{self, IoSlice};
 use bytes::BufMut;
 use tally_replica::{Envelope, Event};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::link::Link;
 use super::{Channel, KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
@@ -109,23 +109,5 @@ pub(super) async fn read_opening_frame(mut reader: impl AsyncRead + Unpin) -> io
     match reader.read_u32_le().await? {
         0 => Ok(()),
         _ => Err(io::Error::other("the opening frame is not empty")),
-    }
-}
-
-/// Writes what the acceptor of a simplex connection sends.
-pub(super) async fn write_keepalives(
-    mut writer: impl AsyncWrite + Unpin,
-) -> io::Result<Infallible> {
-    loop {
-        writer.write_u8(0).await?;
-        writer.flush().await?;
-        sleep(KEEPALIVE_INTERVAL).await;
-    }
-}
-
-/// Reads what the acceptor of a simplex connection sends.
-pub(super) async fn read_keepalives(mut reader: impl AsyncRead + Unpin) -> io::Result<Infallible> {
-    loop {
-        timeout(SILENCE_TIMEOUT, reader.read_u8()).await??;
     }
 }

@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use tally_protocol::NodeId;
-use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
-use super::frames::{read_keepalives, read_opening_frame};
+use super::frames::read_opening_frame;
 use super::queue::SendQueue;
 use super::socket::{Stream, wrap_socket};
 use super::tls::PeerTls;
-use super::{Channel, HANDSHAKE_TIMEOUT, Mode};
+use super::{Channel, HANDSHAKE_TIMEOUT};
 use crate::inbox::Inbox;
 use crate::metrics::LinkMetrics;
 
@@ -29,13 +28,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// 64 KiB sends more packets.
 const TLS_BUFFER_SIZE: usize = 512 << 10;
 
-/// A connection on which this node can send.
-enum Connection {
-    Dialled(Stream, Mode),
-    /// A duplex connection whose opening frame has been read.
-    Accepted(Stream),
-}
-
 pub(super) struct Link {
     pub peer: NodeId,
     pub channel: Channel,
@@ -43,7 +35,7 @@ pub(super) struct Link {
     pub connector: TlsConnector,
     pub queue: SendQueue,
     pub tls: Arc<PeerTls>,
-    /// Takes the duplex connections that the peer has dialled. Each replaces the previous one.
+    /// Takes the connections that the peer has dialled. Each replaces the previous one.
     pub accepted: mpsc::Sender<Stream>,
     /// Signalled when the peer has connected to this node, and so is worth dialling at once.
     pub peer_is_up: Notify,
@@ -56,8 +48,8 @@ pub(super) struct Link {
 }
 
 impl Link {
-    /// Returns whether the pair's duplex connection is the one that this node dials.
-    pub fn is_duplex_dialler(&self) -> bool {
+    /// Returns whether the pair's connection is the one that this node dials.
+    pub fn is_dialler(&self) -> bool {
         self.tls.node < Some(self.peer)
     }
 
@@ -67,16 +59,16 @@ impl Link {
         loop {
             let serve_connections = async {
                 if let Some(stream) = first_connection.take() {
-                    self.serve_connection(Connection::Accepted(stream)).await;
+                    self.serve_connection(stream).await;
                 }
                 loop {
-                    match self.connect().await {
+                    let stream = self.connect().await;
+                    if self.is_dialler() {
+                        self.serve_connection(stream).await;
+                    } else {
                         // The handshake has told the peer to dial.
-                        Connection::Dialled(stream, Mode::Duplex) if !self.is_duplex_dialler() => {
-                            drop(stream);
-                            sleep(MAX_RETRY_DELAY).await;
-                        }
-                        connection => self.serve_connection(connection).await,
+                        drop(stream);
+                        sleep(MAX_RETRY_DELAY).await;
                     }
                 }
             };
@@ -87,32 +79,22 @@ impl Link {
         }
     }
 
-    /// Returns once `connection` has failed and it is time to dial again.
-    async fn serve_connection(&self, connection: Connection) {
+    /// Returns once `stream` has failed and it is time to dial again.
+    async fn serve_connection(&self, mut stream: Stream) {
         let (peer, channel, start) = (self.peer.0, self.channel.name(), Instant::now());
-        let (mut stream, mode, is_opened) = match connection {
-            Connection::Dialled(stream, mode) => (stream, mode, false),
-            Connection::Accepted(stream) => (stream, Mode::Duplex, true),
-        };
         match &mut stream {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
         }
         let (mut reader, writer) = tokio::io::split(stream);
         let read_connection = async {
-            match mode {
-                Mode::Duplex if is_opened => {}
-                Mode::Duplex => {
-                    timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??
-                }
-                Mode::Simplex => drop(timeout(HANDSHAKE_TIMEOUT, reader.read_u8()).await??),
+            // The acceptor has read the opening frame of a connection that the peer dialled.
+            if self.is_dialler() {
+                timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??;
             }
             self.metrics.is_connected.set(1);
             tracing::info!(peer, channel, "connected to a peer");
-            match mode {
-                Mode::Duplex => self.read_frames(reader).await,
-                Mode::Simplex => read_keepalives(reader).await,
-            }
+            self.read_frames(reader).await
         };
         let Err(error) = tokio::select! {
             result = read_connection => result,
@@ -120,9 +102,7 @@ impl Link {
         };
         if self.metrics.is_connected.set(0) == 1 {
             tracing::info!(peer, channel, %error, "lost the connection to a peer");
-            if mode == Mode::Duplex {
-                self.report_disconnection(&error);
-            }
+            self.report_disconnection(&error);
         } else {
             // In TLS 1.3, a client learns only after its handshake that its key was refused.
             tracing::debug!(peer, channel, %error, "a peer refused the connection");
@@ -132,7 +112,7 @@ impl Link {
     }
 
     /// Dials until a handshake succeeds. Each new attempt drops the frames queued before it.
-    async fn connect(self: &Arc<Self>) -> Connection {
+    async fn connect(self: &Arc<Self>) -> Stream {
         let mut attempts = JoinSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut last_error = String::new();
@@ -164,14 +144,15 @@ impl Link {
         }
     }
 
-    async fn dial(self: Arc<Self>) -> io::Result<Connection> {
+    async fn dial(self: Arc<Self>) -> io::Result<Stream> {
         let socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
         // The verifier checks the pinned key and ignores the name.
         let name = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connector.connect(name, wrap_socket(socket)).await?;
-        let protocol = self.tls.get_protocol(stream.get_ref().1);
-        let (_, mode) = protocol.ok_or_else(|| io::Error::other("the server named no channel"))?;
-        Ok(Connection::Dialled(stream.into(), mode))
+        self.tls
+            .get_channel(stream.get_ref().1)
+            .ok_or_else(|| io::Error::other("the server named no channel"))?;
+        Ok(stream.into())
     }
 }

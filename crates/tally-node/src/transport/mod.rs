@@ -77,15 +77,6 @@ impl Channel {
     }
 }
 
-/// The directions in which a connection carries messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Mode {
-    /// Both, so that TCP acknowledgements travel with messages. The node with the lower number dials.
-    Duplex,
-    /// Only from the dialler, and both nodes dial. Version 0.1.0 has no other mode.
-    Simplex,
-}
-
 /// Sends messages to peers. Clones share the links.
 #[derive(Clone)]
 pub(crate) struct Transport {

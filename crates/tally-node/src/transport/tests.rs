@@ -1,6 +1,7 @@
 use std::net::SocketAddr;
 
 use rustls::pki_types::ServerName;
+use tally_protocol::encoding::PROTOCOL_VERSION;
 use tally_protocol::{Committee, RoundId};
 use tally_replica::{Event, Message};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -42,23 +43,13 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
 
 impl Endpoint {
     fn start(node: u8, listener: TcpListener, peers: &[(u8, SocketAddr)]) -> Self {
-        Self::start_with_modes(node, listener, peers, &[Mode::Duplex, Mode::Simplex])
-    }
-
-    fn start_with_modes(
-        node: u8,
-        listener: TcpListener,
-        peers: &[(u8, SocketAddr)],
-        modes: &'static [Mode],
-    ) -> Self {
         let addresses = peers
             .iter()
             .map(|(peer, address)| (*peer, address.to_string()))
             .collect();
         let (inbox, address) = (Arc::new(Inbox::default()), listener.local_addr().unwrap());
         let committee = create_committee(&KEY_NUMBERS, 1);
-        let mut tls = PeerTls::new(&committee, &create_key(node)).unwrap();
-        tls.modes = modes;
+        let tls = PeerTls::new(&committee, &create_key(node)).unwrap();
         let thread = PeerThread::start().unwrap();
         let transport = Transport::start(
             &thread,
@@ -338,20 +329,18 @@ async fn one_dialled_connection_carries_both_directions() {
 }
 
 #[tokio::test]
-async fn every_mix_of_modes_connects_and_reconnects_after_a_restart() {
-    const BOTH: &[Mode] = &[Mode::Duplex, Mode::Simplex];
-    const SIMPLEX: &[Mode] = &[Mode::Simplex];
+async fn either_end_reconnects_after_a_restart() {
     let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let peers = [0, 1].map(|index| (index as u8 + 1, listeners[index].local_addr().unwrap()));
-    let start_node = |index: usize, modes| {
+    let start_node = |index: usize| {
         let listener = listeners[index].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
         let listener = TcpListener::from_std(listener).unwrap();
-        Endpoint::start_with_modes(index as u8 + 1, listener, &peers, modes)
+        Endpoint::start(index as u8 + 1, listener, &peers)
     };
-    let mut nodes = vec![start_node(0, SIMPLEX), start_node(1, SIMPLEX)];
+    let mut nodes = vec![start_node(0), start_node(1)];
     exchange_messages(&nodes[0], &nodes[1]).await;
-    for (index, modes) in [(0, BOTH), (1, BOTH), (1, BOTH), (0, BOTH), (0, SIMPLEX)] {
+    for index in [0, 1, 1, 0] {
         drop(nodes.remove(index));
         let events = nodes[0].receive_events(1).await;
         assert!(matches!(events[..], [(Event::Disconnected(_), _)]));
@@ -362,26 +351,25 @@ async fn every_mix_of_modes_connects_and_reconnects_after_a_restart() {
         };
         let is_down = |channel| get_link(channel).unwrap().metrics.is_connected.get() == 0;
         wait_until(|| Channel::ALL.into_iter().all(is_down)).await;
-        nodes.insert(index, start_node(index, modes));
+        nodes.insert(index, start_node(index));
         exchange_messages(&nodes[0], &nodes[1]).await;
     }
 }
 
 /// Both ends of the other tests build the names with one function, so they would accept a change.
 #[test]
-fn protocol_names_include_those_of_version_0_1_0() {
+fn protocol_names_match_the_specification() {
     let committee = create_committee(&KEY_NUMBERS, 1);
     let fingerprint = committee.id().0.map(|byte| format!("{byte:02x}")).concat();
     let tls = PeerTls::new(&committee, &create_key(1)).unwrap();
     for (channel, name) in [(Channel::Control, "control"), (Channel::Bulk, "bulk")] {
-        let simplex_name = format!("tally/1/{name}/{fingerprint}");
-        let expected = [format!("{simplex_name}/duplex"), simplex_name].map(String::into_bytes);
+        let expected = [format!("tally/{PROTOCOL_VERSION}/{name}/{fingerprint}").into_bytes()];
         let config = tls.create_client_config(NodeId(2), channel).unwrap();
         assert_eq!(config.alpn_protocols, expected);
     }
 }
 
-/// On a duplex connection, the dialler attributes messages to the server.
+/// The dialler attributes messages to the server.
 #[tokio::test]
 async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
     let committee = create_committee(&KEY_NUMBERS, 1);
@@ -420,11 +408,9 @@ async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
 }
 
 #[tokio::test]
-async fn duplex_connection_from_the_higher_number_is_closed() {
+async fn connection_from_the_higher_number_is_closed() {
     let node = Endpoint::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);
-    let mut tls = PeerTls::new(&committee, &create_key(3)).unwrap();
-    assert!(node.connect_with(&tls, 2).await.is_err());
-    tls.modes = &[Mode::Simplex];
-    assert!(node.connect_with(&tls, 2).await.is_ok());
+    assert!(node.connect_as(3, &committee, 2).await.is_err());
+    assert!(node.connect_as(1, &committee, 2).await.is_ok());
 }

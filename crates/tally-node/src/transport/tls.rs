@@ -22,7 +22,7 @@ use tally_protocol::encoding::PROTOCOL_VERSION;
 use tally_protocol::{Committee, NodeId, NodeSet, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
-use super::{Channel, Mode};
+use super::Channel;
 use crate::network::get_crypto_provider;
 
 /// The DER encodings of Ed25519 keys (RFC 8410), up to the 32 bytes of the key.
@@ -37,8 +37,6 @@ pub(crate) struct PeerTls {
     pub(super) node: Option<NodeId>,
     provider: Arc<CryptoProvider>,
     pub(super) key: Arc<CertifiedKey>,
-    /// In order of preference.
-    pub(super) modes: &'static [Mode],
 }
 
 impl PeerTls {
@@ -55,40 +53,21 @@ impl PeerTls {
             node: committee.find_node(&identity.public_key()),
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![public_key.into()], signer)),
-            modes: &[Mode::Duplex, Mode::Simplex],
         })
     }
 
     /// The ALPN name. A peer with another protocol version or committee fails the handshake.
-    fn get_protocol_name(&self, channel: Channel, mode: Mode) -> Vec<u8> {
-        let suffix = match mode {
-            Mode::Duplex => "/duplex",
-            Mode::Simplex => "",
-        };
-        format!(
-            "tally/{PROTOCOL_VERSION}/{}/{}{suffix}",
-            channel.name(),
-            self.committee.id()
-        )
-        .into_bytes()
+    fn get_protocol_name(&self, channel: Channel) -> Vec<u8> {
+        let (channel, committee) = (channel.name(), self.committee.id());
+        format!("tally/{PROTOCOL_VERSION}/{channel}/{committee}").into_bytes()
     }
 
-    /// Returns the ALPN names of `channels` in this node's modes, in order of preference.
-    fn list_protocol_names(&self, channels: &[Channel]) -> Vec<Vec<u8>> {
-        let get_names = |mode: &Mode| -> Vec<_> {
-            let get_name = |channel: &Channel| self.get_protocol_name(*channel, *mode);
-            channels.iter().map(get_name).collect()
-        };
-        self.modes.iter().flat_map(get_names).collect()
-    }
-
-    /// Returns the channel and the mode that a completed handshake has agreed on.
-    pub(super) fn get_protocol(&self, connection: &CommonState) -> Option<(Channel, Mode)> {
+    /// Returns the channel that a completed handshake has agreed on.
+    pub(super) fn get_channel(&self, connection: &CommonState) -> Option<Channel> {
         let name = connection.alpn_protocol()?;
         Channel::ALL
             .into_iter()
-            .flat_map(|channel| self.modes.iter().map(move |mode| (channel, *mode)))
-            .find(|(channel, mode)| self.get_protocol_name(*channel, *mode) == name)
+            .find(|channel| self.get_protocol_name(*channel) == name)
     }
 
     fn create_verifier(&self, allowed: NodeSet) -> Arc<PinnedKeys> {
@@ -113,7 +92,7 @@ impl PeerTls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 self.key.clone(),
             )));
-        config.alpn_protocols = self.list_protocol_names(&[channel]);
+        config.alpn_protocols = vec![self.get_protocol_name(channel)];
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
         Ok(config)
@@ -127,7 +106,9 @@ impl PeerTls {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
                 self.key.clone(),
             )));
-        config.alpn_protocols = self.list_protocol_names(&Channel::ALL);
+        config.alpn_protocols = Channel::ALL
+            .map(|channel| self.get_protocol_name(channel))
+            .into();
         config.send_tls13_tickets = 0;
         Ok(config)
     }
