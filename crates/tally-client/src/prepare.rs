@@ -60,7 +60,7 @@ pub struct PreparedBid {
 /// Encrypts "yes from `step` on", or "no at every step" for `None`.
 pub fn prepare_bid(
     round: &VerifiedRound,
-    carrier: &PublicKey,
+    carrier: &SigningKey,
     lane: LaneIndex,
     step: Option<u16>,
     rng: &mut (impl CryptoRng + ?Sized),
@@ -69,8 +69,9 @@ pub fn prepare_bid(
         .manifest()
         .get_lane(lane)
         .ok_or(PrepareError::UnknownLane(lane))?;
-    let context = round.get_bid_context(carrier, lane);
-    let (bytes, secret) = encrypt_bid(round.encryption_key(), &context, step, rng)?;
+    let context = round.get_bid_context(&carrier.public_key(), lane);
+    let root = carrier.derive_root_secret();
+    let (bytes, secret) = encrypt_bid(round.encryption_key(), &root, &context, step, rng)?;
     Ok(PreparedBid {
         item: Item {
             lane,
@@ -83,7 +84,7 @@ pub fn prepare_bid(
 /// Encrypts one answer per price step to "would I haul at this price?".
 pub fn prepare_bid_from_answers(
     round: &VerifiedRound,
-    carrier: &PublicKey,
+    carrier: &SigningKey,
     lane: LaneIndex,
     answers: &[bool],
     rng: &mut (impl CryptoRng + ?Sized),

@@ -38,7 +38,11 @@ fn create_key(steps_per_element: u8) -> EncryptionKey {
 
 fn encrypt_bids(key: &EncryptionKey, bid_count: usize) -> Vec<(Vec<u8>, BidSecret)> {
     let mut rng = create_rng();
-    let encrypt = |index| bid::encrypt_bid(key, &CONTEXT, Some(index as u16 % 256), &mut rng);
+    let encrypt = |index: usize| {
+        let root =
+            tally_crypto::RootSecret::from_seed(blake3::hash(&index.to_le_bytes()).as_bytes());
+        bid::encrypt_bid(key, &root, &CONTEXT, Some(index as u16 % 256), &mut rng)
+    };
     (0..bid_count)
         .map(encrypt)
         .collect::<Result<_, _>>()

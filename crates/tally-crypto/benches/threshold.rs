@@ -11,6 +11,7 @@ use divan::counter::ItemsCount;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_crypto::Context;
+use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, Decoder, EncryptionKey, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::{self, *};
 
@@ -68,7 +69,17 @@ static ROUND: LazyLock<Round> = LazyLock::new(|| {
     let layout = BidLayout::new(256, 3, 40_000).unwrap();
     let key = EncryptionKey::new(layout, &keys.encryption_keys()).unwrap();
     let bids: Vec<_> = (0..256)
-        .map(|step| encrypt_bid(&key, &CONTEXT, Some(step), rng).unwrap().0)
+        .map(|step| {
+            encrypt_bid(
+                &key,
+                &RootSecret::from_seed(&[1; 32]),
+                &CONTEXT,
+                Some(step),
+                rng,
+            )
+            .unwrap()
+            .0
+        })
         .collect();
     let totals: Vec<_> = (0..MAX_CHUNK_LANES)
         .map(|lane| {

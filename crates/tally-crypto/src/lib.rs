@@ -10,10 +10,12 @@
 pub mod bid;
 mod encoding;
 mod parallel_hash;
+mod secret;
 pub mod threshold;
 mod transcript;
 
 pub use parallel_hash::ParallelHasher;
+pub use secret::RootSecret;
 pub use tally_kernel::{Backend, BackendError, PointBatch, PointBytes, Points};
 
 /// A digest that binds a proof to its use in the protocol. The caller derives it from the

@@ -1,12 +1,12 @@
 //! Fiat-Shamir transcripts: BLAKE3 in key derivation mode, with one context string per proof.
 
 use curve25519_dalek::Scalar;
-use zeroize::Zeroize;
+use zeroize::{Zeroize, Zeroizing};
 
 use crate::ParallelHasher;
 
 /// The running hash of a statement and the prover's messages. One that has absorbed a secret
-/// belongs in [`Zeroizing`](zeroize::Zeroizing), because the hasher buffers its last input.
+/// belongs in [`Zeroizing`], because the hasher buffers its last input.
 #[derive(Clone, Zeroize)]
 pub(crate) struct Transcript(blake3::Hasher);
 
@@ -31,8 +31,8 @@ impl Transcript {
 
     /// Reduces the first 64 bytes of [`Self::derive_stream`] modulo the group order.
     pub(crate) fn derive_scalar(&mut self, label: &'static str) -> Scalar {
-        let mut wide = [0; 64];
-        self.derive_stream(label).fill(&mut wide);
+        let mut wide = Zeroizing::new([0; 64]);
+        self.derive_stream(label).fill(wide.as_mut());
         Scalar::from_bytes_mod_order_wide(&wide)
     }
 

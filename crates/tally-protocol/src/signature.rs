@@ -6,6 +6,7 @@ use std::sync::{Mutex, PoisonError};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::VerificationKey;
 use rand_core::CryptoRng;
+use tally_crypto::RootSecret;
 use zeroize::Zeroizing;
 
 use crate::Digest;
@@ -71,6 +72,11 @@ impl SigningKey {
     /// Returns the RFC 8032 seed.
     pub fn as_seed(&self) -> &[u8; 32] {
         self.0.as_bytes()
+    }
+
+    /// Returns the secret from which the key's owner derives its encryption secrets.
+    pub fn derive_root_secret(&self) -> RootSecret {
+        RootSecret::from_seed(self.as_seed())
     }
 
     /// Returns the public key.

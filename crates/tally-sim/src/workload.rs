@@ -155,8 +155,8 @@ impl Simulation<'_> {
     fn encrypt_bid(&mut self, round: &VerifiedRound, carrier_index: u32, lane: u32) -> PreparedBid {
         let step_count = round.manifest().step_count;
         let step = Some(self.random.random_range(0..=step_count)).filter(|step| *step < step_count);
-        let carrier = get_carrier_key(carrier_index).public_key();
-        prepare_bid(round, &carrier, LaneIndex(lane), step, &mut self.random)
+        let carrier = get_carrier_key(carrier_index);
+        prepare_bid(round, carrier, LaneIndex(lane), step, &mut self.random)
             .expect("the lane and step are in range")
     }
 

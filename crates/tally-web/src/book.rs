@@ -223,7 +223,11 @@ impl Book {
 
     /// Returns the jobs that encrypt those of `offers` that the book does not have yet.
     #[wasm_bindgen(js_name = createBidJobs, unchecked_return_type = "Uint8Array[]")]
-    pub fn create_bid_jobs(&self, offers: Vec<Ts<OfferView>>) -> Result<Vec<JsValue>, JsError> {
+    pub fn create_bid_jobs(
+        &self,
+        identity: &Identity,
+        offers: Vec<Ts<OfferView>>,
+    ) -> Result<Vec<JsValue>, JsError> {
         let mut steps = Vec::new();
         for offer in offers {
             let Offer { lane, step, .. } = offer.to_rust()?.into();
@@ -235,7 +239,7 @@ impl Book {
         }
         let should_build_tables = steps.len() >= TABLE_THRESHOLD;
         Ok(split_jobs(&steps, |steps| Job::EncryptBids {
-            carrier: self.carrier,
+            seed: *identity.0.as_seed(),
             steps,
             should_build_tables,
         }))

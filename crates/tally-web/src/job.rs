@@ -6,7 +6,7 @@ use tally_client::{PreparedBid, prepare_bid, prepare_claim};
 use tally_crypto::bid::BidSecret;
 use tally_protocol::encoding::{decode, encode};
 use tally_protocol::rows::{list_awards, list_curves, list_results};
-use tally_protocol::{Item, LaneIndex, PublicKey};
+use tally_protocol::{Item, LaneIndex, PublicKey, SigningKey};
 use tally_sheets::{Format, write_awards, write_curves, write_lane_sheet, write_results};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -79,7 +79,7 @@ impl EncodedBid {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum Job {
     EncryptBids {
-        carrier: PublicKey,
+        seed: [u8; 32],
         steps: Vec<(LaneIndex, Option<u16>)>,
         should_build_tables: bool,
     },
@@ -111,13 +111,14 @@ impl Round {
         let (round, mut rng) = (&self.verified, create_rng());
         let output = match decode(job)? {
             Job::EncryptBids {
-                carrier,
+                seed,
                 steps,
                 should_build_tables,
             } => {
                 if should_build_tables {
                     round.encryption_key().build_tables();
                 }
+                let carrier = SigningKey::from_seed(&seed);
                 let encrypt = |(lane, step)| {
                     Ok(EncodedBid::new(&prepare_bid(
                         round, &carrier, lane, step, &mut rng,

@@ -100,7 +100,7 @@ export class Session extends Observable {
   /** Encrypts and saves `offers`, and sends all unsent bids if `shouldSend` is set. */
   submitOffers(offers: OfferView[], shouldSend: boolean): Promise<boolean> {
     return this.#runTask(async () => {
-      await this.#runJobs("Encrypting", this.#book.createBidJobs(offers));
+      await this.#runJobs("Encrypting", this.#book.createBidJobs(this.identity, offers));
       await (shouldSend ? this.#startDeliveries("bid") : this.#commitBook());
     });
   }

@@ -359,9 +359,14 @@ impl Fixture {
         let context = self
             .round
             .get_bid_context(&get_carrier_key(carrier).public_key(), lane);
-        let (bytes, secret) =
-            encrypt_bid(self.round.encryption_key(), &context, step, &mut self.rng)
-                .expect("the step is on the grid");
+        let (bytes, secret) = encrypt_bid(
+            self.round.encryption_key(),
+            &get_carrier_key(carrier).derive_root_secret(),
+            &context,
+            step,
+            &mut self.rng,
+        )
+        .expect("the step is on the grid");
         (
             Item {
                 lane,

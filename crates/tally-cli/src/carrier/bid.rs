@@ -280,11 +280,11 @@ fn encrypt_offers(
     }
     let is_new = |offer: &&Offer| carrier.book.plan_bid(offer.lane, offer.step) == BidPlan::Encrypt;
     let new_offers: Vec<_> = offers.iter().filter(is_new).collect();
-    let (round, public_key) = (&session.round, carrier.key.public_key());
+    let (round, key) = (&session.round, &carrier.key);
     let bids = prove_in_parallel(&new_offers, output.start_progress("Encrypting"), |offer| {
         Ok(prepare_bid(
             round,
-            &public_key,
+            key,
             offer.lane,
             offer.step,
             &mut create_rng(),

@@ -19,7 +19,7 @@ fn create_book(steps: &[Option<u16>]) -> TestResult<(VerifiedRound, BidBook)> {
     for (step, lane) in steps.iter().zip(0..) {
         book.insert_bid(prepare_bid(
             &round,
-            &carrier,
+            &get_carrier_key(),
             LaneIndex(lane),
             *step,
             &mut rng,
@@ -43,7 +43,7 @@ fn sent_bid_is_resent_unchanged_and_never_replaced() -> TestResult {
     assert_eq!(resumed.plan_bid(lane, Some(5)), BidPlan::Keep);
     assert_eq!(resumed.plan_bid(lane, Some(6)), BidPlan::Conflict(Some(5)));
     assert_eq!(resumed.remove_unsent_bids(|_| false), 0);
-    let second_bid = prepare_bid(&round, &key.public_key(), lane, Some(5), &mut create_rng())?;
+    let second_bid = prepare_bid(&round, &key, lane, Some(5), &mut create_rng())?;
     assert_eq!(
         resumed.insert_bid(second_bid),
         Err(BookError::AlreadySent(lane))

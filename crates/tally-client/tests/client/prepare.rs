@@ -9,7 +9,7 @@ use crate::fixture::*;
 fn answers_must_be_monotone_and_complete() {
     let round = create_round(&create_offline_committee(), ROUND);
     let prepare = |lane, answers: Vec<bool>| {
-        let carrier = get_carrier_key().public_key();
+        let carrier = get_carrier_key();
         prepare_bid_from_answers(
             &round,
             &carrier,

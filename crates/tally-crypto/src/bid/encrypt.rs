@@ -10,8 +10,10 @@ use subtle::{ConditionallySelectable, ConstantTimeEq};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::one_of_many::{self, Witness};
+use super::randomness::derive_randomness;
 use super::{EncryptionKey, statement};
-use crate::Context;
+use crate::secret::NonceRng;
+use crate::{Context, RootSecret};
 
 /// The step of a [`BidSecret`] that says no at every step.
 const NO_STEP: u16 = u16::MAX;
@@ -43,6 +45,13 @@ pub struct BidSecret {
 }
 
 impl BidSecret {
+    pub(super) fn new(slot: u16, step_count: u16, randomness: Scalar) -> Self {
+        Self {
+            step: u16::conditional_select(&slot, &NO_STEP, slot.ct_eq(&step_count)),
+            randomness,
+        }
+    }
+
     /// The lowest step at which the bid says yes, or `None` for no at every step.
     pub fn step(&self) -> Option<u16> {
         (self.step != NO_STEP).then_some(self.step)
@@ -81,8 +90,10 @@ impl fmt::Debug for BidSecret {
 
 /// Encrypts "yes from `step` on", or "no at every step" for `None`, and proves the result valid.
 /// Returns [`bid_size`](super::BidLayout::bid_size) bytes, which verify only under `context`.
+/// The ciphertext is a function of `root`, `context` and `step`; the proof also depends on `rng`.
 pub fn encrypt_bid(
     key: &EncryptionKey,
+    root: &RootSecret,
     context: &Context,
     step: Option<u16>,
     rng: &mut (impl CryptoRng + ?Sized),
@@ -96,10 +107,10 @@ pub fn encrypt_bid(
             step_count,
         });
     }
-    let secret = BidSecret {
-        step: u16::conditional_select(&slot, &NO_STEP, slot.ct_eq(&step_count)),
-        randomness: Scalar::random(rng),
-    };
+    let randomness = derive_randomness(key, root, context, slot);
+    let secret = BidSecret::new(slot, step_count, randomness);
+    // `r` is a hash of the whole statement and witness.
+    let rng = &mut NonceRng::new(&[secret.randomness.as_bytes()], rng);
     let mut bid = encrypt_slot(key, slot, &secret.randomness);
     let witness = Witness {
         index: slot,

@@ -18,6 +18,7 @@ mod encrypt;
 mod key;
 mod layout;
 mod one_of_many;
+mod randomness;
 mod residuals;
 mod statement;
 mod total;
@@ -29,6 +30,7 @@ pub use decode::{DecodeError, Decoder};
 pub use encrypt::{BidSecret, SecretError, StepError, encrypt_bid};
 pub use key::{EncryptionKey, KeyError};
 pub use layout::{BidLayout, LayoutError};
+pub use randomness::recover_bid_secret;
 pub use total::LaneTotal;
 pub use verify::{BidError, BidInput, VerifiedBids, verify_bids};
 

@@ -4,6 +4,7 @@ use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand::seq::SliceRandom;
 use tally_crypto::Context;
+use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, Decoder, EncryptionKey, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::*;
 
@@ -37,7 +38,17 @@ impl Round {
             let mut histogram = vec![0; step_count.into()];
             for &step in steps {
                 total
-                    .add_encoded(&encrypt_bid(&key, &[3; 32], Some(step), rng).unwrap().0)
+                    .add_encoded(
+                        &encrypt_bid(
+                            &key,
+                            &RootSecret::from_seed(&[1; 32]),
+                            &[3; 32],
+                            Some(step),
+                            rng,
+                        )
+                        .unwrap()
+                        .0,
+                    )
                     .unwrap();
                 histogram[usize::from(step)] += 1;
             }

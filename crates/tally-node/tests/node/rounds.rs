@@ -82,7 +82,7 @@ async fn open_round_with_bids(
     for (key, step) in CARRIERS.map(create_key).zip(3..) {
         let bid = prepare_bid(
             &round,
-            &key.public_key(),
+            &key,
             LaneIndex(0),
             Some(step),
             &mut UnwrapErr(getrandom::SysRng),

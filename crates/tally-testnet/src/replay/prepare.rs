@@ -10,10 +10,9 @@ use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tally_client::{prepare_bid, sign_submissions};
+use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid};
-use tally_protocol::{
-    CarrierIndex, Item, ItemKind, PublicKey, SigningKey, Submission, VerifiedRound,
-};
+use tally_protocol::{CarrierIndex, Item, ItemKind, SigningKey, Submission, VerifiedRound};
 
 use super::RoundOptions;
 use crate::create_rng;
@@ -77,12 +76,13 @@ pub(super) fn measure_encryption_rate(layout: BidLayout) -> Result<f64> {
     let points: Vec<_> = points.map(|point| point.compress().0).collect();
     let key = EncryptionKey::new(layout, &points)?;
     // The first encryption builds the key's tables.
-    encrypt_bid(&key, &[0; 32], None, &mut rng)?;
+    let root = RootSecret::from_seed(&[0; 32]);
+    encrypt_bid(&key, &root, &[0; 32], None, &mut rng)?;
     let start = Instant::now();
     let counts = rayon::broadcast(|_| -> Result<f64> {
         let (mut rng, mut count) = (create_rng()?, 0);
         while count == 0 || start.elapsed() < DURATION {
-            std::hint::black_box(encrypt_bid(&key, &[0; 32], Some(0), &mut rng)?);
+            std::hint::black_box(encrypt_bid(&key, &root, &[0; 32], Some(0), &mut rng)?);
             count += 1;
         }
         Ok(count.into())
@@ -118,7 +118,7 @@ pub(super) fn prepare_submissions(
         .map(|index| workload.get_source_index(*index))
         .collect();
     let encrypt_source = |index: usize| {
-        let carrier = encryptor.derive_key(index).public_key();
+        let carrier = encryptor.derive_key(index);
         Ok((index, encryptor.encrypt_row(index, &carrier)?))
     };
     let resent_items = resent_indices.into_par_iter().map(encrypt_source);
@@ -174,7 +174,7 @@ impl Encryptor<'_> {
         (self.options).derive_carrier_key(&self.workload.carrier_ids[carrier.0 as usize])
     }
 
-    fn encrypt_row(&self, index: usize, carrier: &PublicKey) -> Result<Item> {
+    fn encrypt_row(&self, index: usize, carrier: &SigningKey) -> Result<Item> {
         let (row, step) = (&self.workload.rows[index], self.workload.get_step(index));
         let mut item = prepare_bid(self.round, carrier, row.lane, step, &mut create_rng()?)?.item;
         if row.kind == BidKind::InvalidProof {
@@ -200,7 +200,7 @@ impl Encryptor<'_> {
             let source_index = self.workload.get_source_index(*index);
             match self.resent_items.get(&source_index) {
                 Some(item) => Ok(item.clone()),
-                None => self.encrypt_row(*index, &key.public_key()),
+                None => self.encrypt_row(*index, &key),
             }
         };
         let items: Vec<_> = (row_indices.par_iter().map(create_item)).collect::<Result<_>>()?;

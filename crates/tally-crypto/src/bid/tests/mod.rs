@@ -16,7 +16,7 @@ use rand_core::SeedableRng;
 
 use super::one_of_many::Witness;
 use super::*;
-use crate::{Backend, Context, PointBatch, PointBytes};
+use crate::{Backend, Context, PointBatch, PointBytes, RootSecret};
 
 const CONTEXT: Context = [7; 32];
 
@@ -54,7 +54,8 @@ impl TestRound {
     }
 
     fn encrypt_step(&mut self, step: Option<u16>) -> (Vec<u8>, BidSecret) {
-        encrypt_bid(&self.key, &CONTEXT, step, &mut self.rng).unwrap()
+        let root = RootSecret::from_seed(Scalar::random(&mut self.rng).as_bytes());
+        encrypt_bid(&self.key, &root, &CONTEXT, step, &mut self.rng).unwrap()
     }
 
     fn verify_batch(&mut self, bids: &[Vec<u8>]) -> VerifiedBids {

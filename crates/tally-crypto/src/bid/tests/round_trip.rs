@@ -117,7 +117,13 @@ fn layouts_out_of_range_are_refused() {
 fn a_step_outside_the_grid_is_refused() {
     let mut round = TestRound::new(8, 3, 6);
     for step in [8, u16::MAX] {
-        let result = encrypt_bid(&round.key, &CONTEXT, Some(step), &mut round.rng);
+        let result = encrypt_bid(
+            &round.key,
+            &RootSecret::from_seed(&[1; 32]),
+            &CONTEXT,
+            Some(step),
+            &mut round.rng,
+        );
         assert_eq!(
             result.unwrap_err(),
             StepError {
@@ -168,4 +174,31 @@ fn encoded_addition_matches_verified_addition_and_subtraction_reverses_it() {
     assert_eq!(total, expected);
     total.subtract_encoded(&bids[0]).unwrap();
     assert_eq!(total.to_bytes(), bids[1][..ciphertext_size]);
+}
+
+#[test]
+fn root_secret_recovers_every_step_of_its_own_bids_only() {
+    let TestRound { key, mut rng, .. } = TestRound::new(8, 3, 5);
+    let [root, other_root] = [[1; 32], [2; 32]].map(|seed| RootSecret::from_seed(&seed));
+    for step in (0..8).map(Some).chain([None]) {
+        let (bid, secret) = encrypt_bid(&key, &root, &CONTEXT, step, &mut rng).unwrap();
+        let recovered = recover_bid_secret(&key, &root, &CONTEXT, &bid).unwrap();
+        assert_eq!(recovered.step(), step);
+        assert_eq!(recovered.to_bytes(), secret.to_bytes());
+        assert!(recover_bid_secret(&key, &other_root, &CONTEXT, &bid).is_none());
+        assert!(recover_bid_secret(&key, &root, &[8; 32], &bid).is_none());
+    }
+}
+
+#[test]
+fn repeated_rng_output_repeats_no_field_across_steps_or_contexts() {
+    let TestRound { key, rng, .. } = TestRound::new(8, 3, 5);
+    let root = RootSecret::from_seed(&[1; 32]);
+    let mut fields = std::collections::BTreeSet::new();
+    for (context, step) in [(CONTEXT, 1), (CONTEXT, 2), ([8; 32], 1)] {
+        let (bid, _) = encrypt_bid(&key, &root, &context, Some(step), &mut rng.clone()).unwrap();
+        for field in bid.as_chunks::<FIELD_SIZE>().0 {
+            assert!(fields.insert(*field));
+        }
+    }
 }
