@@ -2,8 +2,18 @@
 
 from blake3 import blake3
 
-from .borsh import U32, U64, encode
-from .messages import Claim, Item, ItemKind, LaneResult, LaneSet, Manifest, PointBytes
+from .borsh import U16, U32, U64, encode
+from .messages import (
+    Claim,
+    Item,
+    ItemKind,
+    LaneResult,
+    LaneSet,
+    Manifest,
+    ManifestV1,
+    PointBytes,
+    Terms,
+)
 
 
 def compute_hash(domain: str, *encodings: bytes) -> bytes:
@@ -11,8 +21,24 @@ def compute_hash(domain: str, *encodings: bytes) -> bytes:
     return blake3(b"".join(encodings), derive_key_context=domain).digest()
 
 
+def compute_merkle_root(level: list[bytes]) -> bytes:
+    """The root of the tree of protocol.md 8.4, or zeros without leaves."""
+    while len(level) > 1:
+        pairs = (level[index : index + 2] for index in range(0, len(level), 2))
+        level = [
+            compute_hash("tally v1 merkle node", *pair) if pair[1:] else pair[0] for pair in pairs
+        ]
+    return level[0] if level else bytes(32)
+
+
 def hash_manifest(manifest: Manifest) -> bytes:
-    return compute_hash("tally v1 manifest", encode(manifest))
+    if isinstance(manifest, ManifestV1):
+        return compute_hash("tally v1 manifest", encode(manifest))
+    leaves = [compute_hash("tally v2 roster entry", encode(each)) for each in manifest.carriers]
+    omitted_roster = b"\1" + encode(len(leaves), U32) + compute_merkle_root(leaves)
+    return compute_hash(
+        "tally v2 manifest", manifest.PREFIX, encode(manifest, Terms), omitted_roster
+    )
 
 
 def derive_dkg_context(
@@ -52,8 +78,25 @@ def derive_chunk_context(closed_set: bytes, chunk: int) -> bytes:
     return compute_hash("tally v1 share context", closed_set, encode(chunk, U32))
 
 
-def hash_lane_results(lanes: list[LaneResult]) -> bytes:
-    return compute_hash("tally v1 lane results", encode(lanes, list[LaneResult]))
+def hash_lane_results(manifest: Manifest, lanes: list[LaneResult]) -> bytes:
+    if isinstance(manifest, ManifestV1):
+        return compute_hash("tally v1 lane results", encode(lanes, list[LaneResult]))
+    curves = compute_merkle_root(
+        [compute_hash("tally v2 lane result", encode(lane)) for lane in lanes]
+    )
+    summaries = map(_encode_lane_summary, lanes)
+    return compute_hash("tally v2 lane results", encode(len(lanes), U32), *summaries, curves)
+
+
+def _encode_lane_summary(lane: LaneResult) -> bytes:
+    """`LaneSummary` of protocol.md 9.3."""
+    step, supply = lane.clearing_step, dict(enumerate(lane.supply))
+    return (
+        encode(lane.bids.bid_count, U32)
+        + encode(step, U16 | None)
+        + encode(supply.get(len(supply) - 1 if step is None else step), U32 | None)
+        + encode(supply.get(step - 1, 0) if step else 0, U32)
+    )
 
 
 def hash_claims(claims: list[Claim]) -> bytes:

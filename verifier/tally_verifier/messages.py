@@ -48,7 +48,7 @@ class Certificate(Generic[StatementT]):
 
 
 @dataclass(frozen=True)
-class Lane:
+class LaneV1:
     id: str
     origin: str
     destination: str
@@ -58,13 +58,19 @@ class Lane:
 
 
 @dataclass(frozen=True)
+class LaneV2(LaneV1):
+    currency: str
+    details: list[str]
+
+
+@dataclass(frozen=True)
 class Carrier:
     id: str
     public_key: PublicKey
 
 
 @dataclass(frozen=True)
-class Manifest:
+class ManifestV1:
     title: str
     close_time: U64
     grace_ms: U32
@@ -72,8 +78,48 @@ class Manifest:
     min_bids: U32
     step_count: U16
     steps_per_element: U8
-    lanes: list[Lane]
+    lanes: list[LaneV1]
     carriers: list[Carrier]
+
+
+class AwardRule(IntEnum):
+    DRAW = 0
+    CHEAPEST_FIRST = 1
+
+
+class RosterForm(IntEnum):
+    """An archive never has the variant `Omitted`."""
+
+    COMPLETE = 0
+
+
+@dataclass(frozen=True)
+class Terms:
+    """The fields of a version 2 manifest that precede its roster."""
+
+    title: str
+    close_time: U64
+    grace_ms: U32
+    outage_hold_ms: U64
+    claim_period_ms: U64
+    min_bids: U32
+    step_count: U16
+    steps_per_element: U8
+    award_rule: AwardRule
+    award_key: PointBytes
+    detail_names: list[str]
+    lanes: list[LaneV2]
+
+
+@dataclass(frozen=True)
+class ManifestV2(Terms):
+    PREFIX: ClassVar[bytes] = b"TLM\x02"
+    roster_form: RosterForm
+    carriers: list[Carrier]
+
+
+Lane = LaneV2 | LaneV1
+Manifest = ManifestV2 | ManifestV1
 
 
 @dataclass(frozen=True)

@@ -8,7 +8,7 @@ from .crypto.ed25519 import is_valid_key
 from .crypto.layout import Layout
 from .digests import hash_manifest
 from .errors import require
-from .messages import CertifiedRound, Manifest
+from .messages import CertifiedRound, Manifest, ManifestV1
 
 _CONTROL_CHARACTER = re.compile("[\x00-\x1f\x7f-\x9f]")
 
@@ -27,7 +27,7 @@ def verify_manifest(manifest: Manifest) -> None:
 
     lane_ids, carrier_ids = [lane.id for lane in lanes], [carrier.id for carrier in carriers]
     locations = [text for lane in lanes for text in (lane.origin, lane.destination)]
-    for text in (manifest.title, *lane_ids, *locations, *carrier_ids):
+    for text in (manifest.title, *lane_ids, *locations, *carrier_ids, *_list_details(manifest)):
         require(len(text.encode()) <= 200, f"the string {text[:40]!r} exceeds 200 bytes")
         require(not _CONTROL_CHARACTER.search(text), f"{text!r} has a control character")
     for name, ids in (("lane", lane_ids), ("carrier", carrier_ids)):
@@ -41,6 +41,18 @@ def verify_manifest(manifest: Manifest) -> None:
     for carrier in carriers:
         require(is_valid_key(carrier.public_key), f"the key of carrier {carrier.id!r} is invalid")
     require(len({each.public_key for each in carriers}) == len(carriers), "carriers share a key")
+
+
+def _list_details(manifest: Manifest) -> list[str]:
+    """Check the shape of the lanes' details, and return their strings."""
+    if isinstance(manifest, ManifestV1):
+        return []
+    names = manifest.detail_names
+    require(len(names) <= 32, f"the detail count {len(names)} exceeds 32")
+    require(all(names) and len(set(names)) == len(names), "a detail name is empty or repeated")
+    for lane in manifest.lanes:
+        require(len(lane.details) == len(names), f"lane {lane.id!r} has another detail count")
+    return [*names, *(text for lane in manifest.lanes for text in (lane.currency, *lane.details))]
 
 
 class VerifiedRound:

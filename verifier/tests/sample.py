@@ -87,7 +87,7 @@ class Sample:
     def forge_lane_result(self, lane, **fields):
         """Change a lane, and certify the result and the checkpoint again."""
         set_fields(self.archive.result.lanes[lane], **fields)
-        self.forge_summary(lanes=hash_lane_results(self.archive.result.lanes))
+        self.forge_summary(lanes=hash_lane_results(self.round.manifest, self.archive.result.lanes))
 
     def forge_summary(self, **fields):
         summary = replace(self.archive.result.certificate.statement, **fields)

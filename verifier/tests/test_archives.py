@@ -40,10 +40,11 @@ def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
     assert Sample(name).encode() == path.read_bytes()
 
 
-def test_tables_equal_the_committed_files(tmp_path):
-    assert run_verifier(COMPLETED_PATH, "--output", tmp_path) == 0
+@pytest.mark.parametrize("directory", [SAMPLE_DIRECTORY, SAMPLE_DIRECTORY.with_name("archive-v1")])
+def test_tables_equal_the_committed_files(directory, tmp_path):
+    assert run_verifier(directory / "completed.archive", "--output", tmp_path) == 0
     for name in ("bids.csv", "results.csv", "curves.csv", "winners.csv"):
-        assert (tmp_path / name).read_bytes() == (SAMPLE_DIRECTORY / name).read_bytes()
+        assert (tmp_path / name).read_bytes() == (directory / name).read_bytes()
 
 
 @for_each_case
@@ -86,7 +87,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
     ("data", "check", "pattern"),
     [
         (b"", "1.1", "header"),
-        (b"TALLYAR\x02", "1.1", "header"),
+        (b"TALLYAR\x03", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
         (MAGIC + encode(b"\x05"), "1.2", "variant 5"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),

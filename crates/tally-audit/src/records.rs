@@ -8,7 +8,7 @@ use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, PublicKeySet, verify_complaint};
 use tally_protocol::{
     Committee, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record, RecordBody, RoundId,
-    RoundKeys, Signed, SignedProposal, Statement, Timestamp, VerifiedRound, get_dkg_parameters,
+    Signed, SignedProposal, Statement, Timestamp, VerifiedRound, get_dkg_parameters,
 };
 
 use crate::reader::EntryReader;
@@ -259,7 +259,7 @@ impl<'a> RecordState<'a> {
             return Err(report_round(cause));
         }
         self.check_approvals()?;
-        let keys = round.map(|round| self.check_keys(&round.certified().keys.statement));
+        let keys = round.map(|round| self.check_keys(round));
         Ok(Transcript {
             keys: keys.transpose()?,
             close_time: self.check_close()?,
@@ -294,13 +294,13 @@ impl<'a> RecordState<'a> {
     }
 
     /// Recomputes the keys from the dealings, and compares them with the certified ones.
-    fn check_keys(&self, certified: &RoundKeys) -> Result<PublicKeySet, Finding> {
+    fn check_keys(&self, round: &VerifiedRound) -> Result<PublicKeySet, Finding> {
+        let certified = &round.certified().keys.statement;
         let report_node = |node, cause: &str| Finding::Node {
             node,
             cause: cause.to_owned(),
         };
-        if self.manifest.as_ref().map(|manifest| manifest.get_digest()) != Some(certified.manifest)
-        {
+        if self.manifest.as_deref() != Some(round.manifest()) {
             return Err(report_round(
                 "the certified manifest is not the approved one".to_owned(),
             ));

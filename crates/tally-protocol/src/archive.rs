@@ -18,12 +18,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{deserialize_bounded, encode};
 use crate::{
-    Certificate, CertifiedRound, Checkpoint, LaneIndex, PublishedResult, Record, Signature, Signed,
-    Submission, SubmissionHeader,
+    Certificate, CertifiedRound, Checkpoint, Format, LaneIndex, PublishedResult, Record, Signature,
+    Signed, Submission, SubmissionHeader,
 };
 
-/// The first bytes of an archive. The last one is the format version.
-pub const MAGIC: [u8; 8] = *b"TALLYAR\x01";
+/// The first bytes of a new round's archive.
+pub const MAGIC: [u8; 8] = get_magic(Format::CURRENT);
+
+/// Returns the first bytes of the archive of a round in `format`.
+pub const fn get_magic(format: Format) -> [u8; 8] {
+    let mut magic = *b"TALLYAR\0";
+    magic[7] = format as u8;
+    magic
+}
 
 /// The longest entry.
 pub const MAX_ENTRY_SIZE: u32 = 64 << 20;
@@ -94,12 +101,16 @@ impl<R: Read> FrameReader<R> {
             .by_ref()
             .take(MAGIC.len() as u64)
             .read_to_end(&mut magic)?;
-        if magic != MAGIC {
-            return Err(create_format_error(
-                "the file is not a version 1 tally archive".to_owned(),
-            ));
+        let (name, newest_version) = (&MAGIC[..7], MAGIC[7]);
+        match magic.strip_prefix(name) {
+            Some([version]) if (1..=newest_version).contains(version) => Ok(Self(input)),
+            Some([version]) => Err(create_format_error(format!(
+                "the archive has version {version}; this build reads 1 to {newest_version}"
+            ))),
+            _ => Err(create_format_error(
+                "the file is not a tally archive".to_owned(),
+            )),
         }
-        Ok(Self(input))
     }
 
     /// Returns the encoding of the next [`Entry`], or `None` at the end of the archive.

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Digest;
 
-/// The version of the wire formats and of the signed statements.
+/// The first byte of a versioned value. The version of a round is its manifest's
+/// [`Format`](crate::Format).
 pub const PROTOCOL_VERSION: u8 = 1;
 
 /// Bytes that are not the encoding of the expected type.

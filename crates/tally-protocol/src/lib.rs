@@ -16,6 +16,7 @@ pub mod key_file;
 mod manifest;
 pub mod merkle;
 mod outcome;
+mod overview;
 mod price;
 mod record;
 mod result;
@@ -29,10 +30,13 @@ pub use certificate::{Certificate, CertificateError, Signed, Statement};
 pub use committee::{Committee, CommitteeError, CommitteeFile, Member};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
-pub use manifest::{Carrier, Lane, Manifest, ManifestError};
+pub use manifest::{
+    AwardRule, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
+};
 pub use outcome::{
     Answer, Answers, Outcome, OutcomeRoot, Reason, Receipt, ReceiptError, Refusal, RefusalScope,
 };
+pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_curve_tree};
 pub use price::{Price, PriceError};
 pub use record::{Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase};
 pub use result::{

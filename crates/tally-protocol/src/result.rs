@@ -6,8 +6,8 @@ use tally_crypto::Context;
 
 use crate::encoding::hash;
 use crate::{
-    Certificate, CertificateError, Digest, ItemId, LaneIndex, Manifest, RoundId, Statement,
-    VerifiedRound,
+    Certificate, CertificateError, Digest, Format, ItemId, LaneIndex, LaneSummaries, LaneSummary,
+    Manifest, ResultOverview, RoundId, Statement, VerifiedRound,
 };
 
 /// The number of lanes that one record of decryption shares covers.
@@ -63,6 +63,8 @@ pub struct ClosedSet {
     /// The lanes with at least `min_bids` bids, in order, in chunks of [`LANES_PER_CHUNK`]. There
     /// is one empty chunk if no lane qualifies, since each chunk also carries the public seed.
     pub chunks: Vec<Vec<LaneIndex>>,
+    /// The round's version, which selects how lane results are hashed.
+    pub format: Format,
 }
 
 impl ClosedSet {
@@ -84,6 +86,7 @@ impl ClosedSet {
             digest: hash("tally v1 closed set", &(round.digest(), &lanes)),
             lanes,
             chunks,
+            format: round.manifest().format,
         }
     }
 
@@ -126,8 +129,15 @@ impl ClosedSet {
         ResultSummary {
             round,
             closed_set: self.digest,
-            lanes: hash_lanes(lanes),
+            lanes: self.hash_lanes(lanes),
             seed,
+        }
+    }
+
+    fn hash_lanes(&self, lanes: &[LaneResult]) -> Digest {
+        match self.format {
+            Format::V1 => hash("tally v1 lane results", lanes),
+            Format::V2 => LaneSummaries::new(lanes).get_digest(),
         }
     }
 }
@@ -172,17 +182,8 @@ pub struct LaneResult {
 impl LaneResult {
     /// How the lane ended.
     pub fn status(&self) -> LaneStatus {
-        match self.clearing_step {
-            Some(_) => LaneStatus::Cleared,
-            None if self.bids.bid_count == 0 => LaneStatus::NoBids,
-            None if self.supply.is_empty() => LaneStatus::Withheld,
-            None => LaneStatus::Uncleared,
-        }
+        LaneSummary::from(self).status()
     }
-}
-
-fn hash_lanes(lanes: &[LaneResult]) -> Digest {
-    hash("tally v1 lane results", lanes)
 }
 
 /// What nodes sign for a result.
@@ -223,6 +224,14 @@ pub enum ResultError {
 }
 
 impl PublishedResult {
+    /// Returns the result without its curves. That of a version 1 round does not verify.
+    pub fn get_overview(&self) -> ResultOverview {
+        ResultOverview {
+            summaries: LaneSummaries::new(&self.lanes),
+            certificate: self.certificate.clone(),
+        }
+    }
+
     /// Checks that the committee certified these lane results for `round`. An audit of the
     /// archive checks that they follow from the bids.
     pub fn verify(&self, round: &VerifiedRound) -> Result<(), ResultError> {
@@ -232,7 +241,7 @@ impl PublishedResult {
         if summary.round != round.id() || summary.closed_set != set.digest {
             return Err(ResultError::Mismatch("bids"));
         }
-        if summary.lanes != hash_lanes(&self.lanes) {
+        if summary.lanes != set.hash_lanes(&self.lanes) {
             return Err(ResultError::Mismatch("lane results"));
         }
         Ok(())

@@ -67,6 +67,16 @@ pub struct CertifiedRound {
     pub keys: Certificate<RoundKeys>,
 }
 
+impl CertifiedRound {
+    /// Returns what a carrier needs: the same round with [`Manifest::get_terms`].
+    pub fn get_terms(&self) -> Self {
+        Self {
+            manifest: Arc::new(self.manifest.get_terms()),
+            keys: self.keys.clone(),
+        }
+    }
+}
+
 /// Why a [`CertifiedRound`] is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RoundError {
@@ -105,7 +115,11 @@ impl VerifiedRound {
         let encryption_key =
             EncryptionKey::new(manifest.get_layout()?, &keys.statement.encryption_keys)
                 .map_err(|error| RoundError::Keys(error.to_string()))?;
-        let carrier_keys = manifest.carriers.iter().map(|carrier| carrier.public_key);
+        let carrier_keys = manifest
+            .carriers
+            .listed()
+            .iter()
+            .map(|carrier| carrier.public_key);
         Ok(Self {
             committee: committee.clone(),
             digest: keys.statement.get_digest(committee),
@@ -157,7 +171,8 @@ impl VerifiedRound {
         self.encryption_key.layout()
     }
 
-    /// Returns the roster position of the carrier with `key`.
+    /// Returns the roster position of the carrier with `key`. A round whose roster is omitted
+    /// has none: check a [`RosterEntry`](crate::RosterEntry) instead.
     pub fn find_carrier(&self, key: &PublicKey) -> Option<CarrierIndex> {
         self.carrier_indices.get(key).copied()
     }

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::archive::{ArchivedSubmission, Entry, MAGIC};
+use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
 use tally_protocol::{Certificate, CertifiedRound, Checkpoint, Claim, PublishedResult};
 
 use crate::{BatchId, BatchSource};
@@ -40,7 +40,10 @@ impl ArchivePlan {
         source: &dyn BatchSource,
         output: &mut dyn Write,
     ) -> io::Result<()> {
-        output.write_all(&MAGIC)?;
+        let format = self.round.as_ref().map(|round| round.manifest.format);
+        output.write_all(&get_magic(
+            format.unwrap_or(tally_protocol::Format::CURRENT),
+        ))?;
         let mut writer = EntryWriter { source, output };
         writer.write_entry(self.round.clone().map(Entry::Round))?;
         writer.write_records(&self.records)?;

@@ -64,6 +64,7 @@ pub fn read_lanes(
                 min_price,
                 price_step,
                 demand,
+                ..Lane::default()
             };
             errors.record(check_max_price(row, &lane, step_count, separator));
             lanes.push(lane);
@@ -119,6 +120,7 @@ mod tests {
             min_price: Price(1_850_100_000),
             price_step: Price(2_500_000),
             demand: 3,
+            ..Lane::default()
         };
         assert_eq!(read_lanes(text.as_bytes(), 256, None), Ok(vec![expected]));
     }

@@ -13,6 +13,7 @@ fn create_manifest(lane_ids: &[&str]) -> Manifest {
         min_price: Price(1_000_000_000),
         price_step: Price(10_000_000),
         demand: 2,
+        ..Lane::default()
     };
     Manifest {
         title: "Week 12".to_owned(),
@@ -23,7 +24,7 @@ fn create_manifest(lane_ids: &[&str]) -> Manifest {
         step_count: 256,
         steps_per_element: 4,
         lanes: lane_ids.iter().map(create_lane).collect(),
-        carriers: Vec::new(),
+        ..Manifest::default()
     }
 }
 

@@ -90,6 +90,7 @@ pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Times
         min_price: Price(100_000),
         price_step: Price(1_000),
         demand: 2 + index % 3,
+        ..Lane::default()
     });
     let carriers = (0..plan.carrier_count).map(|index| Carrier {
         id: format!("C{index}"),
@@ -105,5 +106,6 @@ pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Times
         steps_per_element: 3,
         lanes: lanes.collect(),
         carriers: carriers.collect(),
+        ..Manifest::default()
     }
 }

@@ -57,7 +57,10 @@ def verify_published_result(round_: VerifiedRound, result: PublishedResult) -> N
     require(summary.round == round_.id, f"round is {summary.round}, expected {round_.id}")
     closed_set = hash_closed_set(round_.digest, [lane.bids for lane in result.lanes])
     require(summary.closed_set == closed_set, "the certificate is for another closed set")
-    require(summary.lanes == hash_lane_results(result.lanes), "the certificate is for other lanes")
+    require(
+        summary.lanes == hash_lane_results(round_.manifest, result.lanes),
+        "the certificate is for other lanes",
+    )
 
 
 def _check_lane_sets(round_: VerifiedRound, sets: list[LaneSet], results: list[LaneResult]) -> None:

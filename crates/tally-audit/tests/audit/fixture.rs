@@ -74,6 +74,7 @@ fn create_manifest(lane_count: usize) -> Manifest {
         min_price: Price(1_000_000_000),
         price_step: Price(12_500_000),
         demand: 2,
+        ..Lane::default()
     };
     let create_carrier = |index| Carrier {
         id: format!("C{index}"),
@@ -89,6 +90,7 @@ fn create_manifest(lane_count: usize) -> Manifest {
         steps_per_element: 3,
         lanes: (0..lane_count).map(create_lane).collect(),
         carriers: (0..6).map(create_carrier).collect(),
+        ..Manifest::default()
     }
 }
 

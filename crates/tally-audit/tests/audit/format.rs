@@ -69,8 +69,8 @@ fn entry_after_the_checkpoint_fails() {
 #[test]
 fn other_files_are_refused_with_the_cause() {
     for (bytes, expected) in [
-        (&b""[..], "not a version 1 tally archive"),
-        (b"TALLYAR\x02", "not a version 1 tally archive"),
+        (&b""[..], "not a tally archive"),
+        (b"TALLYAR\x03", "has version 3; this build reads 1 to 2"),
         (b"TALLYAR\x01", "expected a record, found the end"),
         (b"TALLYAR\x01\xff\xff\xff\xff", "the limit is"),
         (b"TALLYAR\x01\x01\x00\x00\x00\x09", "invalid encoding"),

@@ -49,6 +49,7 @@ fn share_for_a_thin_lane_names_the_node() {
     let mut fixture = Fixture::complete_round();
     let digest = fixture.get_result().certificate.statement.closed_set;
     let context = ClosedSet {
+        format: tally_protocol::Format::CURRENT,
         digest,
         lanes: Vec::new(),
         chunks: Vec::new(),

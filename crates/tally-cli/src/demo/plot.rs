@@ -89,6 +89,7 @@ mod tests {
             min_price: Price(100_000_000),
             price_step: Price(1_000_000),
             demand: 21,
+            ..Lane::default()
         };
         let result = LaneResult {
             bids: LaneSet {

@@ -112,7 +112,8 @@ fn build_manifest(arguments: &Arguments) -> anyhow::Result<(Manifest, usize)> {
         step_count,
         steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
         lanes,
-        carriers,
+        carriers: tally_protocol::Roster::Complete(carriers),
+        ..Manifest::default()
     };
     manifest.validate()?;
     Ok((manifest, roster_size - carrier_count))

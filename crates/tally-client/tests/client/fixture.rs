@@ -67,6 +67,7 @@ pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
         min_price: Price(1_000),
         price_step: Price(10),
         demand: 2,
+        ..Lane::default()
     };
     let manifest = Manifest {
         title: "Test".to_owned(),
@@ -77,10 +78,11 @@ pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
         step_count: 256,
         steps_per_element: 4,
         lanes: (0..3).map(create_lane).collect(),
-        carriers: vec![Carrier {
+        carriers: tally_protocol::Roster::Complete(vec![Carrier {
             id: "C".to_owned(),
             public_key: get_carrier_key().public_key(),
-        }],
+        }]),
+        ..Manifest::default()
     };
     let mut rng = create_rng();
     let keys = RoundKeys {

@@ -64,6 +64,7 @@ fn create_manifest() -> Manifest {
         min_price: Price(0),
         price_step: Price(1),
         demand: 2,
+        ..Lane::default()
     };
     Manifest {
         title: String::new(),
@@ -74,7 +75,7 @@ fn create_manifest() -> Manifest {
         step_count: 3,
         steps_per_element: 3,
         lanes: vec![create_lane("open"), create_lane("thin")],
-        carriers: Vec::new(),
+        ..Manifest::default()
     }
 }
 

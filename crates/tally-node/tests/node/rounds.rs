@@ -60,6 +60,7 @@ async fn open_round_with_bids(
         min_price: Price(100),
         price_step: Price(10),
         demand: 2,
+        ..Lane::default()
     };
     let create_carrier = |number| Carrier {
         id: format!("C{number}"),
@@ -75,6 +76,7 @@ async fn open_round_with_bids(
         steps_per_element: 2,
         lanes: vec![lane],
         carriers: CARRIERS.map(create_carrier).collect(),
+        ..Manifest::default()
     };
     propose_motion(client, Motion::Open(Arc::new(manifest))).await;
     let round = client.wait_for_round(RoundId(1), TIMEOUT).await.unwrap();

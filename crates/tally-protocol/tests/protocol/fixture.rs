@@ -45,6 +45,8 @@ pub fn create_manifest(lane_count: usize) -> Manifest {
         min_price: Price(1_000_000_000),
         price_step: Price(12_500_000),
         demand: 2,
+        currency: "CHF".to_owned(),
+        details: vec!["Reefer".to_owned()],
     };
     let create_carrier = |index| Carrier {
         id: format!("C{index}"),
@@ -55,11 +57,21 @@ pub fn create_manifest(lane_count: usize) -> Manifest {
         close_time: Timestamp(1_800_000_000_000),
         grace_ms: 2_000,
         claim_period_ms: 60_000,
+        outage_hold_ms: 600_000,
+        detail_names: vec!["Equipment".to_owned()],
         min_bids: 3,
         step_count: 4,
         steps_per_element: 2,
         lanes: (0..lane_count).map(create_lane).collect(),
         carriers: (0..4).map(create_carrier).collect(),
+        ..Manifest::default()
+    }
+}
+
+pub fn get_carrier_mut(manifest: &mut Manifest, index: usize) -> &mut Carrier {
+    match &mut manifest.carriers {
+        Roster::Complete(carriers) => &mut carriers[index],
+        Roster::Omitted { .. } => panic!("the roster is omitted"),
     }
 }
 

@@ -18,7 +18,7 @@ fn invalid_manifests_are_refused_with_the_cause() {
         "50001 lanes",
     );
     assert_error(
-        validate_changed(|terms| terms.carriers.clear()),
+        validate_changed(|terms| terms.carriers = Roster::default()),
         "0 carriers",
     );
     assert_error(
@@ -62,15 +62,64 @@ fn invalid_manifests_are_refused_with_the_cause() {
         "too large",
     );
     assert_error(
-        validate_changed(|terms| terms.carriers[1].id = "C0".into()),
+        validate_changed(|terms| get_carrier_mut(terms, 1).id = "C0".into()),
         "\"C0\" appears twice",
     );
     let repeat_key =
-        |terms: &mut Manifest| terms.carriers[1].public_key = terms.carriers[0].public_key;
+        |terms: &mut Manifest| get_carrier_mut(terms, 1).public_key = terms.carriers[0].public_key;
     assert_error(
         validate_changed(repeat_key),
         "\"C1\" has the key of another",
     );
+}
+
+#[test]
+fn details_must_match_their_names() {
+    assert_error(
+        validate_changed(|terms| terms.lanes[1].details.clear()),
+        "lane \"L1\" has 0 details; expected 1",
+    );
+    assert_error(
+        validate_changed(|terms| terms.lanes[1].details[0].push('\t')),
+        "control character",
+    );
+    assert_error(
+        validate_changed(|terms| terms.detail_names.push("Equipment".into())),
+        "\"Equipment\" appears twice",
+    );
+}
+
+#[test]
+fn terms_verify_like_the_round_but_cannot_be_proposed() {
+    let round = create_round(2);
+    let terms = VerifiedRound::new(round.committee(), round.certified().get_terms()).unwrap();
+    assert_eq!(
+        (terms.digest(), terms.layout()),
+        (round.digest(), round.layout())
+    );
+    assert!(terms.manifest().carriers.listed().is_empty());
+    assert_error(terms.manifest().validate(), "roster is omitted");
+}
+
+#[test]
+fn roster_entry_proves_its_carrier_and_index() {
+    let manifest = create_manifest(1);
+    let (tree, roster) = (
+        manifest.carriers.build_tree(),
+        manifest.get_terms().carriers,
+    );
+    for (index, carrier) in (0..).zip(manifest.carriers.listed()) {
+        let entry = RosterEntry {
+            index: CarrierIndex(index),
+            carrier: carrier.clone(),
+            path: tree.get_path(index),
+        };
+        assert!(roster.contains_entry(&entry));
+        let (mut moved, mut renamed) = (entry.clone(), entry);
+        moved.index.0 ^= 1;
+        renamed.carrier.id.push('x');
+        assert!(!roster.contains_entry(&moved) && !roster.contains_entry(&renamed));
+    }
 }
 
 #[test]

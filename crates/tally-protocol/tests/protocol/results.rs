@@ -142,3 +142,33 @@ proptest! {
         prop_assert_eq!(carriers, (0..claim_count).map(CarrierIndex).collect::<Vec<_>>());
     }
 }
+
+#[test]
+fn overview_and_curves_verify_without_the_other_curves() {
+    let round = create_round(4);
+    let result = create_result(&round);
+    let overview = result.get_overview();
+    assert_eq!(overview.verify(&round), Ok(()));
+    let rows = overview.summaries.lanes.iter();
+    assert_eq!(
+        Vec::from_iter(rows.map(|lane| (lane.status(), lane.supply, lane.cheaper_supply))),
+        [
+            (LaneStatus::Cleared, Some(3), 1),
+            (LaneStatus::Uncleared, Some(1), 0),
+            (LaneStatus::Withheld, None, 0),
+            (LaneStatus::NoBids, None, 0),
+        ]
+    );
+    let mut forged = overview.clone();
+    forged.summaries.lanes[0].clearing_step = Some(1);
+    assert_error(forged.verify(&round), "lane results");
+
+    let mut curve = LaneCurve {
+        lane: LaneIndex(1),
+        result: result.lanes[1].clone(),
+        path: build_curve_tree(&result.lanes).get_path(1),
+    };
+    assert_eq!(overview.verify_curve(&curve), Ok(()));
+    curve.result.supply[0] += 1;
+    assert_error(overview.verify_curve(&curve), "curves");
+}

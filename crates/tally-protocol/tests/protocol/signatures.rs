@@ -125,7 +125,7 @@ fn all_196_small_order_combinations_verify() {
 fn small_order_keys_are_refused_in_rosters_and_committees() {
     for key in list_small_order_encodings().into_iter().map(PublicKey) {
         let mut manifest = create_manifest(1);
-        manifest.carriers[1].public_key = key;
+        get_carrier_mut(&mut manifest, 1).public_key = key;
         assert_error(manifest.validate(), "key of carrier \"C1\" is invalid");
         let mut file = create_committee_file(4, 3);
         assert_error(

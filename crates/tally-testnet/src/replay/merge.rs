@@ -37,7 +37,7 @@ pub fn merge_runs(
     runs.try_for_each(|run| add_run(&mut merged, run))?;
     merged.record.shard = Shard::WHOLE;
     let manifest = merged.round.manifest();
-    let roster = manifest.carriers.iter().map(|carrier| &carrier.id);
+    let roster = manifest.carriers.listed().iter().map(|carrier| &carrier.id);
     ensure!(
         manifest.lanes == workload.lanes
             && roster

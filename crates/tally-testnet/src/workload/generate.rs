@@ -171,6 +171,7 @@ impl<'a> Generator<'a> {
                 min_price: Price(step_cents * 20 * rng.random_range(6..14) * CENT),
                 price_step: Price(step_cents * CENT),
                 demand: 1,
+                ..Lane::default()
             };
             (
                 lane,

@@ -160,6 +160,7 @@ impl Workload {
                 min_price,
                 price_step,
                 demand,
+                ..Lane::default()
             });
             Ok(())
         })?;

@@ -1,17 +1,25 @@
 //! The terms of a round: lanes, roster, times and parameters.
 
+mod format;
+mod roster;
+
 use std::collections::HashSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use tally_crypto::PointBytes;
 use tally_crypto::bid::BidLayout;
 
+pub use self::format::Format;
+pub use self::roster::{Carrier, Roster, RosterEntry};
 use crate::encoding::hash;
-use crate::{CarrierIndex, Digest, LaneIndex, Price, PublicKey, Timestamp};
+use crate::{CarrierIndex, Digest, LaneIndex, Price, Timestamp};
 
 /// A lane with its price grid and demand.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct Lane {
     /// The exchange's identifier, unique in the round.
     pub id: String,
@@ -25,6 +33,10 @@ pub struct Lane {
     pub price_step: Price,
     /// The number of carriers needed.
     pub demand: u32,
+    /// The currency of the prices, or empty if the exchange named none.
+    pub currency: String,
+    /// One text per element of [`Manifest::detail_names`].
+    pub details: Vec<String>,
 }
 
 impl Lane {
@@ -47,24 +59,41 @@ impl Lane {
     }
 }
 
-/// A carrier on the roster.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-pub struct Carrier {
-    /// The exchange's identifier, unique in the round.
-    pub id: String,
-    /// The key that signs the carrier's submissions.
-    pub public_key: PublicKey,
+/// Which of the carriers that say yes at the clearing price are awarded a lane.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum AwardRule {
+    /// A public draw among all of them.
+    #[default]
+    Draw,
+    /// Those that bid below the clearing price, then a public draw among the rest.
+    CheapestFirst,
 }
 
 /// The terms of a round, as the exchange proposes them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The format version of the round.
+    pub format: Format,
     /// A name for display.
     pub title: String,
     /// When entry nodes stop admitting bids, unless the round is extended.
     pub close_time: Timestamp,
     /// The allowance for transit and clock skew between nodes at a deadline.
     pub grace_ms: u32,
+    /// How long an outage at the close holds the result, so that the exchange can extend or cancel.
+    pub outage_hold_ms: u64,
     /// How long after the result carriers can claim awards.
     pub claim_period_ms: u64,
     /// A lane with fewer bids is never decrypted.
@@ -73,10 +102,38 @@ pub struct Manifest {
     pub step_count: u16,
     /// The number of steps packed into one ciphertext element.
     pub steps_per_element: u8,
+    /// How the winners of a lane are chosen.
+    pub award_rule: AwardRule,
+    /// The exchange's key for this round, to which carriers encrypt their declarations.
+    pub award_key: PointBytes,
+    /// The names of the lanes' further columns, such as equipment and miles.
+    pub detail_names: Vec<String>,
     /// The lanes.
     pub lanes: Vec<Lane>,
     /// The roster.
-    pub carriers: Vec<Carrier>,
+    pub carriers: Roster,
+}
+
+impl Default for Manifest {
+    /// Returns the usual parameters, with no title, times, lanes or carriers.
+    fn default() -> Self {
+        Self {
+            format: Format::CURRENT,
+            title: String::new(),
+            close_time: Timestamp(0),
+            grace_ms: Self::DEFAULT_GRACE_MS,
+            outage_hold_ms: 0,
+            claim_period_ms: 0,
+            min_bids: Self::DEFAULT_MIN_BIDS,
+            step_count: Self::DEFAULT_STEP_COUNT,
+            steps_per_element: 1,
+            award_rule: AwardRule::default(),
+            award_key: PointBytes::default(),
+            detail_names: Vec::new(),
+            lanes: Vec::new(),
+            carriers: Roster::default(),
+        }
+    }
 }
 
 /// Why a manifest is invalid.
@@ -105,6 +162,8 @@ impl Manifest {
     pub const MAX_LANES: usize = 50_000;
     /// The largest roster.
     pub const MAX_CARRIERS: usize = 500_000;
+    /// The largest number of `detail_names`.
+    pub const MAX_DETAILS: usize = 32;
     /// The longest identifier, location or title, in bytes.
     pub const MAX_TEXT_LENGTH: usize = 200;
 
@@ -129,6 +188,20 @@ impl Manifest {
         validate_text("title", &self.title)?;
         self.get_layout()?;
 
+        let (detail_count, max_details) = (self.detail_names.len(), Self::MAX_DETAILS);
+        require!(
+            detail_count <= max_details,
+            "it has {detail_count} detail columns; the limit is {max_details}"
+        );
+        let mut detail_names = HashSet::new();
+        for name in &self.detail_names {
+            require!(!name.is_empty(), "a detail column has an empty name");
+            validate_text("detail column", name)?;
+            require!(
+                detail_names.insert(name),
+                "detail column {name:?} appears twice"
+            );
+        }
         let mut lane_ids = HashSet::with_capacity(lane_count);
         for lane in &self.lanes {
             let id = &lane.id;
@@ -136,6 +209,15 @@ impl Manifest {
             validate_text("lane id", id)?;
             validate_text("origin", &lane.origin)?;
             validate_text("destination", &lane.destination)?;
+            validate_text("currency", &lane.currency)?;
+            require!(
+                lane.details.len() == detail_count,
+                "lane {id:?} has {} details; expected {detail_count}",
+                lane.details.len()
+            );
+            for (name, detail) in self.detail_names.iter().zip(&lane.details) {
+                validate_text(name, detail)?;
+            }
             require!(lane_ids.insert(id), "lane {id:?} appears twice");
             require!(lane.price_step.0 > 0, "price_step of lane {id:?} is 0");
             require!(lane.demand > 0, "demand of lane {id:?} is 0");
@@ -144,9 +226,11 @@ impl Manifest {
                 "the highest price of lane {id:?} is too large"
             );
         }
+        let carriers = self.carriers.listed();
+        require!(!carriers.is_empty(), "its roster is omitted");
         let mut carrier_ids = HashSet::with_capacity(carrier_count);
         let mut keys = HashSet::with_capacity(carrier_count);
-        for Carrier { id, public_key } in &self.carriers {
+        for Carrier { id, public_key } in carriers {
             require!(!id.is_empty(), "a carrier has an empty id");
             validate_text("carrier id", id)?;
             require!(carrier_ids.insert(id), "carrier {id:?} appears twice");
@@ -171,7 +255,24 @@ impl Manifest {
 
     /// Returns the hash that the round's keys are bound to.
     pub fn get_digest(&self) -> Digest {
-        hash("tally v1 manifest", self)
+        match self.format {
+            Format::V1 => hash("tally v1 manifest", self),
+            Format::V2 => hash("tally v2 manifest", &self.get_terms()),
+        }
+    }
+
+    /// Returns the smallest manifest with the same digest: from version 2 on, without the roster.
+    pub fn get_terms(&self) -> Self {
+        Self {
+            title: self.title.clone(),
+            detail_names: self.detail_names.clone(),
+            lanes: self.lanes.clone(),
+            carriers: match self.format {
+                Format::V1 => self.carriers.clone(),
+                Format::V2 => self.carriers.to_omitted(),
+            },
+            ..*self
+        }
     }
 
     /// `grace_ms` as a duration.
@@ -184,9 +285,9 @@ impl Manifest {
         self.lanes.get(index.0 as usize)
     }
 
-    /// Returns the carrier at `index`.
+    /// Returns the carrier at `index`, unless the roster is omitted.
     pub fn get_carrier(&self, index: CarrierIndex) -> Option<&Carrier> {
-        self.carriers.get(index.0 as usize)
+        self.carriers.listed().get(index.0 as usize)
     }
 }
 

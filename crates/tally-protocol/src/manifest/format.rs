@@ -1,0 +1,149 @@
+//! The encodings of a manifest (protocol.md 5.1 and 12).
+//!
+//! A manifest's version selects the rules of its whole round. Signatures cover the encoding, so a
+//! manifest is always written in the version in which it was read.
+
+use std::io::{self, Read};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use super::{Carrier, Lane, Manifest, Roster};
+use crate::{Price, Timestamp};
+
+/// The format version of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Format {
+    /// Rounds of release 0.1.0. They can be read and audited, but not proposed.
+    V1 = 1,
+    /// Rounds with lane details, a roster commitment, an outage hold and private awards.
+    V2 = 2,
+}
+
+impl Format {
+    /// The version of new rounds and of the peer protocol.
+    pub const CURRENT: Self = Self::V2;
+}
+
+/// Starts a version 2 manifest. In version 1 these bytes are the title's length, at most 200.
+const VERSION_2_PREFIX: [u8; 4] = *b"TLM\x02";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct LaneV1 {
+    id: String,
+    origin: String,
+    destination: String,
+    min_price: Price,
+    price_step: Price,
+    demand: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct ManifestV1 {
+    title: String,
+    close_time: Timestamp,
+    grace_ms: u32,
+    claim_period_ms: u64,
+    min_bids: u32,
+    step_count: u16,
+    steps_per_element: u8,
+    lanes: Vec<LaneV1>,
+    carriers: Vec<Carrier>,
+}
+
+impl From<ManifestV1> for Manifest {
+    fn from(manifest: ManifestV1) -> Self {
+        let lanes = manifest.lanes.into_iter().map(|lane| Lane {
+            id: lane.id,
+            origin: lane.origin,
+            destination: lane.destination,
+            min_price: lane.min_price,
+            price_step: lane.price_step,
+            demand: lane.demand,
+            ..Lane::default()
+        });
+        Self {
+            format: Format::V1,
+            title: manifest.title,
+            close_time: manifest.close_time,
+            grace_ms: manifest.grace_ms,
+            claim_period_ms: manifest.claim_period_ms,
+            min_bids: manifest.min_bids,
+            step_count: manifest.step_count,
+            steps_per_element: manifest.steps_per_element,
+            lanes: lanes.collect(),
+            carriers: Roster::Complete(manifest.carriers),
+            ..Self::default()
+        }
+    }
+}
+
+impl From<&Manifest> for ManifestV1 {
+    fn from(manifest: &Manifest) -> Self {
+        let lanes = manifest.lanes.iter().cloned().map(|lane| LaneV1 {
+            id: lane.id,
+            origin: lane.origin,
+            destination: lane.destination,
+            min_price: lane.min_price,
+            price_step: lane.price_step,
+            demand: lane.demand,
+        });
+        Self {
+            title: manifest.title.clone(),
+            close_time: manifest.close_time,
+            grace_ms: manifest.grace_ms,
+            claim_period_ms: manifest.claim_period_ms,
+            min_bids: manifest.min_bids,
+            step_count: manifest.step_count,
+            steps_per_element: manifest.steps_per_element,
+            lanes: lanes.collect(),
+            carriers: manifest.carriers.listed().to_vec(),
+        }
+    }
+}
+
+/// Implements both directions from one list of the version 2 fields, in their order on the wire.
+macro_rules! implement_encoding {
+    ($($field:ident),+) => {
+        impl BorshSerialize for Manifest {
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                if self.format == Format::V1 {
+                    return ManifestV1::from(self).serialize(writer);
+                }
+                writer.write_all(&VERSION_2_PREFIX)?;
+                $(BorshSerialize::serialize(&self.$field, writer)?;)+
+                Ok(())
+            }
+        }
+
+        impl BorshDeserialize for Manifest {
+            fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+                let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+                if prefix != VERSION_2_PREFIX {
+                    let mut reader = prefix.as_slice().chain(reader);
+                    return ManifestV1::deserialize_reader(&mut reader).map(Self::from);
+                }
+                Ok(Self {
+                    format: Format::V2,
+                    $($field: BorshDeserialize::deserialize_reader(reader)?,)+
+                })
+            }
+        }
+    };
+}
+
+implement_encoding!(
+    title,
+    close_time,
+    grace_ms,
+    outage_hold_ms,
+    claim_period_ms,
+    min_bids,
+    step_count,
+    steps_per_element,
+    award_rule,
+    award_key,
+    detail_names,
+    lanes,
+    carriers
+);
