@@ -92,6 +92,14 @@ export class Committee {
     await Promise.all(this.nodes.map((node) => this.startNode(node)));
   }
 
+  /** Enrols five carriers, the first in the directory `carrier`, and creates a round. */
+  async openRound(laneSheet: string, options = "--close +1h"): Promise<void> {
+    const ids = ["carrier", "B", "C", "D", "E"];
+    await Promise.all(ids.map((id) => this.run(`carrier init ${id} --directory ${id}`)));
+    await this.run("exchange roster enrol", ...ids.map((id) => `${id}/enrolment.toml`));
+    await this.run(`exchange create ${options} --lanes`, this.writeFile("lanes.csv", laneSheet));
+  }
+
   /** Returns the output of `tally page`. */
   pinPage(name: string): Promise<string> {
     return this.run(`page --output ${name} --template`, TEMPLATE);

@@ -305,13 +305,6 @@ testWhileBidding(
     await waitForBid(carrier, "NYC-BOS", "Refused: duplicate");
     await waitForBid(carrier, "NYC-BOS", "the first one counts and is final");
     await checkLayout(carrier, "bids");
-
-    const otherBook = committee.readFile(
-      `laptop/rounds/${(await downloadFile(carrier, "Download saved bids")).name}`,
-    );
-    await uploadFile(carrier, "Load saved bids", "other.bids", otherBook);
-    await waitForText(carrier, "the file lacks what this browser has sent");
-    await waitForFigure(carrier, "Accepted", "7");
   },
 );
 

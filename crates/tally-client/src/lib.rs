@@ -23,7 +23,7 @@ mod prepare;
 mod request;
 mod verdict;
 
-pub use book::{BidBook, BidPlan, BookError, ClaimPreview, SavedItem, SavedLane};
+pub use book::{BidBook, BidPlan, BookError, ClaimPreview, MergeReport, SavedItem, SavedLane};
 pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report};
 pub use document::{
     DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_result, decode_round,

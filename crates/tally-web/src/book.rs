@@ -1,11 +1,11 @@
 //! The carrier's saved bids and claims of one round.
 
 use serde::Deserialize;
-use tally_client::{BidBook, BidPlan, BookError, SavedItem, SavedLane};
+use tally_client::{BidBook, SavedItem, SavedLane};
 use tally_protocol::api::{ItemStatus, encode_base64};
 use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{Item, ItemKind, LaneIndex, Price, PublicKey};
-use tally_sheets::{Format, Offer, ReceiptRow, write_receipts};
+use tally_sheets::{Format, ReceiptRow, write_receipts};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -23,8 +23,6 @@ const ITEMS_PER_JOB: usize = 8;
 /// From this many bids on, each of 8 workers encrypts enough to repay its own fixed-base tables
 /// (journal/browser-page.md).
 const TABLE_THRESHOLD: usize = 160;
-
-const KINDS: [ItemKind; 2] = [ItemKind::Bid, ItemKind::Claim];
 
 define_views! {
     /// Why an item is refused.
@@ -49,6 +47,13 @@ define_views! {
         /// Whether the carrier has won, once the awards are drawn.
         #[serde(skip_serializing_if = "Option::is_none")]
         is_awarded: Option<bool>,
+    }
+
+    /// The outcome of loading a file of saved bids.
+    pub struct MergeView {
+        sentences: Vec<String>,
+        /// Whether the file has a bid that may still count and was not taken.
+        has_conflict: bool,
     }
 
     /// A lane with a saved bid.
@@ -96,6 +101,11 @@ fn describe_item(item: &SavedItem) -> ItemView {
     }
 }
 
+fn convert_offers(offers: Vec<Ts<OfferView>>) -> Result<Vec<(LaneIndex, Option<u16>)>, JsError> {
+    let offers = offers.into_iter().map(|offer| offer.to_rust());
+    offers.map(|offer| Ok(offer?.get_choice())).collect()
+}
+
 fn split_jobs<T: Clone>(inputs: &[T], create_job: impl Fn(Vec<T>) -> Job) -> Vec<JsValue> {
     let jobs = inputs
         .chunks(ITEMS_PER_JOB)
@@ -122,40 +132,14 @@ impl Book {
         }
     }
 
-    /// Replaces the content with that of a saved book, after verifying each of its verdicts. The
-    /// saved book must have every item that this one has sent, so that no secret is lost.
-    pub fn restore(&mut self, round: &Round, bytes: &[u8]) -> Result<(), JsError> {
-        let restored = BidBook::from_bytes(&round.verified, &self.carrier, bytes)?;
-        let fail = |lane, message: &dyn std::fmt::Display| {
-            Err(JsError::new(&format!(
-                "lane {:?}: {message}",
-                round.get_lane(lane)?.id
-            )))
+    /// See [`BidBook::merge`].
+    pub fn merge(&mut self, round: &Round, bytes: &[u8]) -> Result<Ts<MergeView>, JsError> {
+        let report = self.book.merge(&round.verified, bytes)?;
+        let view = MergeView {
+            sentences: report.describe(&round.verified),
+            has_conflict: !(report.undecided.is_empty() && report.kept_unsent.is_empty()),
         };
-        for kind in KINDS {
-            for &lane in restored.lanes().keys() {
-                if let Err(error) = restored.verify_verdict(&round.verified, kind, lane) {
-                    return fail(lane, &error);
-                }
-            }
-            for &lane in self.book.lanes().keys() {
-                let get_sent_id = |book: &BidBook| {
-                    book.lanes()
-                        .get(&lane)?
-                        .get_item(kind)
-                        .filter(|item| item.is_sent())?;
-                    book.get_item_id(&round.verified, kind, lane)
-                };
-                if get_sent_id(&self.book).is_some_and(|id| get_sent_id(&restored) != Some(id)) {
-                    return fail(
-                        lane,
-                        &"the file lacks what this browser has sent, so it is not restored",
-                    );
-                }
-            }
-        }
-        self.book = restored;
-        Ok(())
+        Ok(view.into_ts()?)
     }
 
     /// Returns the bytes to save. They reveal the prices.
@@ -202,11 +186,7 @@ impl Book {
             Some(SavedLaneView {
                 lane: lane.0,
                 price: saved.step().map(|step| terms.get_price(step)),
-                // No grid has this step, so the plan is a conflict exactly if the bid is final.
-                is_final: matches!(
-                    self.book.plan_bid(lane, Some(u16::MAX)),
-                    BidPlan::Conflict(_)
-                ),
+                is_final: saved.is_final(),
                 bid: describe_item(saved.bid()),
                 claim_option: preview.map(|preview| ClaimOption {
                     clearing_price: terms.get_price(preview.clearing_step),
@@ -228,15 +208,7 @@ impl Book {
         identity: &Identity,
         offers: Vec<Ts<OfferView>>,
     ) -> Result<Vec<JsValue>, JsError> {
-        let mut steps = Vec::new();
-        for offer in offers {
-            let Offer { lane, step, .. } = offer.to_rust()?.into();
-            match self.book.plan_bid(lane, step) {
-                BidPlan::Encrypt => steps.push((lane, step)),
-                BidPlan::Keep => {}
-                BidPlan::Conflict(_) => return Err(BookError::AlreadySent(lane).into()),
-            }
-        }
+        let steps = self.book.list_missing_bids(&convert_offers(offers)?)?;
         let should_build_tables = steps.len() >= TABLE_THRESHOLD;
         Ok(split_jobs(&steps, |steps| Job::EncryptBids {
             seed: *identity.0.as_seed(),
@@ -262,30 +234,41 @@ impl Book {
         }))
     }
 
-    /// Adds the bids or claims that a job has produced.
-    #[wasm_bindgen(js_name = addJobOutput)]
-    pub fn add_job_output(&mut self, output: &[u8]) -> Result<(), JsError> {
-        match decode(output)? {
-            JobOutput::Bids(bids) => bids
-                .into_iter()
-                .try_for_each(|bid| Ok(self.book.insert_bid(bid.decode()?)?)),
-            JobOutput::Claims(claims) => claims.into_iter().try_for_each(|(lane, bytes)| {
-                Ok(self.book.insert_claim(&Item {
-                    lane,
-                    bytes: bytes.into(),
-                })?)
-            }),
+    /// Adds the claims that a job has produced.
+    #[wasm_bindgen(js_name = addClaims)]
+    pub fn add_claims(&mut self, output: &[u8]) -> Result<(), JsError> {
+        let JobOutput::Claims(claims) = decode(output)? else {
+            return Err(JsError::new("the job's output has no claims"));
+        };
+        claims.into_iter().try_for_each(|(lane, bytes)| {
+            let bytes = bytes.into();
+            Ok(self.book.insert_claim(&Item { lane, bytes })?)
+        })
+    }
+
+    /// See [`BidBook::replace_unsent_bids`]. `outputs` are those of [`Self::create_bid_jobs`].
+    #[wasm_bindgen(js_name = replaceUnsentBids)]
+    pub fn replace_unsent_bids(
+        &mut self,
+        offers: Vec<Ts<OfferView>>,
+        outputs: Vec<js_sys::Uint8Array>,
+    ) -> Result<(), JsError> {
+        let mut bids = Vec::new();
+        for output in outputs {
+            let JobOutput::Bids(encoded_bids) = decode(&output.to_vec())? else {
+                return Err(JsError::new("the job's output has no bids"));
+            };
+            for bid in encoded_bids {
+                bids.push(bid.decode()?);
+            }
         }
+        self.book
+            .replace_unsent_bids(&convert_offers(offers)?, bids)?;
+        Ok(())
     }
 
-    /// Removes the bids that were never sent.
-    #[wasm_bindgen(js_name = removeUnsentBids)]
-    pub fn remove_unsent_bids(&mut self) {
-        self.book.remove_unsent_bids(|_| false);
-    }
-
-    /// Marks the items without a verdict as sent, and returns their deliveries.
-    /// **Save the book before polling them.**
+    /// Returns the deliveries of the sent items without a verdict. With `should_send_unsent`, it
+    /// first marks the unsent items as sent. **Save the book before polling the deliveries.**
     #[wasm_bindgen(js_name = releaseDeliveries)]
     pub fn release_deliveries(
         &mut self,
@@ -293,12 +276,15 @@ impl Book {
         round: &Round,
         identity: &Identity,
         kind: Ts<Kind>,
+        should_send_unsent: bool,
         now_ms: f64,
     ) -> Result<Vec<Delivery>, JsError> {
         let kind = convert_kind(kind)?;
-        let submissions = self
-            .book
-            .release_submissions(&round.verified, &identity.0, kind)?;
+        let sign = match should_send_unsent {
+            true => BidBook::release_submissions,
+            false => BidBook::resume_submissions,
+        };
+        let submissions = sign(&mut self.book, &round.verified, &identity.0, kind)?;
         Ok(submissions
             .into_iter()
             .map(|submission| Delivery::new(network, submission, now_ms))

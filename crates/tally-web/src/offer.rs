@@ -43,13 +43,10 @@ pub struct OfferView {
     step: Option<u16>,
 }
 
-impl From<OfferView> for Offer {
-    fn from(view: OfferView) -> Self {
-        Self {
-            lane: LaneIndex(view.lane),
-            price: view.entered_price,
-            step: view.step,
-        }
+impl OfferView {
+    /// Returns the lane and the step.
+    pub(crate) fn get_choice(&self) -> (LaneIndex, Option<u16>) {
+        (LaneIndex(self.lane), self.step)
     }
 }
 

@@ -34,38 +34,32 @@ export function createProgressCard(session: Session): HTMLElement {
   const card = createElement("section", { className: "card" }, label, bar, errors);
   const guard = createChangeGuard();
   session.subscribe(() => {
-    const { task, deliveryCount, error } = session;
+    const { task, deliveryCount, error, mergeReport } = session;
     label.hidden = bar.hidden = !task && deliveryCount === 0;
-    card.hidden = bar.hidden && !error;
+    card.hidden = bar.hidden && !error && !mergeReport;
     const text = task
       ? `${task.label}…`
       : "Sending, and waiting for receipts. Keep this page open; after a reload it continues with the same bids.";
     if (task?.fraction === undefined) bar.removeAttribute("value");
     else bar.value = task.fraction;
-    guard([text, error], () => {
+    guard([text, error, mergeReport], () => {
       label.textContent = text;
-      setChildren(errors, error && createNotice("error", error));
+      setChildren(
+        errors,
+        error && createNotice("error", error),
+        mergeReport &&
+          createNotice(
+            mergeReport.hasConflict ? "warning" : "good",
+            mergeReport.sentences.join(" "),
+          ),
+      );
     });
   });
   return card;
 }
 
 function createNextSteps(session: Session, actions: Actions): Child[] {
-  const unsentCount = session.lanes.filter((saved) => isUnsent(saved.bid)).length;
-  const send = () => void session.sendSaved("bid");
-  if (unsentCount > 0) {
-    const buttons = [
-      actions.createButton(`Send ${formatCount(unsentCount, "bid")}`, send, "primary"),
-      actions.createButton("Discard unsent bids", () => void session.discardUnsentBids()),
-    ];
-    return [
-      createNotice(
-        "warning",
-        "Encrypted bids count only if you send them before the close.",
-        createRow(...buttons),
-      ),
-    ];
-  }
+  const send = () => void session.resendUndecided("bid");
   const isStalled =
     session.deliveryCount === 0 && session.lanes.some((saved) => isUndecided(saved.bid));
   return isStalled
@@ -140,13 +134,13 @@ export function createBidsCard(session: Session): HTMLElement {
 export function createRestoreCard(session: Session): HTMLElement {
   const actions = new Actions();
   const restore = async (bytes: Uint8Array) => {
-    await session.restoreBook(bytes);
+    await session.mergeBook(bytes);
     scrollTo({ top: 0 });
   };
   return createCard(
     "Bids made elsewhere",
     createHint(
-      "Did you bid in this round from another browser or with the tally command? Load those saved bids to see them and to claim awards here.",
+      "Did you bid in this round from another browser or with the tally command? Load those saved bids to add them to the ones here, and to claim their awards.",
     ),
     createRow(actions.createFileButton("Load saved bids", "", restore)),
     actions.errors,

@@ -36,7 +36,7 @@ export function createClaimsCard(session: Session, monitor: Monitor): HTMLElemen
     );
   const retryButton = createElement(
     "button",
-    { onclick: () => void session.sendSaved("claim") },
+    { onclick: () => void session.resendUndecided("claim") },
     "Ask again",
   );
   const updateButtons = () => {

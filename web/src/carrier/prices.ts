@@ -4,6 +4,7 @@ import type { LaneView, Notation, OfferView, SavedLaneView } from "tally-web";
 
 import type { JobRunner } from "../jobs";
 import { createExportButtons } from "../round/exports";
+import { Observable } from "../signal";
 import { Actions } from "../ui/actions";
 import {
   type Child,
@@ -23,12 +24,17 @@ import { LaneTable, renderLane } from "../ui/table";
 import { formatBidPrice } from "./items";
 import { type Session, isUnsent } from "./session";
 
-/** A price that has been entered, but not encrypted yet. */
+/** A price that has been entered, but not sent yet. */
 interface Entry {
   text: string;
   isTyped: boolean;
   offer?: OfferView;
   error?: string;
+}
+
+interface OfferRow {
+  lane: LaneView;
+  offer: OfferView;
 }
 
 const NOTATIONS: [Notation, string][] = [
@@ -53,10 +59,13 @@ function createErrorList(title: Child[], errors: string[]): HTMLElement {
   return createNotice("error", ...title, createElement("ul", { tabIndex: 0 }, ...items));
 }
 
-export class PricesCard {
+/** The entries include the bids that were encrypted for later, so a review shows all that is sent. */
+export class PricesCard extends Observable {
   readonly element: HTMLElement;
   readonly #entries = new Map<number, Entry>();
   #savedLanes = new Map<number, SavedLaneView>();
+  /** Whether a loaded file has added unsent bids since the last review. */
+  #hasUnreviewedBids = false;
   readonly #fileActions = new Actions();
   readonly #actions = new Actions();
   readonly #sheetReport = createElement("div", { role: "status" });
@@ -94,6 +103,7 @@ export class PricesCard {
     private readonly session: Session,
     jobs: JobRunner,
   ) {
+    super();
     const { round } = session;
     this.element = createCard(
       "Prices",
@@ -136,16 +146,52 @@ export class PricesCard {
           .join();
       if (session.task) return;
       guard([savedKey()], () => {
-        this.#savedLanes = new Map(session.lanes.map((saved) => [saved.lane, saved]));
-        for (const saved of session.lanes) if (saved.isFinal) this.#entries.delete(saved.lane);
+        this.#updateSavedLanes();
         this.#render();
       });
     });
   }
 
-  /** Whether a reload would lose typed or uploaded prices. */
-  get hasEntries(): boolean {
-    return this.#entries.size > 0;
+  /** Whether the entries differ from the encrypted bids, so that a reload would lose changes. */
+  get hasUnsavedChanges(): boolean {
+    const unsent = [...this.#savedLanes.values()].filter((saved) => isUnsent(saved.bid));
+    return unsent.length !== this.#entries.size || !unsent.every((saved) => this.#hasEntry(saved));
+  }
+
+  /** Returns the lanes with a price that has not been sent, whether encrypted or not. */
+  listUnsentLanes(): LaneView[] {
+    return this.session.round.lanes.filter(
+      ({ index }) => this.#entries.has(index) || isUnsent(this.#savedLanes.get(index)?.bid),
+    );
+  }
+
+  /** Sends the bids of the last review, or opens another if the prices have changed since. */
+  sendReviewedBids(): void {
+    if (this.hasUnsavedChanges || this.#hasUnreviewedBids) this.#openPreview();
+    else void this.#submitRows(this.#listRows(), true);
+  }
+
+  #hasEntry(saved: SavedLaneView): boolean {
+    const offer = this.#entries.get(saved.lane)?.offer;
+    return offer !== undefined && offer.roundedPrice === saved.price;
+  }
+
+  /** Applies the book's changes to the entries. A price that the user has edited takes precedence. */
+  #updateSavedLanes(): void {
+    const previous = this.#savedLanes;
+    this.#savedLanes = new Map(this.session.lanes.map((saved) => [saved.lane, saved]));
+    for (const saved of previous.values())
+      if (!this.#savedLanes.has(saved.lane) && this.#hasEntry(saved))
+        this.#entries.delete(saved.lane);
+    for (const { lane, isFinal, bid, price } of this.session.lanes) {
+      if (isFinal) this.#entries.delete(lane);
+      else if (isUnsent(bid) && !isUnsent(previous.get(lane)?.bid) && !this.#entries.has(lane)) {
+        const text = price ?? "decoy";
+        const offer = this.session.round.core.parseOffer(lane, text, "point");
+        this.#entries.set(lane, { text, isTyped: false, offer });
+        this.#hasUnreviewedBids ||= this.session.mergeReport !== undefined;
+      }
+    }
   }
 
   #render(): void {
@@ -161,7 +207,8 @@ export class PricesCard {
     const errorCount = this.#countErrors();
     if (errorCount === 0) this.#actions.errors.replaceChildren();
     this.#summary.textContent = `${formatCount(this.#entries.size, "price")} entered${errorCount ? `, ${formatCount(errorCount)} with an error` : ""}`;
-    this.#reviewButton.disabled = !this.hasEntries || this.session.task !== undefined;
+    this.#reviewButton.disabled = this.#entries.size === 0 || this.session.task !== undefined;
+    this.notify();
   }
 
   #setText(lane: number, text: string): void {
@@ -266,6 +313,26 @@ export class PricesCard {
     this.#updateSummary();
   }
 
+  #listRows(): OfferRow[] {
+    return this.session.round.lanes.flatMap((lane) => {
+      const offer = this.#entries.get(lane.index)?.offer;
+      return offer ? [{ lane, offer }] : [];
+    });
+  }
+
+  async #submitRows(rows: OfferRow[], shouldSend: boolean): Promise<void> {
+    scrollTo({ top: 0 });
+    this.element.inert = true;
+    const offers = rows.map((row) => row.offer);
+    if (await this.session.submitOffers(offers, shouldSend)) {
+      this.#hasUnreviewedBids = false;
+      this.#sheetReport.replaceChildren();
+      this.#table.selectFilter("");
+      this.#updateSummary();
+    }
+    this.element.inert = false;
+  }
+
   #openPreview(): void {
     const errorCount = this.#countErrors();
     if (errorCount > 0) {
@@ -274,12 +341,10 @@ export class PricesCard {
         `Correct or clear the ${formatCount(errorCount, "price")} with an error first.`,
       );
     }
-    const { session } = this;
-    const rows = session.round.lanes.flatMap((lane) => {
-      const offer = this.#entries.get(lane.index)?.offer;
-      return offer ? [{ lane, offer }] : [];
-    });
-    const table = new LaneTable<(typeof rows)[number]>({
+    const rows = this.#listRows();
+    if (rows.length === 0)
+      throw new Error("Every price has been cleared, so there is nothing to send.");
+    const table = new LaneTable<OfferRow>({
       label: "preview",
       getLane: (row) => row.lane,
       filters: { "Rounded up": (row) => isRoundedUp(row.offer) },
@@ -294,27 +359,12 @@ export class PricesCard {
       ],
     });
     table.setRows(rows);
-    const submit = async (shouldSend: boolean) => {
+    const submit = (shouldSend: boolean) => {
       dialog.close();
-      scrollTo({ top: 0 });
-      this.element.inert = true;
-      if (
-        await session.submitOffers(
-          rows.map((row) => row.offer),
-          shouldSend,
-        )
-      ) {
-        this.#entries.clear();
-        this.#sheetReport.replaceChildren();
-        this.#table.selectFilter("");
-        this.#updateSummary();
-      }
-      this.element.inert = false;
+      return this.#submitRows(rows, shouldSend);
     };
     const roundedCount = rows.filter((row) => isRoundedUp(row.offer)).length;
-    const unsentCount = session.lanes.filter(
-      (saved) => isUnsent(saved.bid) && !this.#entries.has(saved.lane),
-    ).length;
+    const discardedCount = this.listUnsentLanes().length - rows.length;
     const dialog = openDialog(
       `Review ${formatCount(rows.length, "bid")}`,
       createNotice(
@@ -323,8 +373,8 @@ export class PricesCard {
         "Once sent, it cannot be changed or withdrawn.",
         roundedCount > 0 &&
           ` Rounded up to the lane's price grid: ${formatCount(roundedCount, "price")}.`,
-        unsentCount > 0 &&
-          ` Sending also sends the ${formatCount(unsentCount, "bid")} that you encrypted earlier.`,
+        discardedCount > 0 &&
+          ` This discards ${formatCount(discardedCount, "unsent bid")} whose price you have cleared.`,
       ),
       table.element,
       createElement(

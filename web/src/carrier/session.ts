@@ -5,6 +5,7 @@ import {
   type Identity,
   type ItemView,
   type Kind,
+  type MergeView,
   type OfferView,
   type SavedLaneView,
 } from "tally-web";
@@ -35,6 +36,8 @@ export class Session extends Observable {
   /** The number of deliveries that wait for verdicts. */
   deliveryCount = 0;
   error: string | undefined;
+  /** The outcome of loading saved bids, until the next task. */
+  mergeReport: MergeView | undefined;
   #refreshTimer: number | undefined;
   #book: Book;
   /** What the vault holds. */
@@ -89,45 +92,45 @@ export class Session extends Observable {
     return this.#book.exportReceipts(this.round.core);
   }
 
-  restoreBook(bytes: Uint8Array): Promise<boolean> {
+  mergeBook(bytes: Uint8Array): Promise<boolean> {
     return this.#runTask(async () => {
-      this.#book.restore(this.round.core, bytes);
+      const report = this.#book.merge(this.round.core, bytes);
       await this.#commitBook();
+      this.mergeReport = report;
       await this.#resumeDeliveries();
     });
   }
 
-  /** Encrypts and saves `offers`, and sends all unsent bids if `shouldSend` is set. */
+  /** Makes `offers` the only unsent bids, and sends them if `shouldSend` is set. */
   submitOffers(offers: OfferView[], shouldSend: boolean): Promise<boolean> {
     return this.#runTask(async () => {
-      await this.#runJobs("Encrypting", this.#book.createBidJobs(this.identity, offers));
-      await (shouldSend ? this.#startDeliveries("bid") : this.#commitBook());
+      const outputs = await this.#runJobs(
+        "Encrypting",
+        this.#book.createBidJobs(this.identity, offers),
+      );
+      this.#book.replaceUnsentBids(offers, outputs);
+      await (shouldSend ? this.#startDeliveries("bid", true) : this.#commitBook());
     });
   }
 
   submitClaims(lanes: number[]): Promise<boolean> {
     return this.#runTask(async () => {
-      await this.#runJobs("Proving claims", this.#book.createClaimJobs(Uint32Array.from(lanes)));
-      await this.#startDeliveries("claim");
+      const jobs = this.#book.createClaimJobs(Uint32Array.from(lanes));
+      for (const output of await this.#runJobs("Proving claims", jobs))
+        this.#book.addClaims(output);
+      await this.#startDeliveries("claim", true);
     });
   }
 
-  /** Sends the saved items that have no verdict. A resend has the same bytes. */
-  sendSaved(kind: Kind): Promise<boolean> {
-    return this.#runTask(() => this.#startDeliveries(kind));
-  }
-
-  discardUnsentBids(): Promise<boolean> {
-    return this.#runTask(() => {
-      this.#book.removeUnsentBids();
-      return this.#commitBook();
-    });
+  /** Resends the sent items that have no verdict, with the same bytes. */
+  resendUndecided(kind: Kind): Promise<boolean> {
+    return this.#runTask(() => this.#startDeliveries(kind, false));
   }
 
   /** Runs `task` unless another one is running, and returns whether it succeeded. */
   async #runTask(task: () => Promise<void>): Promise<boolean> {
     if (this.task) return false;
-    this.error = undefined;
+    this.error = this.mergeReport = undefined;
     this.task = { label: "Working" };
     try {
       await task();
@@ -146,18 +149,15 @@ export class Session extends Observable {
     this.notify();
   }
 
-  async #runJobs(label: string, jobs: Uint8Array[]): Promise<void> {
+  #runJobs(label: string, jobs: Uint8Array[]): Promise<Uint8Array[]> {
     this.#showTask(label, 0);
-    const outputs = await this.jobs.runJobs(this.round, jobs, (fraction) =>
-      this.#showTask(label, fraction),
-    );
-    for (const output of outputs) this.#book.addJobOutput(output);
+    return this.jobs.runJobs(this.round, jobs, (fraction) => this.#showTask(label, fraction));
   }
 
   #revertBook(): void {
     this.#book.free();
     this.#book = new Book(this.round.core, this.identity);
-    if (this.#savedBytes) this.#book.restore(this.round.core, this.#savedBytes);
+    if (this.#savedBytes) this.#book.merge(this.round.core, this.#savedBytes);
   }
 
   async #writeBook(): Promise<void> {
@@ -180,13 +180,11 @@ export class Session extends Observable {
   async #resumeDeliveries(): Promise<void> {
     const lanes = this.#book.listLanes(this.round.core);
     for (const kind of ["bid", "claim"] as const) {
-      const items = lanes.map((lane) => lane[kind]);
-      // A delivery takes every item without a verdict, and only the user decides to send a new one.
-      if (items.some(isUndecided) && !items.some(isUnsent)) await this.#startDeliveries(kind);
+      if (lanes.some((lane) => isUndecided(lane[kind]))) await this.#startDeliveries(kind, false);
     }
   }
 
-  async #startDeliveries(kind: Kind): Promise<void> {
+  async #startDeliveries(kind: Kind, shouldSendUnsent: boolean): Promise<void> {
     const { network } = this.monitor;
     const { core } = this.round;
     const deliveries = this.#book.releaseDeliveries(
@@ -194,6 +192,7 @@ export class Session extends Observable {
       core,
       this.identity,
       kind,
+      shouldSendUnsent,
       performance.now(),
     );
     await this.#commitBook();

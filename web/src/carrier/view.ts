@@ -16,6 +16,7 @@ import { createClaimsCard } from "./claims";
 import { KeyCard } from "./key";
 import { PricesCard } from "./prices";
 import { Session } from "./session";
+import { createUnsentNotice } from "./unsent";
 import { KeyVault } from "./vault";
 
 /** Returns an element that shows what `load` resolves to, or its error. */
@@ -43,11 +44,16 @@ async function createSessionCards(
     guard([round.results], () => session.refresh());
   });
   addEventListener("beforeunload", (event) => {
-    if (session.task || session.deliveryCount > 0 || (prices.hasEntries && !prices.element.hidden))
+    if (
+      session.task ||
+      session.deliveryCount > 0 ||
+      (prices.hasUnsavedChanges && !prices.element.hidden)
+    )
       event.preventDefault();
   });
   return [
     createProgressCard(session),
+    createUnsentNotice(session, prices, monitor),
     createClaimsCard(session, monitor),
     createBidsCard(session),
     prices.element,

@@ -1,12 +1,11 @@
 //! `tally carrier lanes`, `preview`, `prepare` and `submit`: from the lane sheet to receipts.
 
-use std::collections::BTreeSet;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde::Serialize;
-use tally_client::{BidPlan, prepare_bid};
+use tally_client::{BidPlan, Verdict, prepare_bid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, Price, RoundId, Timestamp};
 use tally_sheets::{DecimalSeparator, Format, Offer, read_offers, write_lane_sheet};
@@ -18,6 +17,7 @@ use crate::exit::ExitStatus;
 use crate::files::write_file;
 use crate::output::{Output, format_table};
 use crate::random::create_rng;
+use crate::round::is_cancelled;
 use crate::sheets::InputErrors;
 use crate::time::format_time;
 
@@ -75,8 +75,8 @@ pub struct PrepareArguments {
   tally carrier submit                    send prepared bids, or resume after an interruption
 
 The first bid on a lane is final. Running the command again never makes a second bid.
-Exit codes: 0 all accepted, 1 some refused, 2 the sheet is invalid and nothing was sent,
-3 some not yet known: run it again.")]
+Exit codes: 0 all accepted, 1 some refused, or the saved bids are of a cancelled or earlier round,
+2 the sheet is invalid and nothing was sent, 3 some not yet known: run it again.")]
 pub struct SubmitArguments {
     /// A CSV or xlsx file with the columns lane_id and price. A blank price is no bid.
     sheet: Option<PathBuf>,
@@ -269,30 +269,24 @@ fn encrypt_offers(
     offers: &[Offer],
     output: &Output,
 ) -> anyhow::Result<()> {
-    let lanes: BTreeSet<_> = offers.iter().map(|offer| offer.lane).collect();
-    let removed_count = carrier
-        .book
-        .remove_unsent_bids(|lane| lanes.contains(&lane));
-    if removed_count > 0 {
+    let offers: Vec<_> = offers
+        .iter()
+        .map(|offer| (offer.lane, offer.step))
+        .collect();
+    let missing = carrier.book.list_missing_bids(&offers)?;
+    let (round, key) = (&session.round, &carrier.key);
+    let bids = prove_in_parallel(
+        &missing,
+        output.start_progress("Encrypting"),
+        |&(lane, step)| Ok(prepare_bid(round, key, lane, step, &mut create_rng())?),
+    )?;
+    let discarded_count = carrier.book.replace_unsent_bids(&offers, bids)?;
+    if discarded_count > 0 {
         output.print_message(&format!(
-            "Unsent bids discarded because the sheet has no price for them: {removed_count}."
+            "Unsent bids discarded because the sheet has no price for them: {discarded_count}."
         ));
     }
-    let is_new = |offer: &&Offer| carrier.book.plan_bid(offer.lane, offer.step) == BidPlan::Encrypt;
-    let new_offers: Vec<_> = offers.iter().filter(is_new).collect();
-    let (round, key) = (&session.round, &carrier.key);
-    let bids = prove_in_parallel(&new_offers, output.start_progress("Encrypting"), |offer| {
-        Ok(prepare_bid(
-            round,
-            key,
-            offer.lane,
-            offer.step,
-            &mut create_rng(),
-        )?)
-    })?;
-    Ok(bids
-        .into_iter()
-        .try_for_each(|bid| carrier.book.insert_bid(bid))?)
+    Ok(())
 }
 
 pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Result<ExitStatus> {
@@ -324,12 +318,58 @@ fn ask_confirmation(output: &Output) -> anyhow::Result<()> {
     }
 }
 
+/// Fails if the saved round's receipts could be mistaken for bids that count in the open round.
+/// `is_round_intended` says that the carrier named the round, or had open questions in it.
+fn check_saved_round(
+    session: &Session,
+    is_round_intended: bool,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (client, round) = (&session.client, session.round.id());
+    let name = session.describe_round();
+    let Ok(status) = session.runtime.block_on(client.get_current_round()) else {
+        let message =
+            format!("too few nodes answer to tell whether {name} is still the current round");
+        if !is_round_intended {
+            return Err(ExitStatus::Unavailable.attach(anyhow!("nothing was sent, and {message}")));
+        }
+        output.print_message(&format!("Warning: {message}."));
+        return Ok(());
+    };
+    let open_round = (status.round > round && status.phase != Phase::AwaitingManifest).then(|| {
+        format!(
+            "Nothing was sent for round {}: run `tally carrier submit SHEET`",
+            status.round
+        )
+    });
+    let is_round_cancelled = match status.round == round {
+        true => status.phase == Phase::Cancelled,
+        false => session.runtime.block_on(is_cancelled(client, round)),
+    };
+    let message = match open_round {
+        _ if is_round_cancelled => format!(
+            "{name} was cancelled, so none of its bids counts. {}",
+            open_round
+                .as_deref()
+                .unwrap_or("Submit the sheet again in the next round")
+        ),
+        Some(advice) => format!("the saved bids are of {name}, which has ended. {advice}"),
+        None => return Ok(()),
+    };
+    if is_round_cancelled || !is_round_intended {
+        return Err(ExitStatus::Failed.attach(anyhow!(message)));
+    }
+    output.print_message(&format!("Warning: {message}."));
+    Ok(())
+}
+
 pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let default_round = if arguments.sheet.is_some() {
         DefaultRound::Current
     } else {
         DefaultRound::LatestSaved
     };
+    let is_round_named = arguments.options.round.is_some();
     let session = Session::open(arguments.options, default_round)?;
     let mut carrier = session.lock_carrier()?;
     if let Some(path) = &arguments.sheet {
@@ -349,6 +389,8 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         "no bids are saved for {}: pass a sheet",
         session.describe_round()
     );
+    let mut saved_lanes = carrier.book.lanes().values();
+    let has_undecided_bids = saved_lanes.any(|saved| *saved.bid().verdict() == Verdict::Unknown);
     let deadline = Some(get_close_time(&session));
     send_items(
         &session,
@@ -358,5 +400,9 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         &arguments.send_options,
         output,
     )?;
+    // The query follows the bids, so that it cannot make them late.
+    if session.status.is_none() {
+        check_saved_round(&session, is_round_named || has_undecided_bids, output)?;
+    }
     Ok(print_verdicts(&session, &carrier, ItemKind::Bid, output))
 }

@@ -4,6 +4,7 @@ mod bid;
 mod claim;
 mod directory;
 mod enrol;
+mod import;
 mod send;
 mod session;
 mod status;
@@ -32,6 +33,7 @@ enum Command {
     Preview(bid::PreviewArguments),
     Prepare(bid::PrepareArguments),
     Submit(bid::SubmitArguments),
+    Import(import::Arguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
     Claim(claim::ClaimArguments),
@@ -46,6 +48,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Preview(arguments) => bid::run_preview(arguments, output),
         Command::Prepare(arguments) => bid::run_prepare(arguments, output),
         Command::Submit(arguments) => bid::run_submit(arguments, output),
+        Command::Import(arguments) => import::run(arguments, output),
         Command::Status(arguments) => status::run(arguments, output),
         Command::Verify(arguments) => verify::run(arguments, output),
         Command::Claim(arguments) => claim::run_claim(arguments, output),

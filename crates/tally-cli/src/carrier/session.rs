@@ -24,7 +24,7 @@ pub struct Options {
     /// The round [default: the committee's current one for a sheet, otherwise the latest one with
     /// saved bids]. A round that was downloaded before is read without the network.
     #[arg(long, value_name = "NUMBER")]
-    round: Option<u64>,
+    pub round: Option<u64>,
 }
 
 /// The round that a command works on without `--round`.

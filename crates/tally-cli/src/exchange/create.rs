@@ -22,6 +22,7 @@ use crate::time::{format_deadline, format_duration, get_current_time, parse_dura
 
 /// The number of lanes that a dry run prints as text.
 const PREVIEW_LANE_COUNT: usize = 20;
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Propose the next round, and wait until it takes bids
 #[derive(clap::Args)]
@@ -248,6 +249,15 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                 .wait_for_round(round, timeout.max(Duration::from_secs(1)))
                 .await
                 .with_context(context)?;
+            // Carriers go by the statuses, which can lag behind the first node that has the keys.
+            while start_time.elapsed() < arguments.proposal.timeout
+                && client
+                    .get_current_round()
+                    .await
+                    .is_ok_and(|status| (status.round, status.phase) < (round, Phase::Bidding))
+            {
+                tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+            }
             value["confirmation_count"] =
                 json!(verified.certified().keys.statement.confirmations.len());
         }

@@ -103,6 +103,12 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
         1,
         "refused: duplicate",
     );
+    let import = format!("carrier import {} --directory copy", book_path.display());
+    assert_eq!(workspace.run_json(&import, 0)["replaced"], json!(["007"]));
+    assert_eq!(
+        workspace.run_json("carrier status --directory copy", 0)["lanes"][0]["id"],
+        accepted["id"]
+    );
 
     (1..=4).for_each(|node| workspace.stop_node(node));
     workspace.write_file("second.csv", "lane,price\nTIE,120\n");
@@ -114,6 +120,19 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     workspace.write_file("second.csv", "lane,price\nTIE,130\n");
     workspace.assert_output("carrier prepare second.csv --round 1", 2, "120.00 was sent");
     workspace.assert_output("carrier verify", 0, "checked in round 1 (lanes): 1.");
+}
+
+#[test]
+fn submit_without_a_sheet_never_reports_a_cancelled_round_as_accepted() {
+    let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
+    workspace.write_file("prices.csv", "lane_id,price\nTIE,200\n");
+    workspace.run_command("carrier submit prices.csv", 0);
+    workspace.assert_output("carrier submit", 0, "1 accepted");
+    workspace.run_command("exchange cancel --round 1 --reason storm", 0);
+    workspace.wait_for_status(|status| status["round"] == 2);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    let expected = "was cancelled, so none of its bids counts. Nothing was sent for round 2";
+    workspace.assert_output("carrier submit", 1, expected);
 }
 
 #[test]

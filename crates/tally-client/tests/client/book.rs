@@ -36,13 +36,12 @@ fn sent_bid_is_resent_unchanged_and_never_replaced() -> TestResult {
         LaneIndex(0),
     );
     assert_eq!(book.plan_bid(lane, Some(6)), BidPlan::Encrypt);
-    assert_eq!(book.clone().remove_unsent_bids(|kept| kept == lane), 1);
     let submissions = book.release_submissions(&round, &key, ItemKind::Bid)?;
 
     let mut resumed = BidBook::from_bytes(&round, &key.public_key(), &book.to_bytes())?;
     assert_eq!(resumed.plan_bid(lane, Some(5)), BidPlan::Keep);
     assert_eq!(resumed.plan_bid(lane, Some(6)), BidPlan::Conflict(Some(5)));
-    assert_eq!(resumed.remove_unsent_bids(|_| false), 0);
+    assert_eq!(resumed.replace_unsent_bids(&[], Vec::new()), Ok(0));
     let second_bid = prepare_bid(&round, &key, lane, Some(5), &mut create_rng())?;
     assert_eq!(
         resumed.insert_bid(second_bid),
@@ -135,5 +134,127 @@ fn claim_verifies_and_warns_when_the_curve_gives_the_price_away() -> TestResult 
         book.prove_claim(&round, &result, LaneIndex(2), &mut create_rng())
             .is_err()
     );
+    Ok(())
+}
+
+fn list_states(book: &BidBook) -> Vec<(Option<u16>, &'static str)> {
+    let lanes = book.lanes().values();
+    lanes
+        .map(|saved| (saved.step(), saved.bid().status_code()))
+        .collect()
+}
+
+/// Returns a book with one bid on lane 0, and the bid's id.
+fn create_single_bid(step: u16, is_sent: bool) -> TestResult<(VerifiedRound, BidBook, ItemId)> {
+    let (round, mut book) = create_book(&[Some(step)])?;
+    if is_sent {
+        book.release_submissions(&round, &get_carrier_key(), ItemKind::Bid)?;
+    }
+    let id = book.get_item_id(&round, ItemKind::Bid, LaneIndex(0));
+    Ok((round, book, id.ok_or("no bid")?))
+}
+
+fn record_verdict(round: &VerifiedRound, book: &mut BidBook, id: ItemId, verdict: Verdict) {
+    let report = ItemReport {
+        id,
+        lane: LaneIndex(0),
+        verdict,
+        latency: None,
+    };
+    book.record_verdict(round, ItemKind::Bid, &report);
+}
+
+#[test]
+fn release_has_exactly_the_last_offers() -> TestResult {
+    let ((round, mut book), key) = (
+        create_book(&[Some(5), Some(6), Some(7)])?,
+        get_carrier_key(),
+    );
+    let offers = [(LaneIndex(0), Some(5)), (LaneIndex(1), Some(9))];
+    assert_eq!(book.list_missing_bids(&offers)?, offers[1..]);
+    assert_eq!(
+        book.replace_unsent_bids(&offers, Vec::new()),
+        Err(BookError::NotEncrypted(LaneIndex(1)))
+    );
+    assert_eq!(book.lanes().len(), 3);
+    let bid = prepare_bid(&round, &key, LaneIndex(1), Some(9), &mut create_rng())?;
+    assert_eq!(book.replace_unsent_bids(&offers, vec![bid]), Ok(1));
+    assert_eq!(book.resume_submissions(&round, &key, ItemKind::Bid)?, []);
+    book.release_submissions(&round, &key, ItemKind::Bid)?;
+    assert_eq!(
+        list_states(&book),
+        [(Some(5), "unknown"), (Some(9), "unknown")]
+    );
+    Ok(())
+}
+
+#[test]
+fn merge_keeps_unsent_bids_and_prefers_sent_ones() -> TestResult {
+    let (round, unsent) = create_book(&[Some(5), Some(6)])?;
+    let (_, sent, _) = create_single_bid(8, true)?;
+    for (mut book, other) in [(unsent.clone(), &sent), (sent.clone(), &unsent)] {
+        book.merge(&round, &other.to_bytes())?;
+        assert_eq!(
+            list_states(&book),
+            [(Some(8), "unknown"), (Some(6), "not_sent")]
+        );
+        assert_eq!(
+            book.merge(&round, &other.to_bytes())?,
+            MergeReport::default()
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn merge_reports_the_bids_that_it_does_not_take() -> TestResult {
+    for is_sent in [false, true] {
+        let (round, mut book, _) = create_single_bid(5, is_sent)?;
+        let report = book.merge(&round, &create_single_bid(8, is_sent)?.1.to_bytes())?;
+        let lanes = if is_sent {
+            report.undecided
+        } else {
+            report.kept_unsent
+        };
+        assert_eq!(
+            (lanes, list_states(&book)[0].0),
+            (vec![LaneIndex(0)], Some(5))
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn accepted_bid_replaces_its_duplicate_even_if_saved_before_it_was_sent() -> TestResult {
+    let (round, first, first_id) = create_single_bid(5, false)?;
+    let (_, mut second, second_id) = create_single_bid(8, true)?;
+    let outcomes = [(first_id, None), (second_id, Some(Reason::Duplicate))];
+    let mut receipts = create_receipts(round.committee(), ROUND, &outcomes);
+    let evidence = Evidence::Receipt {
+        receipt: receipts.remove(1),
+        first: receipts.pop(),
+    };
+    let verdict = Verdict::Refused {
+        reason: Reason::Duplicate,
+        evidence,
+    };
+    record_verdict(&round, &mut second, second_id, verdict);
+    for (mut book, other) in [(first.clone(), &second), (second.clone(), &first)] {
+        book.merge(&round, &other.to_bytes())?;
+        assert_eq!(list_states(&book), [(Some(5), "accepted")]);
+        assert!(book.lanes()[&LaneIndex(0)].may_be_counted());
+    }
+    Ok(())
+}
+
+#[test]
+fn merge_of_an_unproved_verdict_changes_nothing() -> TestResult {
+    let (round, mut book, id) = create_single_bid(5, true)?;
+    let (_, mut other, other_id) = create_single_bid(8, true)?;
+    let receipt = create_receipts(round.committee(), ROUND, &[(id, None)]).remove(0);
+    record_verdict(&round, &mut other, other_id, Verdict::Accepted(receipt));
+    let result = book.merge(&round, &other.to_bytes());
+    assert!(matches!(result, Err(BookError::Evidence(..))));
+    assert_eq!(list_states(&book), [(Some(5), "unknown")]);
     Ok(())
 }

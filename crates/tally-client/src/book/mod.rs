@@ -4,6 +4,8 @@
 //! [`BidBook::release_submissions`] and the first request; from then on the lane is never encrypted
 //! again, and a resumed submission sends the same bytes.
 
+mod merge;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,6 +18,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
+pub use self::merge::MergeReport;
 use crate::{
     EvidenceError, ItemReport, PrepareError, PreparedBid, Subject, Verdict, prepare_claim,
     sign_submissions,
@@ -39,6 +42,12 @@ pub enum BookError {
     /// The lane has no bid that could be counted.
     #[error("no bid was sent on the lane with index {0}")]
     NoBid(LaneIndex),
+    /// An offer has no encrypted bid.
+    #[error("the offer on the lane with index {0} has not been encrypted")]
+    NotEncrypted(LaneIndex),
+    /// The saved verdict on the lane with this id is not proved.
+    #[error("lane {0:?}: {1}")]
+    Evidence(String, EvidenceError),
     /// A claim cannot be proved.
     #[error(transparent)]
     Prepare(#[from] PrepareError),
@@ -136,6 +145,11 @@ impl SavedLane {
             ItemKind::Bid => Some(&mut self.bid),
             ItemKind::Claim => self.claim.as_mut(),
         }
+    }
+
+    /// Whether the lane takes no other bid.
+    pub fn is_final(&self) -> bool {
+        self.bid.is_sent() && !self.bid.is_defective()
     }
 
     /// Whether the bid is accepted, or sent and not yet known.
@@ -263,11 +277,7 @@ impl BidBook {
     /// Adds `bid`, replacing one on its lane that was never sent or was refused as defective.
     pub fn insert_bid(&mut self, bid: PreparedBid) -> Result<(), BookError> {
         let lane = bid.item.lane;
-        if self
-            .lanes
-            .get(&lane)
-            .is_some_and(|saved| saved.bid.is_sent() && !saved.bid.is_defective())
-        {
+        if self.lanes.get(&lane).is_some_and(SavedLane::is_final) {
             return Err(BookError::AlreadySent(lane));
         }
         self.lanes.insert(
@@ -281,12 +291,46 @@ impl BidBook {
         Ok(())
     }
 
-    /// Removes the bids that were never sent, except on the lanes that `is_kept` selects, and
-    /// returns their number.
-    pub fn remove_unsent_bids(&mut self, is_kept: impl Fn(LaneIndex) -> bool) -> usize {
-        self.lanes
-            .extract_if(.., |lane, saved| !saved.bid.is_sent() && !is_kept(*lane))
-            .count()
+    /// Returns those of `offers`, as lanes and steps, that have to be encrypted.
+    pub fn list_missing_bids(
+        &self,
+        offers: &[(LaneIndex, Option<u16>)],
+    ) -> Result<Vec<(LaneIndex, Option<u16>)>, BookError> {
+        let plan_offer = |&(lane, step)| match self.plan_bid(lane, step) {
+            BidPlan::Encrypt => Some(Ok((lane, step))),
+            BidPlan::Keep => None,
+            BidPlan::Conflict(_) => Some(Err(BookError::AlreadySent(lane))),
+        };
+        offers.iter().filter_map(plan_offer).collect()
+    }
+
+    /// Makes the reviewed `offers` the only unsent bids, so that the next release sends no other
+    /// new bid. `bids` are the encryptions of [`Self::list_missing_bids`].
+    ///
+    /// Returns the number of unsent bids that were discarded because their lane has no offer.
+    /// After an error, the book is unchanged.
+    pub fn replace_unsent_bids(
+        &mut self,
+        offers: &[(LaneIndex, Option<u16>)],
+        bids: Vec<PreparedBid>,
+    ) -> Result<usize, BookError> {
+        let mut bids: BTreeMap<_, _> = bids
+            .into_iter()
+            .map(|bid| ((bid.item.lane, bid.secret.step()), bid))
+            .collect();
+        let new_bids: Vec<_> = self
+            .list_missing_bids(offers)?
+            .iter()
+            .map(|offer| bids.remove(offer).ok_or(BookError::NotEncrypted(offer.0)))
+            .collect::<Result<_, _>>()?;
+        new_bids
+            .into_iter()
+            .try_for_each(|bid| self.insert_bid(bid))?;
+        let offers: BTreeMap<_, _> = offers.iter().copied().collect();
+        let discarded = self.lanes.extract_if(.., |lane, saved| {
+            !saved.bid.is_sent() && !offers.contains_key(lane)
+        });
+        Ok(discarded.count())
     }
 
     /// Returns the lanes on which the carrier's bid may be counted and says yes at the clearing
@@ -364,13 +408,34 @@ impl BidBook {
         key: &SigningKey,
         kind: ItemKind,
     ) -> Result<Vec<Submission>, BookError> {
+        self.sign_undecided_items(round, key, kind, |_| true)
+    }
+
+    /// As [`Self::release_submissions`], but only for items that were sent before. It needs no
+    /// consent of the carrier, and nodes answer with the verdicts even after the round.
+    pub fn resume_submissions(
+        &mut self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        kind: ItemKind,
+    ) -> Result<Vec<Submission>, BookError> {
+        self.sign_undecided_items(round, key, kind, SavedItem::is_sent)
+    }
+
+    fn sign_undecided_items(
+        &mut self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        kind: ItemKind,
+        is_selected: fn(&SavedItem) -> bool,
+    ) -> Result<Vec<Submission>, BookError> {
         if (key.public_key(), round.digest()) != (self.carrier, self.round) {
             return Err(BookError::Mismatch("carrier key or round"));
         }
         let create_item = |(&lane, saved): (&LaneIndex, &SavedLane)| {
             let item = saved
                 .get_item(kind)
-                .filter(|item| item.verdict == Verdict::Unknown)?;
+                .filter(|item| item.verdict == Verdict::Unknown && is_selected(item))?;
             Some(Item {
                 lane,
                 bytes: item.bytes.clone().into(),

@@ -1,0 +1,114 @@
+// Unsent bids, and bids that were saved elsewhere. The tests share one round and run in order.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  choosePassphrase,
+  clickButton,
+  downloadFile,
+  findLayoutFaults,
+  getCard,
+  getRow,
+  launchBrowser,
+  openPage,
+  unlockKey,
+  uploadFile,
+  waitForFigure,
+  waitForText,
+} from "./browser";
+import { Committee } from "./committee";
+
+const LANE_IDS = ["L1", "L2", "L3", "L4", "L5", "L6", "L7"];
+
+const committee = new Committee();
+let browser: Browser;
+let page: Page;
+
+async function reviewPrice(laneId: string, price: string, buttonName: string): Promise<void> {
+  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
+  await clickButton(page, "Review bids");
+  await clickButton(page, buttonName);
+}
+
+async function reviewSheet(rows: string): Promise<void> {
+  await uploadFile(page, "Upload a filled-in sheet", "prices.csv", `lane_id,price\n${rows}`);
+  await waitForText(page, "prices.csv");
+  await clickButton(page, "Review bids");
+}
+
+async function waitForBid(laneId: string, ...texts: string[]): Promise<void> {
+  for (const text of texts) await waitForText(getRow(getCard(page, "Your bids"), laneId), text);
+}
+
+before(async () => {
+  await committee.start(4);
+  const rows = LANE_IDS.map((id) => `${id},Reno NV,Boise ID,1000,5,1\n`);
+  await committee.openRound(
+    `lane_id,origin,destination,min_price,price_step,demand\n${rows.join("")}`,
+  );
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
+  page.on("dialog", (dialog) => void dialog.accept());
+  await uploadFile(
+    page,
+    "Import a key file",
+    "secret.key",
+    committee.readFile("carrier/secret.key"),
+  );
+  await choosePassphrase(page);
+});
+
+after(async () => {
+  committee.stop();
+  await browser.close();
+});
+
+test("a lane that a new sheet leaves blank is not sent", async () => {
+  await reviewSheet("L1,1100\nL2,1200\nL3,1300");
+  await clickButton(page, "Encrypt, send later");
+  await waitForFigure(page, "Not sent", "3");
+  await reviewSheet("L1,1100\nL2,1200\nL3,");
+  await waitForText(page, "This discards 1 unsent bid");
+  await clickButton(page, "Encrypt and send");
+  await waitForFigure(page, "Accepted", "2");
+  assert.equal(await getRow(getCard(page, "Your bids"), "L3").count(), 0);
+});
+
+test("a price that changed after its encryption is reviewed again", async () => {
+  await reviewPrice("L3", "1200", "Encrypt, send later");
+  await waitForBid("L3", "Not sent");
+  await page.getByLabel("Price for lane L3").fill("1250");
+  assert.deepEqual(await findLayoutFaults(page, "changed"), []);
+  await clickButton(page, /^Send/);
+  await waitForText(page.getByRole("dialog"), "1,250.00");
+  await clickButton(page, "Encrypt and send");
+  await waitForBid("L3", "Accepted", "1,250.00");
+});
+
+test("loaded bids replace a duplicate, and keep the sent and unsent bids", async () => {
+  await committee.run("carrier submit", committee.writeFile("L4.csv", "lane_id,price\nL4,1400"));
+  await reviewPrice("L4", "1450", "Encrypt and send");
+  await waitForBid("L4", "Refused: duplicate");
+  await reviewPrice("L5", "1500", "Encrypt, send later");
+  await waitForBid("L5", "Not sent");
+  const { name } = await downloadFile(page, "Download saved bids");
+  await uploadFile(page, "Load saved bids", name, committee.readFile(`carrier/rounds/${name}`));
+  await waitForBid("L4", "Accepted", "1,400.00");
+  await waitForFigure(page, "Accepted", "4");
+  await waitForFigure(page, "Not sent", "1");
+  assert.deepEqual(await findLayoutFaults(page, "merged"), []);
+});
+
+test("prices that were not sent are named when bidding ends", async () => {
+  await page.reload();
+  await unlockKey(page);
+  assert.equal(await page.getByLabel("Price for lane L5").inputValue(), "1500.00");
+  await page.getByLabel("Price for lane L6").fill("1600");
+  await committee.run("exchange cancel --round 1 --reason storm");
+  await waitForText(page, "Not sent before the close: 2 prices.");
+  await waitForText(page, "L5, L6");
+  assert.deepEqual(await findLayoutFaults(page, "missed"), []);
+});
