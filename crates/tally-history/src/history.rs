@@ -15,28 +15,52 @@ use tally_protocol::{
 use crate::Timeline;
 use crate::file::{Magic, read_value, write_value};
 
-const MAGIC: Magic = *b"TALLYHI\x01";
+const MAGIC: Magic = *b"TALLYHI\x02";
+
+/// One transfer of a bid to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Upload {
+    /// The node.
+    pub node: NodeId,
+    /// The bid did not arrive before this time.
+    pub earliest_arrival_ms: i64,
+    /// The time by which it had arrived if the node was running, or `None` if it may have been lost.
+    pub latest_arrival_ms: Option<i64>,
+    /// Whether the node is known to have admitted it, which a slow clock can do after the close.
+    pub is_admitted: bool,
+}
+
+impl Upload {
+    /// Returns an upload to `node` of which it is only known that it started at `time_ms` or later.
+    pub fn not_before(node: NodeId, time_ms: i64) -> Self {
+        Self {
+            node,
+            earliest_arrival_ms: time_ms,
+            latest_arrival_ms: None,
+            is_admitted: false,
+        }
+    }
+}
 
 /// One attempt to get a verdict on a bid. A resend is another attempt with the same `id`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SendRecord {
     /// The bid.
     pub id: ItemId,
-
     /// Its carrier.
     pub carrier: CarrierIndex,
     /// Its lane.
     pub lane: LaneIndex,
     /// The plaintext: the step from which it says yes.
     pub step: Option<u16>,
-    /// Whether its proof is valid.
-    pub is_valid: bool,
+    /// Why it must be refused whenever it arrives, or `None` if it is valid.
+    pub defect: Option<Reason>,
     /// When the client began to send it.
     pub sent_at_ms: i64,
     /// When the client got the verdict, or stopped trying.
     pub ended_at_ms: i64,
-    /// The nodes that it was uploaded to, in order. It is empty if they are not known.
-    pub uploads: Vec<NodeId>,
+    /// Its uploads, in order. It is empty if they are not known.
+    pub uploads: Vec<Upload>,
 }
 
 /// A [`Receipt`] whose certificate is an index into [`History::roots`].
@@ -95,8 +119,7 @@ pub struct History {
     pub timeline: Timeline,
     /// When a client first had the result, and its summary.
     pub result: Option<(i64, ResultSummary)>,
-    /// When a node first reported that the set is closed. It is not stored.
-    #[borsh(skip)]
+    /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
     /// The nodes that served the result when the run ended.
     pub result_holders: NodeSet,
@@ -228,6 +251,11 @@ impl History {
             .into_iter()
             .chain(other.result)
             .min_by_key(|result| result.0);
+        self.closed_set_ms = self
+            .closed_set_ms
+            .into_iter()
+            .chain(other.closed_set_ms)
+            .min();
         self.result_holders = self.result_holders.union(other.result_holders);
         self.end_ms = self.end_ms.max(other.end_ms);
         if self.timeline == Timeline::default() {

@@ -1,4 +1,4 @@
-//! Checks a run of real node processes against the promises in `docs/fault-testing.md`.
+//! Checks a run, of real node processes or of the simulator, against the promises in `docs/fault-testing.md`.
 //!
 //! The checks follow from the promises, and call none of the replica's logic. They compare three
 //! sources, which can come from different machines:
@@ -9,7 +9,7 @@
 //! | [`Inventory`] | A summary of one node's directories: bids, blocks, votes, shares and secrets |
 //! | [`Archive`] | The counted bids, the shares and the result of the public record |
 //!
-//! [`check_verdicts`] runs the checks that need no evidence and no disks, which every replay does.
+//! [`check_verdicts`] runs the checks that need no disks, as every replay and every simulation does.
 
 mod archive;
 mod checks;
@@ -23,10 +23,11 @@ mod totals;
 
 pub use archive::Archive;
 pub use checks::{
-    Check, CheckOptions, ERASURE_TIMEOUT, Report, Statistics, check_promises, check_verdicts,
+    Check, CheckOptions, ERASURE_TIMEOUT, Report, Statistics, VERDICT_TIMEOUT, check_promises,
+    check_verdicts,
 };
-pub use history::{History, SendRecord};
+pub use history::{History, SendRecord, Upload};
 pub use inventory::Inventory;
 pub use promise::{Promise, Violation};
-pub use timeline::{NodeState, Timeline};
+pub use timeline::{NodeState, ProcessState, Timeline};
 pub use totals::LaneBounds;

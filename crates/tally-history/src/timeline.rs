@@ -1,129 +1,171 @@
 //! The faults that were in force at each time.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{Committee, NodeId, NodeSet};
+use std::ops::RangeInclusive;
 
-/// How long a restarted node may take to recover while it is connected to a quorum.
-const RECOVERY_TIME_MS: i64 = 5_000;
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use tally_protocol::{NodeId, NodeSet};
+
+/// The state of a node's process.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum ProcessState {
+    /// It runs.
+    #[default]
+    Running,
+    /// It handles no event, but keeps its memory.
+    Paused,
+    /// It has lost its memory.
+    Killed,
+}
 
 /// The faults that are in force on one node. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NodeState {
-    /// Whether it is killed or paused.
-    pub is_down: bool,
-    /// Its side of the partition.
-    pub side: u8,
-    /// What is added to the round trip time of its links.
-    pub added_rtt_ms: u32,
+    /// The state of its process.
+    pub process: ProcessState,
+    /// Whether it departs from the protocol.
+    pub is_malicious: bool,
+    /// The peers that do not get all of its messages.
+    pub unreachable_peers: NodeSet,
+    /// The longest time that faults add to a message's way to its disk.
+    pub added_delay_ms: u32,
     /// Its wall clock minus the true time.
     pub clock_offset_ms: i64,
-    /// Whether a fault has ever removed or damaged synced content of its data directory.
-    pub has_lost_data: bool,
+    /// How often a fault has removed or damaged synced content of its data directory.
+    pub data_loss_count: u32,
     /// Whether a fault has ever removed or damaged synced content of its key directory.
     pub has_lost_keys: bool,
 }
 
-/// The state of every node from each change on, in milliseconds after the close.
+impl NodeState {
+    pub(crate) fn is_running(self) -> bool {
+        self.process == ProcessState::Running
+    }
+}
+
+/// The states of all nodes from `start_ms` until the next period.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Period {
+    pub start_ms: i64,
+    states: Vec<NodeState>,
+}
+
+impl Period {
+    pub fn get_state(&self, node: NodeId) -> NodeState {
+        let state = self.states.get(usize::from(node.0).wrapping_sub(1));
+        state.copied().unwrap_or_default()
+    }
+
+    /// Returns whether both nodes run and get each other's messages.
+    pub fn are_connected(&self, first: NodeId, second: NodeId) -> bool {
+        [(first, second), (second, first)]
+            .into_iter()
+            .all(|(node, peer)| {
+                let state = self.get_state(node);
+                state.is_running() && !state.unreachable_peers.contains(peer)
+            })
+    }
+}
+
+/// The period before the first change.
+static FAULTLESS_PERIOD: Period = Period {
+    start_ms: i64::MIN,
+    states: Vec::new(),
+};
+
+/// The state of every node from each change on, in true time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Timeline(Vec<(i64, Vec<NodeState>)>);
+pub struct Timeline(Vec<Period>);
 
 impl Timeline {
     /// Records that node `i` is in `states[i - 1]` from `start_ms` on. Calls must be in time order.
     pub fn add_change(&mut self, start_ms: i64, states: Vec<NodeState>) {
-        self.0.push((start_ms, states));
+        self.0.push(Period { start_ms, states });
     }
 
-    /// Returns the time of the last change.
-    pub(crate) fn get_last_change_ms(&self) -> Option<i64> {
-        self.0.last().map(|(start_ms, _)| *start_ms)
+    /// Returns this timeline with its times counted from `origin_ms`.
+    pub fn with_origin(mut self, origin_ms: i64) -> Self {
+        self.0
+            .iter_mut()
+            .for_each(|period| period.start_ms = period.start_ms.saturating_sub(origin_ms));
+        self
     }
 
-    /// Returns each state that `node` was in from `start_ms` to `end_ms`. All nodes get equally many.
-    pub(crate) fn get_states(
+    /// Identifies the periods that overlap `interval`, so that it can be a cache key.
+    pub(crate) fn find_period_indices(
         &self,
-        node: NodeId,
-        start_ms: i64,
-        end_ms: i64,
-    ) -> impl Iterator<Item = NodeState> {
-        let count_changes = |time_ms| self.0.partition_point(|(start_ms, _)| *start_ms <= time_ms);
-        (count_changes(start_ms)..=count_changes(end_ms.max(start_ms))).map(move |count| {
-            let states = count
+        interval: &RangeInclusive<i64>,
+    ) -> RangeInclusive<usize> {
+        let find_index =
+            |time_ms: &i64| self.0.partition_point(|period| period.start_ms <= *time_ms);
+        find_index(interval.start())..=find_index(interval.end().max(interval.start()))
+    }
+
+    /// Iterates over the periods that overlap `interval`, of which there is at least one.
+    pub(crate) fn get_periods(
+        &self,
+        interval: &RangeInclusive<i64>,
+    ) -> impl Iterator<Item = &Period> + use<'_> {
+        self.find_period_indices(interval).map(|index| {
+            index
                 .checked_sub(1)
-                .map_or(&[][..], |index| &self.0[index].1);
-            states
-                .get(usize::from(node.0).wrapping_sub(1))
-                .copied()
-                .unwrap_or_default()
+                .map_or(&FAULTLESS_PERIOD, |index| &self.0[index])
         })
     }
 
+    /// Iterates over the states of `node` in `interval`.
+    pub fn get_states(
+        &self,
+        node: NodeId,
+        interval: &RangeInclusive<i64>,
+    ) -> impl Iterator<Item = NodeState> + use<'_> {
+        self.get_periods(interval)
+            .map(move |period| period.get_state(node))
+    }
+
     /// Returns the state of `node` at `time_ms`.
-    pub(crate) fn get_state(&self, node: NodeId, time_ms: i64) -> NodeState {
-        self.get_states(node, time_ms, time_ms)
+    pub fn get_state(&self, node: NodeId, time_ms: i64) -> NodeState {
+        self.get_states(node, &(time_ms..=time_ms))
             .next()
             .unwrap_or_default()
     }
 
-    /// Returns the first time from `start_ms` on at which `node` is up.
+    /// Returns the first time from `start_ms` on at which `node` runs.
     pub(crate) fn find_first_uptime_ms(&self, node: NodeId, start_ms: i64) -> Option<i64> {
-        let change_times_ms = self.0.iter().map(|(time_ms, _)| *time_ms);
-        std::iter::once(start_ms)
-            .chain(change_times_ms.filter(|time_ms| *time_ms > start_ms))
-            .find(|time_ms| !self.get_state(node, *time_ms).is_down)
+        self.get_periods(&(start_ms..=i64::MAX))
+            .find(|period| period.get_state(node).is_running())
+            .map(|period| period.start_ms.max(start_ms))
     }
 
-    /// Returns whether `node` was connected to a quorum for [`RECOVERY_TIME_MS`] between its last
-    /// downtime and `time_ms`. A restarted node admits no bid until a quorum has answered it.
-    pub(crate) fn could_recover(&self, node: NodeId, committee: &Committee, time_ms: i64) -> bool {
-        let has_quorum = |start_ms: i64| {
-            let interval = (start_ms, start_ms.saturating_add(RECOVERY_TIME_MS));
-            let group = self.find_connected_nodes(node, committee.nodes(), interval, |_, _| true);
-            interval.1 <= time_ms && group.len() >= committee.threshold()
-        };
-        let change_times_ms = self.0.iter().rev().map(|(start_ms, _)| *start_ms);
-        change_times_ms
-            .filter(|start_ms| *start_ms <= time_ms)
-            .chain([i64::MIN])
-            .take_while(|start_ms| !self.get_state(node, *start_ms).is_down)
-            .any(has_quorum)
+    /// Returns whether `node` loses no data in `interval`.
+    pub(crate) fn keeps_data(&self, node: NodeId, interval: &RangeInclusive<i64>) -> bool {
+        let count_losses = |time_ms: &i64| self.get_state(node, *time_ms).data_loss_count;
+        count_losses(interval.end()) <= count_losses(interval.start())
     }
 
-    /// Returns the highest value of `get_value` that `weak_quorum` nodes each reach in some
-    /// state from `start_ms` on.
-    pub(crate) fn get_weak_quorum_maximum(
-        &self,
-        committee: &Committee,
-        start_ms: i64,
-        get_value: impl Fn(NodeState) -> i64,
-    ) -> i64 {
-        let get_maximum = |node| {
-            let states = self.get_states(node, start_ms, i64::MAX);
-            states.map(&get_value).max().unwrap_or(0)
-        };
-        let mut values: Vec<_> = committee.nodes().iter().map(get_maximum).collect();
-        values.sort_unstable();
-        values[values.len() - committee.weak_quorum()]
-    }
-
-    /// Returns those of `nodes` that were up and on the side of `node` from `start_ms` to `end_ms`,
-    /// with `is_suitable` true of the state of `node` and their own. It is empty if `node` was down.
+    /// Returns those of `nodes` that are connected to `node` throughout `interval`. A running node
+    /// is connected to itself.
     pub(crate) fn find_connected_nodes(
         &self,
         node: NodeId,
         nodes: NodeSet,
-        (start_ms, end_ms): (i64, i64),
-        is_suitable: impl Fn(NodeState, NodeState) -> bool,
+        interval: &RangeInclusive<i64>,
     ) -> NodeSet {
         let is_connected = |peer: &NodeId| {
-            let states = self.get_states(node, start_ms, end_ms);
-            states
-                .zip(self.get_states(*peer, start_ms, end_ms))
-                .all(|(own, other)| {
-                    !own.is_down
-                        && !other.is_down
-                        && own.side == other.side
-                        && is_suitable(own, other)
-                })
+            self.get_periods(interval)
+                .all(|period| period.are_connected(node, *peer))
         };
         nodes.iter().filter(is_connected).collect()
     }
@@ -136,26 +178,27 @@ mod tests {
     #[test]
     fn a_fault_anywhere_in_the_interval_disconnects_a_node() {
         let healthy = NodeState::default();
+        let killed = NodeState {
+            process: ProcessState::Killed,
+            ..healthy
+        };
+        let cut_off = NodeState {
+            unreachable_peers: NodeId(1).into(),
+            ..healthy
+        };
         let mut timeline = Timeline::default();
-        let (down, split) = (
-            NodeState {
-                is_down: true,
-                ..healthy
-            },
-            NodeState { side: 1, ..healthy },
-        );
-        timeline.add_change(10, vec![healthy, down, split]);
+        timeline.add_change(10, vec![healthy, killed, cut_off]);
         timeline.add_change(20, vec![healthy; 3]);
         let nodes = (1..=3).map(NodeId).collect();
         let count_nodes = |node, interval| {
             timeline
-                .find_connected_nodes(NodeId(node), nodes, interval, |_, _| true)
+                .find_connected_nodes(NodeId(node), nodes, &interval)
                 .len()
         };
         assert_eq!(
-            [(0, 9), (0, 10), (19, 30), (20, 30)].map(|i| count_nodes(1, i)),
+            [0..=9, 0..=10, 19..=30, 20..=30].map(|interval| count_nodes(1, interval)),
             [3, 1, 1, 3]
         );
-        assert_eq!(count_nodes(2, (0, 30)), 0);
+        assert_eq!(count_nodes(2, 0..=30), 0);
     }
 }

@@ -11,7 +11,7 @@ use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Answers, NodeId, RoundId, Submission};
 use tally_replica::{Event, Request, RequestId};
 
-use crate::checker::require;
+use crate::checker::{ObservedNode, require};
 use crate::fixture::get_round_id;
 use crate::simulation::{Simulation, Task};
 use crate::workload::Intent;
@@ -81,7 +81,7 @@ impl Simulation<'_> {
             CarrierTask::Arrive(id) => self.serve_request(id)?,
             CarrierTask::Complete(id, response) => self.complete_request(id, response),
             CarrierTask::Timeout(id) => {
-                self.check_answered(id)?;
+                self.checker.check_answered(id, self.now())?;
                 self.complete_request(id, Response::Failed("timeout".to_owned()));
             }
         }
@@ -231,7 +231,7 @@ impl Simulation<'_> {
             self.send_response(id, Response::Answers(answers));
         }
         self.checker
-            .add_request(id, node, request.clone(), max_wait);
+            .add_request(id, index, node, request.clone(), max_wait);
         self.queue_event(
             node,
             Event::Request {
@@ -254,7 +254,8 @@ impl Simulation<'_> {
         id: RequestId,
         response: Result<Answers, ApiError>,
     ) -> Result<(), Violation> {
-        self.observe_response(node, id, &response)?;
+        let observed = ObservedNode::new(&self.hosts, node, self.now());
+        self.checker.observe_response(observed, id, &response)?;
         self.send_response(id, response.map_or_else(Response::Error, Response::Answers));
         Ok(())
     }

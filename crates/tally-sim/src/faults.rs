@@ -1,14 +1,13 @@
-//! Starts and ends the faults of a scenario, and remembers when each was active.
+//! Starts and ends the faults of a scenario.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::time::Duration;
 
 use rand::RngExt;
 use tally_protocol::{NodeId, NodeSet};
 use tally_replica::Directory;
 
-use crate::fixture::add_offset;
+use crate::fixture::{add_offset, to_milliseconds};
 use crate::host::HostTask;
 use crate::simulation::{Simulation, Task};
 use crate::{Damage, Fault, FaultEnd, Scenario, SyncSide, Trigger};
@@ -19,14 +18,10 @@ pub(crate) struct FaultSchedule {
     active: BTreeSet<usize>,
     /// The number of syncs left before each [`Fault::CrashAtSync`] that has not happened yet.
     countdowns: BTreeMap<usize, u64>,
-    /// An active fault ends at `Duration::MAX`.
-    periods: BTreeMap<usize, Range<Duration>>,
     /// The latest time at which a fault is scheduled to start or end.
     pub(crate) last_event_time: Duration,
     /// The nodes that lost their signing state and have not recovered since.
     pub(crate) unrecovered: NodeSet,
-    /// The nodes whose key directory was ever damaged.
-    pub(crate) key_losers: NodeSet,
 }
 
 impl FaultSchedule {
@@ -37,18 +32,6 @@ impl FaultSchedule {
         self.active
             .iter()
             .map(|index| &scenario.faults[*index].fault)
-    }
-
-    /// Iterates over the faults that were active at some time in `period`.
-    pub(crate) fn iterate_during<'a>(
-        &self,
-        scenario: &'a Scenario,
-        period: Range<Duration>,
-    ) -> impl Iterator<Item = &'a Fault> {
-        self.periods
-            .iter()
-            .filter(move |(_, active)| active.start < period.end && period.start <= active.end)
-            .map(|(index, _)| &scenario.faults[*index].fault)
     }
 }
 
@@ -62,13 +45,7 @@ impl Simulation<'_> {
     }
 
     fn is_kept_down(&self, node: NodeId) -> bool {
-        self.has_fault(|fault| match fault {
-            Fault::Crash { nodes, .. } => nodes.contains(node),
-            Fault::CrashAtSync {
-                node: crashed_node, ..
-            } => *crashed_node == node,
-            _ => false,
-        })
+        self.has_fault(|fault| fault.get_crashed_nodes().contains(node))
     }
 
     pub(crate) fn start_fault(&mut self, index: usize) {
@@ -108,11 +85,18 @@ impl Simulation<'_> {
         tracing::info!(now = ?self.now(), ?scheduled.fault, "fault starts");
         self.report.fault_count += 1;
         self.faults.active.insert(index);
-        self.faults.periods.insert(index, self.now()..Duration::MAX);
+        self.checker.observe_damage(&scheduled.fault);
+        self.report_active_faults();
         if let FaultEnd::After(duration_ms) = scheduled.end {
             let end_time = self.now() + Duration::from_millis(duration_ms);
             self.schedule_fault_task(end_time, Task::EndFault(index));
         }
+    }
+
+    fn report_active_faults(&mut self) {
+        let faults: Vec<_> = self.faults.iterate_active(self.scenario).collect();
+        self.checker
+            .observe_faults(to_milliseconds(self.queue.now()), &faults);
     }
 
     /// Schedules the start or end of a fault. The run does not finish before `time`, and a stall
@@ -138,10 +122,7 @@ impl Simulation<'_> {
         if !self.faults.active.remove(&index) {
             return;
         }
-        self.faults
-            .periods
-            .entry(index)
-            .and_modify(|period| period.end = now);
+        self.report_active_faults();
         if let Fault::ClockStep(nodes, step_ms) = self.scenario.faults[index].fault {
             self.step_clocks(nodes, -step_ms);
         }
@@ -218,7 +199,7 @@ impl Simulation<'_> {
             self.committee.node_count() - reliable.len() < self.committee.weak_quorum();
         if is_allowed {
             self.faults.unrecovered.insert(node);
-            self.faults.key_losers.insert(node);
+            self.checker.key_losers.insert(node);
             self.report.key_loss_count += 1;
         }
         is_allowed

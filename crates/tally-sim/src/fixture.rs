@@ -54,6 +54,10 @@ pub(crate) fn to_simulated_time(wall_time: Timestamp) -> Duration {
     Duration::from_millis(wall_time.0.saturating_sub(EPOCH.0))
 }
 
+pub(crate) fn to_milliseconds(time: Duration) -> i64 {
+    time.as_millis() as i64
+}
+
 /// Returns `time + offset_ms`, or zero if that is negative.
 pub(crate) fn add_offset(time: Duration, offset_ms: i64) -> Duration {
     let offset = Duration::from_millis(offset_ms.unsigned_abs());

@@ -10,7 +10,7 @@ use tally_replica::{
     Replica, get_current_round,
 };
 
-use crate::checker::require;
+use crate::checker::{ObservedNode, require};
 use crate::disk::{DIRECTORIES, Disk};
 use crate::fixture::{MIN_BIDS, get_node_key, to_wall_time};
 use crate::malicious::Behaviour;
@@ -210,6 +210,12 @@ impl Simulation<'_> {
             return Ok(());
         }
         let time = self.now();
+        for event in &self.hosts[usize::from(node.0) - 1].inbox {
+            if let Event::Request { id, .. } = event {
+                self.checker
+                    .observe_request(ObservedNode::new(&self.hosts, node, time), *id);
+            }
+        }
         let host = &mut self.hosts[usize::from(node.0) - 1];
         let now = host.read_clocks(time);
         let Some(replica) = &mut host.replica else {
@@ -217,14 +223,16 @@ impl Simulation<'_> {
         };
         let span = tracing::error_span!("node", %node, now = ?time).entered();
         for event in host.inbox.drain(..) {
-            if let Event::Request { id, .. } = &event {
-                self.checker
-                    .observe_request(*id, time, now.wall, &replica.get_status());
-            }
             replica.handle_event(now, event);
         }
         let actions = replica.poll_actions(now);
         drop(span);
+        if self.faults.unrecovered.contains(node)
+            && !host.is_malicious
+            && !replica.get_status().is_recovering
+        {
+            self.faults.unrecovered.remove(node);
+        }
         let (round, generation) = (replica.round(), host.generation);
         let wakeup_delay = replica.next_wakeup().saturating_sub(now.monotonic);
 
@@ -237,7 +245,9 @@ impl Simulation<'_> {
             self.perform_action(node, round, action)?;
         }
         if self.host(node).generation == generation {
-            self.observe_replica(node)?;
+            self.checker
+                .observe_replica(ObservedNode::new(&self.hosts, node, time))?;
+            self.handle_new_milestones();
             self.poll_behaviour(node)?;
             DIRECTORIES
                 .into_iter()
@@ -272,13 +282,16 @@ impl Simulation<'_> {
                 }
             }
             Action::Write(write) => {
-                self.observe_write(node, round, &write)?;
+                let observed = ObservedNode::new(&self.hosts, node, self.now());
+                self.checker.observe_write(observed, round, &write)?;
                 self.host_mut(node).disk.queue_write(write);
             }
             Action::Run(job) => self.start_job(node, job),
             Action::Respond(id, response) => self.respond_to_client(node, id, response)?,
             Action::EndRound(certificate) => {
-                self.observe_end_of_round(node, &certificate)?;
+                let observed = ObservedNode::new(&self.hosts, node, self.now());
+                self.checker.observe_end_of_round(observed, &certificate)?;
+                self.handle_new_milestones();
                 let host = &mut self.hosts[usize::from(node.0) - 1];
                 let boot_time = host.boot_time;
                 for directory in DIRECTORIES {
@@ -310,7 +323,8 @@ impl Simulation<'_> {
         if self.host(node).is_malicious {
             return self.send_through_behaviour(node, recipients, envelope.message);
         }
-        self.observe_message(node, &envelope)?;
+        let observed = ObservedNode::new(&self.hosts, node, self.now());
+        self.checker.observe_message(observed, &envelope)?;
         self.transmit(node, recipients, envelope)
     }
 

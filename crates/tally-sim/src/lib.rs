@@ -62,8 +62,9 @@ impl Scenario {
 /// Runs the scenario that `seed` generates. The error says how to reproduce the failure.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
     Scenario::generate(seed).run().map_err(|violation| {
-        let command =
-            format!("cargo run --release -p tally-sim -- --first-seed {seed} --count 1 --log info");
+        let command = format!(
+            "cargo run --release -p tally-sim -- --first-seed {seed} --count 1 --log tally=info"
+        );
         format!("seed {seed}: {violation}\n  reproduce: {command}")
     })
 }

@@ -23,8 +23,8 @@ struct Arguments {
     /// The number of threads. The default is one per core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
-    /// Print each scenario, and its events that pass this filter: `info` for faults and milestones,
-    /// `debug` for blocks and verdicts, `trace` for every message.
+    /// Print each scenario, and its events that pass this filter: `tally=info` for faults and
+    /// milestones, `tally=debug` for blocks and verdicts, `trace` for every message.
     #[arg(long)]
     log: Option<String>,
 }

@@ -40,6 +40,9 @@ pub struct Scenario {
     pub malicious: Vec<(NodeId, MaliciousBehaviour)>,
     /// The consecutive rounds.
     pub rounds: Vec<RoundPlan>,
+    /// Whether to apply the checks that the replica does not pass yet: on bids that a node declines,
+    /// on the reason for losing a timely bid, and on late bids that a wrong clock admits.
+    pub is_strict: bool,
     /// The faults.
     pub faults: Vec<ScheduledFault>,
 }
@@ -246,6 +249,15 @@ impl Fault {
         }
     }
 
+    /// Returns the nodes that are down while this fault is active.
+    pub(crate) fn get_crashed_nodes(&self) -> NodeSet {
+        match self {
+            Self::Crash { nodes, .. } => *nodes,
+            Self::CrashAtSync { node, .. } => (*node).into(),
+            _ => NodeSet::default(),
+        }
+    }
+
     /// Returns whether this fault drops the batches of submissions from `sender` to `receiver`.
     pub(crate) fn blocks_link(&self, sender: NodeId, receiver: NodeId) -> bool {
         match self {
@@ -294,6 +306,7 @@ impl Scenario {
             clock_offsets_ms: Vec::new(),
             malicious: Vec::new(),
             rounds: vec![RoundPlan::default()],
+            is_strict: false,
             faults: Vec::new(),
         }
     }

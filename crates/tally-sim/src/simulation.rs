@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
+use tally_history::VERDICT_TIMEOUT;
 use tally_protocol::{Committee, NodeId};
 
 use crate::carriers::{CarrierTask, Carriers};
-use crate::checker::{Checker, VERDICT_TIMEOUT};
+use crate::checker::Checker;
 use crate::exchange::{Exchange, ExchangeTask};
 use crate::faults::FaultSchedule;
-use crate::fixture::{add_offset, create_committee};
+use crate::fixture::{add_offset, create_committee, to_wall_time};
 use crate::host::{Host, HostTask};
 use crate::queue::EventQueue;
 use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigger, Violation};
@@ -40,7 +41,7 @@ pub(crate) struct Simulation<'a> {
     pub(crate) faults: FaultSchedule,
     pub(crate) exchange: Exchange,
     pub(crate) carriers: Carriers,
-    pub(crate) checker: Checker,
+    pub(crate) checker: Checker<'a>,
     pub(crate) report: Report,
     /// Hashes every message with its time, sender and recipients.
     pub(crate) trace: blake3::Hasher,
@@ -63,7 +64,7 @@ impl<'a> Simulation<'a> {
             faults: FaultSchedule::default(),
             exchange: Exchange::default(),
             carriers: Carriers::default(),
-            checker: Checker::new(scenario),
+            checker: Checker::new(scenario, committee.clone()),
             report: Report::default(),
             trace: blake3::Hasher::new(),
             progress_time: Duration::ZERO,
@@ -101,7 +102,12 @@ impl<'a> Simulation<'a> {
                 }
             }
         }
-        self.check_rounds()?;
+        self.checker.check_rounds(
+            &self.hosts,
+            &self.carriers.clients,
+            self.queue.now(),
+            &mut self.report,
+        )?;
         self.report.duration = self.now();
         self.report.trace_digest = self.trace.finalize().into();
         Ok(self.report)
@@ -117,7 +123,11 @@ impl<'a> Simulation<'a> {
     /// Checks that a stall is one that the promises allow, and returns whether there is a remedy:
     /// the absent nodes return, or the exchange cancels a round whose keys cannot be generated.
     fn resolve_stall(&mut self) -> Result<bool, Violation> {
-        self.check_stall()?;
+        self.checker.check_stall(
+            &self.hosts,
+            self.progress_time..self.now(),
+            self.exchange.has_given_up,
+        )?;
         self.report.stall_count += 1;
         self.progress_time = self.now();
         Ok(self.end_all_faults() || self.cancel_unopened_round())
@@ -158,6 +168,21 @@ impl<'a> Simulation<'a> {
             self.random
                 .random_range(range_ms.start() * 1000..=range_ms.end() * 1000),
         )
+    }
+
+    /// Schedules what follows from the milestones that the checker has seen since the last call.
+    pub(crate) fn handle_new_milestones(&mut self) {
+        for (round_index, milestone, time) in std::mem::take(&mut self.checker.new_milestones) {
+            self.set_milestone(round_index, milestone, time);
+            match milestone {
+                Milestone::Close => {
+                    self.schedule_bids(round_index, time);
+                    self.schedule_extension(round_index, to_wall_time(time, 0));
+                }
+                Milestone::Result => self.schedule_claims(round_index),
+                _ => {}
+            }
+        }
     }
 
     /// Fixes the time of a milestone unless it has one, and schedules what depends on it. Returns

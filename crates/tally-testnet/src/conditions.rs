@@ -1,22 +1,10 @@
 //! The faults that are in force on a committee, and what they leave possible.
 
 use serde::{Deserialize, Serialize};
+pub use tally_history::ProcessState;
 use tally_protocol::{NodeId, NodeSet};
 
 use crate::workload::NodeAction;
-
-/// The state of a node's process.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ProcessState {
-    /// It runs.
-    #[default]
-    Running,
-    /// It got SIGSTOP.
-    Paused,
-    /// It got SIGKILL.
-    Killed,
-}
 
 /// The faults that are in force on one node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,8 +19,8 @@ pub struct NodeConditions {
     pub side: u8,
     /// Whether a snapshot of its directories exists.
     pub has_snapshot: bool,
-    /// Whether its data directory was ever wiped, rolled back or damaged.
-    pub has_lost_data: bool,
+    /// How often its data directory was wiped, rolled back or damaged.
+    pub data_loss_count: u32,
     /// Whether its key directory was ever wiped or rolled back.
     pub has_lost_keys: bool,
 }
@@ -124,7 +112,7 @@ impl Conditions {
             Slow(added_rtt_ms) => node.added_rtt_ms = added_rtt_ms,
             Clock(offset_ms) => node.clock_offset_ms = offset_ms,
             Snapshot => node.has_snapshot = true,
-            Rollback | Wipe | Corrupt | Tear => node.has_lost_data = true,
+            Rollback | Wipe | Corrupt | Tear => node.data_loss_count += 1,
             RollbackKeys | WipeKeys => node.has_lost_keys = true,
         }
         Ok(())

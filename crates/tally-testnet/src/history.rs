@@ -7,14 +7,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use rayon::prelude::*;
 use tally_client::Verdict;
 use tally_history::{
-    Archive, CheckOptions, History, Inventory, NodeState, Report, SendRecord, Timeline,
+    Archive, CheckOptions, History, Inventory, NodeState, Report, SendRecord, Timeline, Upload,
     check_promises,
 };
 use tally_node::NodeConfig;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, NodeId, RoundId};
+use tally_protocol::{Committee, NodeId, Reason, RoundId};
 
-use crate::conditions::{Conditions, ProcessState};
+use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
 use crate::replay::ARCHIVE_FILE_NAME;
 use crate::run::{RowOutcome, Run, RunRecord};
@@ -24,6 +24,9 @@ use crate::workload::{Action, Anchor, BidKind, Fault, NodeName, Workload};
 pub const HISTORY_FILE_NAME: &str = "history";
 /// The name of the directory with one inventory per node.
 pub const INVENTORY_DIRECTORY_NAME: &str = "inventories";
+
+/// An upload to a running node without faults is taken to arrive within this time.
+const UPLOAD_TIMEOUT_MS: i64 = 990;
 
 /// What the history needs of one row beyond its outcome.
 #[derive(Clone, Debug, Default)]
@@ -35,11 +38,12 @@ pub(crate) struct RowEvidence {
 
 fn list_states(conditions: &Conditions) -> Vec<NodeState> {
     let states = conditions.iter().map(|(_, node)| NodeState {
-        is_down: node.process != ProcessState::Running,
-        side: node.side,
-        added_rtt_ms: node.added_rtt_ms,
+        process: node.process,
+        is_malicious: false,
+        unreachable_peers: conditions.find_nodes(|peer| peer.side != node.side),
+        added_delay_ms: node.added_rtt_ms,
         clock_offset_ms: node.clock_offset_ms,
-        has_lost_data: node.has_lost_data,
+        data_loss_count: node.data_loss_count,
         has_lost_keys: node.has_lost_keys,
     });
     states.collect()
@@ -58,7 +62,7 @@ pub(crate) fn create_send(
         carrier: row.carrier,
         lane: row.lane,
         step: workload.get_step(index),
-        is_valid: row.kind != BidKind::InvalidProof,
+        defect: (row.kind == BidKind::InvalidProof).then_some(Reason::InvalidProof),
         sent_at_ms: outcome.sent_at_ms.floor() as i64,
         ended_at_ms: outcome.answer.map_or(stop_ms, |answer| answer.at_ms).ceil() as i64,
         uploads: Vec::new(),
@@ -87,15 +91,28 @@ pub(crate) fn create_history(
         round.id(),
         round.certified().manifest.clone(),
     );
+    history.timeline = convert_timeline(&run.record);
     for (index, (outcome, evidence)) in run.outcomes.iter().zip(evidence).enumerate() {
         let Some(outcome) = outcome else { continue };
-        let send = SendRecord {
-            uploads: evidence.uploads.clone(),
-            ..create_send(workload, index, outcome, stop_ms)
-        };
+        let mut send = create_send(workload, index, outcome, stop_ms);
+        let nodes = evidence.uploads.iter();
+        send.uploads = nodes
+            .map(|node| Upload::not_before(*node, send.sent_at_ms))
+            .collect();
+        if let Some(upload) = send.uploads.first_mut() {
+            let states = history
+                .timeline
+                .get_states(upload.node, &(send.sent_at_ms..=0));
+            let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
+            upload.latest_arrival_ms =
+                Some(send.sent_at_ms + UPLOAD_TIMEOUT_MS + i64::from(added_delay_ms));
+        }
         history.add_send(send, evidence.verdict.as_ref().unwrap_or(&Verdict::Unknown));
     }
-    history.timeline = convert_timeline(&run.record);
+    history.closed_set_ms = run
+        .record
+        .close_to_closed_set_ms
+        .map(|time_ms| time_ms.ceil() as i64);
     let result = run.record.close_to_result_ms.zip(run.result.as_ref());
     history.result = result.map(|(time_ms, result)| (time_ms as i64, result.certificate.statement));
     history.end_ms = (crate::get_wall_time_ms() - close_time_ms) as i64;

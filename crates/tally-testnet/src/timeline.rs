@@ -91,7 +91,7 @@ impl Timeline {
         };
         let holders = quorum.difference(without_share.iter().filter(is_excused).collect());
         // A recorded bid is on `threshold` disks, so any `n - threshold + 1` intact ones have it.
-        let intact = quorum.difference(conditions.find_nodes(|node| node.has_lost_data));
+        let intact = quorum.difference(conditions.find_nodes(|node| node.data_loss_count > 0));
         if holders.len() >= threshold && intact.len() > committee.node_count() - threshold {
             Liveness::Required
         } else {

@@ -1,145 +1,218 @@
-//! P7: a valid bid that an honest node admitted before the close is counted, provided that node
-//! and `n - t` others stay up and connected around the close, with delay plus clock skew below
-//! `grace`.
+//! P7: a valid bid that reaches a running honest node before the close is counted, provided that
+//! this node and `n - t` others stay up and connected around the close, with delay plus clock skew
+//! below `grace`. Whether the node admitted the bid does not matter.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use tally_protocol::{NodeId, NodeSet, Reason};
 
+use super::clocks::Direction;
 use super::{Check, Run, describe_send};
-use crate::{NodeState, SendRecord};
+use crate::timeline::Period;
+use crate::{ProcessState, SendRecord, Upload};
 
-/// A bid that was uploaded this long before the close is taken to have arrived before it.
-const UPLOAD_MARGIN_MS: i64 = 1_000;
 /// "Around the close" ends this many grace periods after it. The nodes freeze their batches after
 /// two, and from then on their disks keep the set open, whatever happens to their processes.
 const GRACE_PERIOD_COUNT: i64 = 3;
+/// How long a node without faults may take to sync a bid that has reached it.
+const SYNC_TIMEOUT_MS: i64 = 500;
 
-/// Decides whether the proviso of P7 held for an entry node.
-struct Proviso<'a> {
+/// Decides whether the precondition of P7 held for an entry node.
+struct Precondition<'a> {
     run: &'a Run<'a>,
-    /// A time at which the set was closed, or the end of the run.
-    closed_set_ms: i64,
-    cache: HashMap<(NodeId, i64), bool>,
+    /// The outcomes of [`Self::has_group`], by entry node and the period of the arrival.
+    cache: HashMap<(NodeId, RangeInclusive<usize>), bool>,
 }
 
-impl Proviso<'_> {
-    /// Returns whether `node` and `n - t` more of `members` were connected throughout `interval`.
-    fn has_group(&self, node: NodeId, members: NodeSet, interval: (i64, i64)) -> bool {
-        let run = self.run;
-        let (timeline, nodes) = (&run.history.timeline, run.committee.nodes());
-        let grace_ms = run.get_grace_ms();
-        let has_good_clock = |state: NodeState| state.clock_offset_ms.saturating_abs() <= grace_ms;
-        let group = timeline.find_connected_nodes(node, members, interval, |own, peer| {
-            let delay_ms: i64 = [
-                run.options.link_delay_ms,
-                own.added_rtt_ms,
-                peer.added_rtt_ms,
-            ]
-            .map(i64::from)
-            .iter()
-            .sum();
-            has_good_clock(own)
-                && has_good_clock(peer)
-                && delay_ms + (own.clock_offset_ms - peer.clock_offset_ms).abs() < grace_ms
-        });
-        let is_faulty = |node: &NodeId| {
-            !timeline
-                .get_states(*node, interval.0, self.closed_set_ms)
-                .all(has_good_clock)
-        };
-        group.contains(node)
-            && group.len() > nodes.len() - run.committee.threshold()
-            && nodes.iter().filter(is_faulty).count() < run.committee.weak_quorum()
+/// Returns whether `size` of `candidates` are all in each other's `neighbours`.
+fn has_clique(mut candidates: NodeSet, size: usize, neighbours: &HashMap<NodeId, NodeSet>) -> bool {
+    size == 0
+        || candidates.iter().any(|node| {
+            candidates.remove(node);
+            candidates.len() + 1 >= size
+                && has_clique(
+                    candidates.intersection(neighbours[&node]),
+                    size - 1,
+                    neighbours,
+                )
+        })
+}
+
+impl Precondition<'_> {
+    /// Returns "around the close" for a bid that arrives at `arrival_ms`.
+    fn get_interval(&self, arrival_ms: i64) -> RangeInclusive<i64> {
+        let grace_ms = self.run.get_grace_ms();
+        arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(GRACE_PERIOD_COUNT * grace_ms)
     }
 
-    /// Returns whether the proviso held for `node` from `start_ms` on. A group must stay connected
-    /// until the set is closed, or else around the close. In the second case, each member must have
-    /// been able to recover from its last restart, and must keep its directories.
-    fn is_satisfied(&mut self, node: NodeId, start_ms: i64) -> bool {
-        if let Some(is_satisfied) = self.cache.get(&(node, start_ms)) {
-            return *is_satisfied;
-        }
-        let (committee, timeline) = (self.run.committee, &self.run.history.timeline);
-        let is_reliable = |member: &NodeId| {
-            let state = timeline.get_state(*member, self.closed_set_ms);
-            !state.has_lost_data
-                && !state.has_lost_keys
-                && timeline.could_recover(*member, committee, start_ms)
+    /// Returns whether `entry_node` and `n - t` others are correct and have timely links to each
+    /// other around the close, and keep their data from `arrival_ms` until the set is closed.
+    fn has_group(&mut self, entry_node: NodeId, arrival_ms: i64) -> bool {
+        let (run, interval) = (self.run, self.get_interval(arrival_ms));
+        let (nodes, timeline) = (run.committee.nodes(), &run.history.timeline);
+        let is_link_timely = |first: NodeId, second: NodeId| {
+            timeline.get_periods(&interval).all(|period| {
+                let [own, peer] = [first, second].map(|node| period.get_state(node));
+                let delay_ms = i64::from(run.options.link_delay_ms)
+                    + i64::from(own.added_delay_ms.max(peer.added_delay_ms));
+                period.are_connected(first, second)
+                    && run.is_correct(own)
+                    && run.is_correct(peer)
+                    && delay_ms + (own.clock_offset_ms - peer.clock_offset_ms).abs()
+                        < run.get_grace_ms()
+            })
         };
-        let reliable_nodes = committee.nodes().iter().filter(is_reliable).collect();
-        let end_ms = GRACE_PERIOD_COUNT * self.run.get_grace_ms();
-        let is_satisfied = self.has_group(node, committee.nodes(), (start_ms, self.closed_set_ms))
-            || self.has_group(node, reliable_nodes, (start_ms, end_ms));
-        self.cache.insert((node, start_ms), is_satisfied);
-        is_satisfied
+        let find_neighbours = |node: NodeId| {
+            let is_neighbour = |peer: &NodeId| {
+                is_link_timely(node, *peer)
+                    && timeline.keeps_data(*peer, &(arrival_ms..=run.closed_set_ms))
+            };
+            (node, nodes.iter().filter(is_neighbour).collect())
+        };
+        let is_within_fault_bound = |period: &Period| {
+            let faulty_nodes = nodes
+                .iter()
+                .filter(|node| !run.is_correct(period.get_state(*node)));
+            faulty_nodes.count() < run.committee.weak_quorum()
+        };
+        let key = (
+            entry_node,
+            timeline.find_period_indices(&(arrival_ms..=arrival_ms)),
+        );
+        *self.cache.entry(key).or_insert_with(|| {
+            let neighbours: HashMap<_, NodeSet> = nodes.iter().map(find_neighbours).collect();
+            let (group, peer_count) = (
+                neighbours[&entry_node],
+                nodes.len() - run.committee.threshold(),
+            );
+            group.contains(entry_node)
+                && has_clique(group.difference(entry_node.into()), peer_count, &neighbours)
+                && timeline
+                    .get_periods(&(*interval.start()..=run.closed_set_ms))
+                    .all(is_within_fault_bound)
+        })
     }
 
-    /// Returns whether the proviso held for every node that can have admitted `send`.
+    /// Returns whether `node` keeps its memory from `arrival_ms` until the close is over.
+    fn stays_alive(&self, node: NodeId, arrival_ms: i64) -> bool {
+        let interval = arrival_ms..=*self.get_interval(arrival_ms).end();
+        let mut states = self.run.history.timeline.get_states(node, &interval);
+        states.all(|state| state.process != ProcessState::Killed)
+    }
+
+    fn covers_upload(&mut self, upload: &Upload) -> bool {
+        is_timely(self.run, upload)
+            && (is_synced(self.run, upload)
+                || self.stays_alive(upload.node, upload.earliest_arrival_ms))
+            && self.has_group(upload.node, upload.earliest_arrival_ms)
+    }
+
+    /// Returns whether it held for every node that can have admitted the bid of `send`.
     fn covers_every_entry_node(&mut self, send: &SendRecord) -> bool {
-        let (run, closed_set_ms) = (self.run, self.closed_set_ms);
-        let timeline = &run.history.timeline;
-        let sends = &run.sends_by_id[&send.id];
-        let first_send_ms = sends.iter().map(|(send, _)| send.sent_at_ms).min();
-        let mut nodes = sends
-            .iter()
-            .flat_map(|(send, _)| run.get_entry_nodes(send).iter());
-        nodes.all(|node| {
-            timeline
-                .find_first_uptime_ms(node, first_send_ms.unwrap_or(send.sent_at_ms))
-                .is_none_or(|start_ms| {
-                    start_ms > closed_set_ms || self.is_satisfied(node, start_ms)
+        let run = self.run;
+        run.list_uploads(send).all(
+            |Upload {
+                 node,
+                 earliest_arrival_ms,
+                 ..
+             }| {
+                let arrival_ms = run
+                    .history
+                    .timeline
+                    .find_first_uptime_ms(node, earliest_arrival_ms);
+                arrival_ms.is_none_or(|arrival_ms| {
+                    arrival_ms > run.closed_set_ms
+                        || self.stays_alive(node, arrival_ms) && self.has_group(node, arrival_ms)
                 })
-        })
+            },
+        )
     }
 }
 
-/// Returns whether the first upload of `send` reached its node before the close on that node's clock.
-fn has_arrived_in_time(run: &Run, send: &SendRecord, node: NodeId) -> bool {
-    run.history
-        .timeline
-        .get_states(node, send.sent_at_ms, 0)
-        .all(|state| {
-            let delay_ms = UPLOAD_MARGIN_MS + i64::from(state.added_rtt_ms);
-            send.sent_at_ms
-                .saturating_add(state.clock_offset_ms)
-                .saturating_add(delay_ms)
-                <= 0
-        })
+/// Returns whether `upload` is known to have reached a running honest node before the close.
+fn is_timely(run: &Run, upload: &Upload) -> bool {
+    let Some(latest_ms) = upload.latest_arrival_ms else {
+        return false;
+    };
+    let interval = upload.earliest_arrival_ms..=latest_ms;
+    let mut states = run.history.timeline.get_states(upload.node, &interval);
+    let get_lead_ms = || {
+        let error_ms = run.find_max_admission_error_ms(upload.node, Direction::Ahead, &interval);
+        error_ms.saturating_add(run.options.clock_tolerance_ms.into())
+    };
+    states.all(|state| state.is_running() && !state.is_malicious)
+        && (upload.is_admitted || latest_ms.saturating_add(get_lead_ms()) < 0)
 }
 
-/// Any of three facts shows that a bid was admitted: it was uploaded well before the close, nodes
-/// have stored it, or they refuse it as `not_recorded_before_close`. The second needs several
-/// disks, since a filter has false positives.
-pub(super) fn check_admitted_bids(run: &Run, check: &mut Check) {
-    let closed_set_ms = run.list_closed_set_times_ms().min();
-    let mut proviso = Proviso {
+/// Returns whether the node of `upload` had the time to sync the bid.
+fn is_synced(run: &Run, upload: &Upload) -> bool {
+    upload.latest_arrival_ms.is_some_and(|latest_ms| {
+        let interval = upload.earliest_arrival_ms..=latest_ms.saturating_add(SYNC_TIMEOUT_MS);
+        let mut states = run.history.timeline.get_states(upload.node, &interval);
+        states
+            .all(|state| state.is_running() && i64::from(state.added_delay_ms) < run.get_grace_ms())
+    })
+}
+
+/// One case per carrier and lane. Where no arrival is known to be in time, two facts show that one
+/// was: nodes have stored the bid, or they refuse it as `not_recorded_before_close`. The first needs
+/// several disks, since a filter has false positives.
+pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
+    let mut precondition = Precondition {
         run,
-        closed_set_ms: closed_set_ms.unwrap_or(run.history.end_ms),
         cache: HashMap::new(),
     };
-    for send in run.get_bids().filter(|send| send.is_valid) {
-        let sends = &run.sends_by_id[&send.id];
-        let start_ms = send.sent_at_ms.min(-run.get_grace_ms());
+    let mut checked_slots = HashSet::new();
+    for send in run.get_bids().filter(|send| send.defect.is_none()) {
         let is_stored = || {
-            let inventories = run.inventories.values();
-            let disks = inventories.filter(|inventory| inventory.bids.contains(&send.id));
+            let disks = run
+                .inventories
+                .values()
+                .filter(|inventory| inventory.bids.contains(&send.id));
             disks.count() >= run.committee.weak_quorum()
         };
-        let mut uploads = sends.iter().flat_map(|(send, _)| &send.uploads);
-        let is_covered_upload = run.counted_bids.is_some()
-            && send.uploads.first().is_some_and(|first_node| {
-                proviso.is_satisfied(*first_node, start_ms)
-                    && has_arrived_in_time(run, send, *first_node)
-                    || uploads.all(|node| proviso.is_satisfied(*node, start_ms)) && is_stored()
-            });
-        let is_unrecorded = sends
-            .iter()
-            .any(|(_, answer)| answer.get_reason() == Some(Reason::NotRecordedBeforeClose));
-        if is_covered_upload || is_unrecorded && proviso.covers_every_entry_node(send) {
+        let is_unrecorded = run.is_refused_as(send, Reason::NotRecordedBeforeClose);
+        let is_decided =
+            run.counted_bids.is_some() || is_unrecorded || run.is_refused_as(send, Reason::Late);
+        let is_covered = is_decided
+            && (run
+                .list_uploads(send)
+                .any(|upload| precondition.covers_upload(&upload))
+                || (is_unrecorded || is_stored()) && precondition.covers_every_entry_node(send));
+        if is_covered && checked_slots.insert((send.carrier, send.lane)) {
             check.add_case(run.is_slot_filled(send), || {
                 format!(
-                    "{} was admitted in time but is not counted",
+                    "{} reached a node in time but is not counted",
+                    describe_send(send)
+                )
+            });
+        }
+    }
+}
+
+/// Outside the precondition of P7 a timely bid can be lost, but it is not the carrier that was
+/// late. That holds if a node that synced the bid still has its disk, and runs when the client asks.
+pub(super) fn check_timely_reasons(run: &Run, check: &mut Check) {
+    let timeline = &run.history.timeline;
+    for (send, answer) in &run.history.sends {
+        let is_witness = |upload: &Upload| {
+            upload.earliest_arrival_ms < 0
+                && is_timely(run, upload)
+                && is_synced(run, upload)
+                && timeline.keeps_data(
+                    upload.node,
+                    &(upload.earliest_arrival_ms..=send.ended_at_ms),
+                )
+                && run.is_in_quorum(
+                    upload.node,
+                    &(run.closed_set_ms.min(send.ended_at_ms)..=send.ended_at_ms),
+                )
+        };
+        if send.defect.is_none() && send.uploads.iter().any(is_witness) {
+            check.add_case(answer.get_reason() != Some(Reason::Late), || {
+                format!(
+                    "{} reached a node in time but is refused as late",
                     describe_send(send)
                 )
             });

@@ -1,5 +1,6 @@
 //! One check per clause of a promise.
 
+mod clocks;
 mod inclusion;
 mod log;
 mod privacy;
@@ -9,17 +10,21 @@ mod result;
 mod tests;
 mod verdicts;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
 use serde::Serialize;
-use tally_protocol::{CarrierIndex, Committee, ItemId, LaneIndex, NodeId, NodeSet};
+use tally_protocol::{CarrierIndex, Committee, ItemId, LaneIndex, NodeId, NodeSet, Reason};
 
+use self::clocks::Direction;
 pub use self::privacy::ERASURE_TIMEOUT;
+pub use self::verdicts::VERDICT_TIMEOUT;
 use crate::Promise::{self, P1, P2, P3, P4, P5, P6, P7};
 use crate::history::Answer;
 use crate::inventory::get_valid_signers;
-use crate::{Archive, History, Inventory, SendRecord};
+use crate::{Archive, History, Inventory, SendRecord, Upload};
 
 /// What the checks may assume about the measurement.
 #[derive(Clone, Copy, Debug)]
@@ -124,7 +129,13 @@ struct Run<'a> {
     sends_by_id: HashMap<ItemId, Vec<&'a (SendRecord, Answer)>>,
     /// The carriers and lanes that have a counted bid or, without `counted_bids`, an accepted one.
     filled_slots: HashSet<(CarrierIndex, LaneIndex)>,
+    /// The first time at which the set is known to have been closed, or the end of the run.
+    closed_set_ms: i64,
+    admission_errors_ms: RefCell<HashMap<AdmissionErrorKey, i64>>,
 }
+
+/// The arguments of [`Run::find_max_admission_error_ms`], with the periods of its interval.
+type AdmissionErrorKey = (NodeId, Direction, RangeInclusive<usize>);
 
 type CheckFunction = fn(&Run, &mut Check);
 
@@ -133,13 +144,13 @@ type CheckFunction = fn(&Run, &mut Check);
 enum Input {
     /// The sends, their verdicts, the faults and the counted bids suffice.
     Verdicts,
-    /// It needs evidence, upload targets, inventories or the archive's shares and result.
+    /// It needs inventories or the archive's shares and result.
     All,
 }
 
 #[rustfmt::skip]
-const CHECKS: [(Promise, &str, Input, CheckFunction); 23] = [
-    (P1, "receipt_has_quorum", Input::All, receipts::check_evidence),
+const CHECKS: [(Promise, &str, Input, CheckFunction); 24] = [
+    (P1, "receipt_has_quorum", Input::Verdicts, receipts::check_evidence),
     (P1, "receipted_bid_is_on_signer_disks", Input::All, receipts::check_disks),
     (P1, "accepted_bid_is_counted", Input::Verdicts, receipts::check_accepted_bids),
     (P1, "result_holder_has_every_bid", Input::All, receipts::check_result_holders),
@@ -148,7 +159,8 @@ const CHECKS: [(Promise, &str, Input, CheckFunction); 23] = [
     (P2, "bid_has_one_verdict", Input::Verdicts, verdicts::check_repeated_verdicts),
     (P2, "carrier_has_one_bid_per_lane", Input::Verdicts, verdicts::check_duplicates),
     (P2, "late_bid_is_not_counted", Input::Verdicts, verdicts::check_late_bids),
-    (P2, "late_bid_is_refused_as_late", Input::All, verdicts::check_late_reasons),
+    (P2, "late_bid_is_refused_as_late", Input::Verdicts, verdicts::check_late_reasons),
+    (P2, "timely_bid_is_not_refused_as_late", Input::Verdicts, inclusion::check_timely_reasons),
     (P2, "bid_is_not_dropped_silently", Input::Verdicts, verdicts::check_unknown_verdicts),
     (P3, "nodes_have_one_log", Input::All, log::check_blocks),
     (P3, "votes_do_not_conflict", Input::All, log::check_votes),
@@ -161,7 +173,7 @@ const CHECKS: [(Promise, &str, Input, CheckFunction); 23] = [
     (P5, "result_equals_the_plaintext", Input::All, result::check_curves),
     (P5, "quorum_finishes_the_round", Input::All, result::check_liveness),
     (P6, "counted_bid_is_valid", Input::Verdicts, verdicts::check_validity),
-    (P7, "admitted_bid_is_counted", Input::Verdicts, inclusion::check_admitted_bids),
+    (P7, "admitted_bid_is_counted", Input::Verdicts, inclusion::check_timely_bids),
 ];
 
 /// Checks every promise. `archive` is `None` if the round published no result.
@@ -225,7 +237,13 @@ impl<'a> Run<'a> {
             root_signers: history.roots.iter().map(get_signers).collect(),
             sends_by_id: HashMap::with_capacity(history.sends.len()),
             filled_slots: HashSet::new(),
+            closed_set_ms: history.end_ms,
+            admission_errors_ms: RefCell::default(),
         };
+        run.closed_set_ms = run
+            .list_closed_set_times_ms()
+            .min()
+            .unwrap_or(history.end_ms);
         for entry @ (send, answer) in &history.sends {
             run.sends_by_id
                 .entry(send.id)
@@ -274,12 +292,35 @@ impl<'a> Run<'a> {
         self.counted_bids.is_some_and(|ids| ids.contains(&send.id))
     }
 
-    /// Returns the nodes that `send` was uploaded to, or all nodes if they are not known.
-    fn get_entry_nodes(&self, send: &SendRecord) -> NodeSet {
-        match send.uploads.is_empty() {
-            true => self.committee.nodes(),
-            false => send.uploads.iter().copied().collect(),
-        }
+    /// Iterates over the uploads of the bid of `send`, resends included. Where they are not known,
+    /// any node may have got it.
+    fn list_uploads(&self, send: &SendRecord) -> impl Iterator<Item = Upload> {
+        self.sends_by_id[&send.id].iter().flat_map(|(send, _)| {
+            let possible_nodes = match send.uploads.is_empty() {
+                true => self.committee.nodes(),
+                false => NodeSet::default(),
+            };
+            let possible_uploads = possible_nodes
+                .iter()
+                .map(|node| Upload::not_before(node, send.sent_at_ms));
+            send.uploads.iter().copied().chain(possible_uploads)
+        })
+    }
+
+    /// Returns whether some send of the bid of `send` was refused with `reason`.
+    fn is_refused_as(&self, send: &SendRecord, reason: Reason) -> bool {
+        self.sends_by_id[&send.id]
+            .iter()
+            .any(|(_, answer)| answer.get_reason() == Some(reason))
+    }
+
+    /// Returns whether `node` is connected to a quorum throughout `interval`.
+    fn is_in_quorum(&self, node: NodeId, interval: &RangeInclusive<i64>) -> bool {
+        let nodes =
+            self.history
+                .timeline
+                .find_connected_nodes(node, self.committee.nodes(), interval);
+        nodes.len() >= self.committee.threshold()
     }
 
     /// Iterates over the times at which a client saw that the set is closed: from a node's status,
@@ -305,10 +346,10 @@ impl<'a> Run<'a> {
     }
 
     fn has_lost_data(&self, node: NodeId) -> bool {
-        self.history
+        !self
+            .history
             .timeline
-            .get_state(node, i64::MAX)
-            .has_lost_data
+            .keeps_data(node, &(i64::MIN..=i64::MAX))
     }
 
     fn get_grace_ms(&self) -> i64 {
@@ -327,7 +368,7 @@ impl<'a> Run<'a> {
         }
         for send in self
             .get_bids()
-            .filter(|send| send.is_valid && send.sent_at_ms < 0)
+            .filter(|send| send.defect.is_none() && send.sent_at_ms < 0)
         {
             if self.counted_bids.is_none() || !self.is_slot_filled(send) {
                 let time_ms = send.sent_at_ms;
@@ -360,7 +401,7 @@ impl<'a> Run<'a> {
 }
 
 fn describe_send(send: &SendRecord) -> String {
-    let uploads: Vec<_> = send.uploads.iter().map(|node| node.0).collect();
+    let uploads: Vec<_> = send.uploads.iter().map(|upload| upload.node.0).collect();
     let targets = match uploads.is_empty() {
         true => String::new(),
         false => format!(" to nodes {uploads:?}"),

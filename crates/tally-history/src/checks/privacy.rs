@@ -31,19 +31,13 @@ pub(super) fn list_shares<'a>(
     })
 }
 
-/// The set closes only after the grace period has ended on the clocks of `weak_quorum` nodes.
+/// The set closes only after the true close, and after the grace period has ended on a weak quorum
+/// of clocks at once.
 pub(super) fn check_close_time(run: &Run, check: &mut Check) {
-    let lead_ms = run
-        .history
-        .timeline
-        .get_weak_quorum_maximum(run.committee, i64::MIN, |state| state.clock_offset_ms);
-    let earliest_ms =
-        (run.get_grace_ms() - i64::from(run.options.clock_tolerance_ms)).saturating_sub(lead_ms);
+    let earliest_ms = run.find_earliest_expiry_ms() - i64::from(run.options.clock_tolerance_ms);
     for time_ms in run.list_closed_set_times_ms() {
         check.add_case(time_ms >= earliest_ms, || {
-            format!(
-                "a client saw the closed set at {time_ms} ms; expected {earliest_ms} ms or later"
-            )
+            format!("a node had the closed set at {time_ms} ms; expected {earliest_ms} ms or later")
         });
     }
 }
@@ -120,12 +114,10 @@ pub(super) fn check_erasure(run: &Run, check: &mut Check) {
         return;
     }
     for (node, inventory) in &run.inventories {
-        let interval = (start_ms, history.end_ms);
         let peers = history.timeline.find_connected_nodes(
             *node,
             run.committee.nodes(),
-            interval,
-            |_, _| true,
+            &(start_ms..=history.end_ms),
         );
         if !peers.intersection(history.result_holders).is_empty() {
             check.add_case(!inventory.has_secrets, || {

@@ -1,5 +1,7 @@
 //! P4 and P5: the result is verifiable, right, and published whenever a quorum can.
 
+use tally_protocol::{NodeId, NodeSet};
+
 use super::{Check, Run};
 use crate::LaneBounds;
 
@@ -54,23 +56,21 @@ pub(super) fn check_curves(run: &Run, check: &mut Check) {
 
 pub(super) fn check_liveness(run: &Run, check: &mut Check) {
     let history = run.history;
-    let interval = (
+    let (start_ms, end_ms) = (
         history.end_ms.saturating_sub(RESULT_TIMEOUT_MS),
         history.end_ms,
     );
-    let nodes = run.committee.nodes();
-    let had_quorum = nodes.iter().any(|node| {
-        let holders = history
+    let has_keys = |node: &NodeId| !history.timeline.get_state(*node, end_ms).has_lost_keys;
+    let holders: NodeSet = run.committee.nodes().iter().filter(has_keys).collect();
+    let had_quorum = holders.iter().any(|node| {
+        let group = history
             .timeline
-            .find_connected_nodes(node, nodes, interval, |_, peer| !peer.has_lost_keys);
-        interval.0 >= 0 && holders.len() >= run.committee.threshold()
+            .find_connected_nodes(node, holders, &(start_ms..=end_ms));
+        start_ms >= 0 && group.len() >= run.committee.threshold()
     });
     if had_quorum || history.result.is_some() {
         check.add_case(history.result.is_some(), || {
-            format!(
-                "a quorum was connected from {} to {} ms, but there is no result",
-                interval.0, interval.1
-            )
+            format!("a quorum was connected from {start_ms} to {end_ms} ms, but there is no result")
         });
     }
 }

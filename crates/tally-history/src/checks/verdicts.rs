@@ -1,31 +1,38 @@
 //! P2 and P6: late, duplicate and invalid bids are refused with the true reason, and never counted.
 
 use std::collections::{HashMap, HashSet};
+use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeId, NodeSet, Reason, Refusal, RefusalScope};
+use tally_protocol::{ItemKind, NodeSet, Reason, Refusal, RefusalScope};
 
+use super::clocks::Direction;
 use super::receipts::is_certified;
 use super::{Check, Run, describe_send};
 use crate::history::Answer;
-use crate::{NodeState, SendRecord};
+use crate::{History, SendRecord, Upload};
 
 /// How long after the result a client that keeps asking must have a verdict.
-const VERDICT_TIMEOUT_MS: i64 = 15_000;
+pub const VERDICT_TIMEOUT: Duration = Duration::from_secs(12);
 
 pub(super) fn means_absent(reason: Reason) -> bool {
     matches!(reason, Reason::Late | Reason::NotRecordedBeforeClose)
 }
 
-fn says_absent(refusal: &Refusal, send: &SendRecord) -> bool {
-    let RefusalScope::Items(ItemKind::Bid, items) = &refusal.scope else {
-        return false;
-    };
-    items
-        .iter()
-        .any(|(id, reason)| *id == send.id && means_absent(*reason))
+/// Nodes need not agree on why a bid is absent.
+fn supports_reason(refusal: &Refusal, send: &SendRecord, reason: Reason) -> bool {
+    let is_equivalent =
+        |signed: Reason| signed == reason || means_absent(signed) && means_absent(reason);
+    match &refusal.scope {
+        RefusalScope::Submission(_, signed) => *signed == reason && !means_absent(reason),
+        RefusalScope::Items(kind, items) => {
+            *kind == ItemKind::Bid
+                && items
+                    .iter()
+                    .any(|(id, signed)| *id == send.id && is_equivalent(*signed))
+        }
+    }
 }
 
-/// The recorded clients are enrolled and sign correctly, so only four reasons can be true.
 pub(super) fn check_refusals(run: &Run, check: &mut Check) {
     let refusals = &run.history.refusals;
     let are_authentic: Vec<_> = refusals
@@ -46,8 +53,10 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             continue;
         };
         let is_justified = match (answer, reason) {
-            (Answer::Receipt { .. } | Answer::WithoutEvidence(_), Reason::InvalidProof) => {
-                !send.is_valid
+            (Answer::Receipt { .. } | Answer::WithoutEvidence(_), _)
+                if send.defect == Some(reason) =>
+            {
+                true
             }
             (Answer::WithoutEvidence(_), Reason::Duplicate) => {
                 run.is_slot_filled(send) || unknown_slots.contains(&(send.carrier, send.lane))
@@ -67,14 +76,17 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
                     && outcome.id != send.id
                     && run.counted_bids.is_none_or(|ids| ids.contains(&outcome.id))
             }
-            (Answer::Refusals(_, indices), reason) if means_absent(reason) => {
+            (Answer::Refusals(_, indices), reason) => {
                 let valid = indices
                     .iter()
                     .filter(|index| are_authentic[**index])
                     .map(|index| &refusals[*index]);
-                let matching = valid.filter(|refusal| says_absent(&refusal.statement, send));
+                let matching =
+                    valid.filter(|refusal| supports_reason(&refusal.statement, send, reason));
                 let signers: NodeSet = matching.map(|refusal| refusal.signer).collect();
-                signers.len() >= run.committee.weak_quorum() && send.ended_at_ms >= 0
+                signers.len() >= run.committee.weak_quorum()
+                    && (send.defect == Some(reason)
+                        || means_absent(reason) && send.ended_at_ms >= 0)
             }
             _ => false,
         };
@@ -165,47 +177,25 @@ pub(super) fn check_duplicates(run: &Run, check: &mut Check) {
     }
 }
 
-fn get_lag_ms(state: NodeState) -> i64 {
-    state.clock_offset_ms.saturating_neg()
-}
-
-fn get_max_lag_ms(run: &Run, node: NodeId) -> i64 {
-    let states = run.history.timeline.get_states(node, 0, i64::MAX);
-    states.map(get_lag_ms).max().unwrap_or(0)
-}
-
-/// A bid is late if it was sent after the close on the clock of every node that got it. Whatever
-/// those clocks say, it is late after `limit_ms`.
-fn list_late_bids<'a>(run: &Run<'a>, limit_ms: i64) -> Vec<&'a SendRecord> {
-    let nodes = run.committee.nodes().iter();
-    let lags_ms: HashMap<_, _> = nodes
-        .map(|node| (node, get_max_lag_ms(run, node)))
-        .collect();
-    let max_lag_ms = lags_ms.values().copied().fold(0, i64::max);
-    let is_late = |send: &SendRecord| {
-        let entry_lags_ms = send
-            .uploads
+/// Iterates over the bids that were first sent after the true close, and after the last time at
+/// which a clock's error lets one of their entry nodes admit them, or after `limit_ms`.
+fn list_late_bids<'a>(run: &Run<'a>, limit_ms: i64) -> impl Iterator<Item = &'a SendRecord> {
+    run.get_bids().filter(move |send| {
+        let send_times_ms = run.sends_by_id[&send.id]
             .iter()
-            .filter_map(|node| lags_ms.get(node).copied());
-        let deadline_ms = entry_lags_ms.max().unwrap_or(max_lag_ms).min(limit_ms);
-        send.sent_at_ms > deadline_ms.saturating_add(run.options.clock_tolerance_ms.into())
-    };
-    run.get_bids()
-        .filter(|send| {
-            run.sends_by_id[&send.id]
-                .iter()
-                .all(|(send, _)| is_late(send))
-        })
-        .collect()
+            .map(|(send, _)| send.sent_at_ms);
+        let time_ms = send_times_ms.min().unwrap_or(0) - i64::from(run.options.clock_tolerance_ms);
+        let is_late = |upload: Upload| {
+            let interval = time_ms..=run.closed_set_ms;
+            time_ms > run.find_max_admission_error_ms(upload.node, Direction::Behind, &interval)
+        };
+        time_ms > limit_ms || time_ms > 0 && run.list_uploads(send).all(is_late)
+    })
 }
 
-/// A bid counts only if `weak_quorum` nodes, each by its own clock, see it within `grace`.
+/// Whatever its entry node does, a bid counts only if a weak quorum sees it within `grace`.
 pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
-    let lag_ms = run
-        .history
-        .timeline
-        .get_weak_quorum_maximum(run.committee, 0, get_lag_ms);
-    for send in list_late_bids(run, run.get_grace_ms().saturating_add(lag_ms)) {
+    for send in list_late_bids(run, run.find_latest_expiry_ms()) {
         let sends = &run.sends_by_id[&send.id];
         let is_accepted = sends.iter().any(|(_, answer)| answer.is_accepted());
         check.add_case(!is_accepted && !run.is_counted(send), || {
@@ -215,48 +205,47 @@ pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
 }
 
 /// Any other reason says that a node admitted the bid: `not_recorded_before_close` by its meaning,
-/// and `duplicate` or `invalid_proof` because the bid is then in the log. No node admits a bid
-/// after `grace` plus the largest lag that is within `grace`.
+/// and `duplicate` or `invalid_proof` because the bid is then in the log.
 pub(super) fn check_late_reasons(run: &Run, check: &mut Check) {
-    let grace_ms = run.get_grace_ms();
-    let lags_ms = run
-        .committee
-        .nodes()
-        .iter()
-        .map(|node| get_max_lag_ms(run, node));
-    let lag_ms = lags_ms.filter(|lag_ms| *lag_ms <= grace_ms).max();
-    let sends = list_late_bids(run, grace_ms + lag_ms.unwrap_or(0))
-        .into_iter()
-        .flat_map(|send| &run.sends_by_id[&send.id]);
+    let sends = list_late_bids(run, i64::MAX).flat_map(|send| &run.sends_by_id[&send.id]);
     for (send, answer) in sends {
         if let Some(reason) = answer.get_reason() {
-            check.add_case(reason == Reason::Late, || {
-                format!("{} is late but is refused as {reason}", describe_send(send))
-            });
+            check.add_case(
+                reason == Reason::Late
+                    || send.defect == Some(reason) && answer.get_receipt().is_none(),
+                || format!("{} is late but is refused as {reason}", describe_send(send)),
+            );
         }
     }
 }
 
+impl History {
+    /// Returns whether a client that asks from `start_ms` to `end_ms` must get a verdict: for its
+    /// last [`VERDICT_TIMEOUT`] there was a result, and no fault started or ended.
+    pub fn is_verdict_due(&self, start_ms: i64, end_ms: i64) -> bool {
+        let quiet_start_ms = end_ms.saturating_sub(VERDICT_TIMEOUT.as_millis() as i64);
+        self.result
+            .is_some_and(|(result_ms, _)| result_ms.max(start_ms) <= quiet_start_ms)
+            && self
+                .timeline
+                .get_periods(&(quiet_start_ms..=end_ms.saturating_sub(1)))
+                .count()
+                == 1
+    }
+}
+
 pub(super) fn check_unknown_verdicts(run: &Run, check: &mut Check) {
-    let Some((result_ms, _)) = run.history.result else {
-        return;
-    };
-    let last_change_ms = run.history.timeline.get_last_change_ms().unwrap_or(0);
-    for (send, answer) in &run.history.sends {
-        let deadline_ms = result_ms
-            .max(last_change_ms)
-            .max(send.sent_at_ms)
-            .saturating_add(VERDICT_TIMEOUT_MS);
-        check.add_case(
-            !matches!(answer, Answer::Unknown) || send.ended_at_ms < deadline_ms,
-            || {
-                format!(
-                    "{} had no verdict at {} ms",
-                    describe_send(send),
-                    send.ended_at_ms
-                )
-            },
-        );
+    let history = run.history;
+    for (send, answer) in history.sends.iter().filter(|_| history.result.is_some()) {
+        let is_dropped = matches!(answer, Answer::Unknown)
+            && history.is_verdict_due(send.sent_at_ms, send.ended_at_ms);
+        check.add_case(!is_dropped, || {
+            format!(
+                "{} had no verdict at {} ms",
+                describe_send(send),
+                send.ended_at_ms
+            )
+        });
     }
 }
 
@@ -266,12 +255,17 @@ pub(super) fn check_validity(run: &Run, check: &mut Check) {
         let is_valid = run
             .sends_by_id
             .get(id)
-            .is_some_and(|sends| sends[0].0.is_valid);
+            .is_some_and(|sends| sends[0].0.defect.is_none());
         check.add_case(is_valid, || {
             format!("counted bid {id:.12} is invalid, or no history has it")
         });
     }
-    for (send, answer) in run.history.sends.iter().filter(|(send, _)| !send.is_valid) {
+    for (send, answer) in run
+        .history
+        .sends
+        .iter()
+        .filter(|(send, _)| send.defect.is_some())
+    {
         check.add_case(!answer.is_accepted(), || {
             format!("{} is invalid but accepted", describe_send(send))
         });

@@ -2,19 +2,20 @@
 
 use std::time::Duration;
 
-use tally_protocol::api::{ApiError, NodeStatus};
+use tally_history::ProcessState;
+use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{
     Answer, Answers, ItemId, ItemKind, NodeId, Reason, Receipt, RefusalScope, RoundId, Timestamp,
 };
 use tally_replica::{Request, RequestId};
 
-use super::{Checker, require};
-use crate::fixture::get_round_index;
-use crate::simulation::Simulation;
-use crate::{Fault, Promise, Violation};
+use super::{Checker, ObservedNode, require};
+use crate::fixture::{get_round_index, to_milliseconds};
+use crate::{Promise, Violation};
 
 /// A request that a node has received and not answered.
 pub(super) struct OpenRequest {
+    client_index: usize,
     node: NodeId,
     request: Request,
     max_wait: Duration,
@@ -22,18 +23,23 @@ pub(super) struct OpenRequest {
     handled_at: Option<Duration>,
 }
 
-/// A submission of bids that a node got before the close on its own clock, and did not decline.
-pub(super) struct Admission {
-    request: RequestId,
+/// The arrival of a submission at a running node.
+pub(super) struct Arrival {
     pub(super) node: NodeId,
     pub(super) time: Duration,
-    pub(super) item_ids: Vec<ItemId>,
+    /// The close that the node knew of.
+    pub(super) close_time: Option<Timestamp>,
+    /// Whether it came before the close on the node's clock, and the node did not decline it.
+    pub(super) is_admitted: bool,
+    /// Whether the node may decline it: its disk lacks the round, or a tight quota is used up.
+    pub(super) is_excused: bool,
 }
 
-impl Checker {
+impl Checker<'_> {
     pub(crate) fn add_request(
         &mut self,
         id: RequestId,
+        client_index: usize,
         node: NodeId,
         request: Request,
         max_wait: Duration,
@@ -41,6 +47,7 @@ impl Checker {
         self.requests.insert(
             id,
             OpenRequest {
+                client_index,
                 node,
                 request,
                 max_wait,
@@ -49,40 +56,30 @@ impl Checker {
         );
     }
 
-    /// Notes that a replica with this `status` is about to handle a request.
+    /// Notes that a replica is about to handle a request.
     pub(crate) fn observe_request(
         &mut self,
+        ObservedNode { node, host, now }: ObservedNode,
         id: RequestId,
-        time: Duration,
-        wall_time: Timestamp,
-        status: &NodeStatus,
     ) {
-        let Some(open) = self.requests.get_mut(&id) else {
+        let (Some(open), Some(replica)) = (self.requests.get_mut(&id), &host.replica) else {
             return;
         };
-        open.handled_at = Some(time);
+        open.handled_at = Some(now);
         if let Request::Submit(submission) = &open.request {
-            let record = &mut self.rounds[get_round_index(submission.header().round)];
-            for id in &submission.header().item_ids {
-                record.arrival_times.entry(*id).or_insert(time);
-            }
-        }
-        if let Request::Submit(submission) = &open.request
-            && let header = submission.header()
-            && (header.kind, header.round) == (ItemKind::Bid, status.round)
-            && status
-                .close_time
-                .is_some_and(|close_time| wall_time < close_time)
-        {
-            let admission = Admission {
-                request: id,
-                node: open.node,
-                time,
-                item_ids: header.item_ids.clone(),
+            let (round, status) = (submission.header().round, replica.get_status());
+            let is_admitted =
+                round == status.round && Some(host.read_clocks(now).wall) < status.close_time;
+            let arrival = Arrival {
+                node,
+                time: now,
+                close_time: status.close_time,
+                is_admitted,
+                is_excused: false,
             };
-            self.rounds[get_round_index(header.round)]
-                .admissions
-                .push(admission);
+            self.rounds[get_round_index(round)]
+                .arrivals
+                .insert((open.client_index, id), arrival);
         }
     }
 
@@ -92,21 +89,20 @@ impl Checker {
             .map(|(id, _)| id)
             .collect()
     }
-}
 
-impl Simulation<'_> {
     /// Checks that only a pause keeps a request unanswered beyond its `max_wait`.
-    pub(crate) fn check_answered(&self, id: RequestId) -> Result<(), Violation> {
+    pub(crate) fn check_answered(&self, id: RequestId, now: Duration) -> Result<(), Violation> {
         if let Some(OpenRequest {
             node,
             max_wait,
             handled_at: Some(time),
             ..
-        }) = self.checker.requests.get(&id)
+        }) = self.requests.get(&id)
         {
-            let mut faults = self.faults.iterate_during(self.scenario, *time..self.now());
-            let was_paused =
-                faults.any(|fault| matches!(fault, Fault::Pause(nodes) if nodes.contains(*node)));
+            let mut states = self
+                .timeline
+                .get_states(*node, &(to_milliseconds(*time)..=to_milliseconds(now)));
+            let was_paused = states.any(|state| state.process == ProcessState::Paused);
             require!(
                 Promise::HostContract,
                 was_paused,
@@ -118,11 +114,11 @@ impl Simulation<'_> {
 
     pub(crate) fn observe_response(
         &mut self,
-        node: NodeId,
+        ObservedNode { node, host, .. }: ObservedNode,
         id: RequestId,
         response: &Result<Answers, ApiError>,
     ) -> Result<(), Violation> {
-        let Some(open) = self.checker.requests.remove(&id) else {
+        let Some(open) = self.requests.remove(&id) else {
             return Err(Violation {
                 promise: Promise::HostContract,
                 message: format!("node {node} answers {id:?} twice"),
@@ -134,12 +130,22 @@ impl Simulation<'_> {
             }
             Request::Query { round, ids, .. } => (*round, ids),
         };
-        let Ok(answers) = response else {
-            self.checker
-                .get_round_mut(round)
-                .admissions
-                .retain(|admission| admission.request != id);
-            return Ok(());
+        let answers = match response {
+            Ok(answers) => answers,
+            Err(error) => {
+                let record = &mut self.rounds[get_round_index(round)];
+                let stored = host
+                    .disk
+                    .get_files(round)
+                    .zip(record.opening_heights.get(&node));
+                let has_round = stored.is_some_and(|(files, height)| files.has_commit(*height));
+                if let Some(arrival) = record.arrivals.get_mut(&(open.client_index, id)) {
+                    arrival.is_admitted = false;
+                    arrival.is_excused = !has_round
+                        || self.scenario.has_tight_limits && error.code == ErrorCode::Overloaded;
+                }
+                return Ok(());
+            }
         };
         let is_complete = answers.items.iter().map(|(id, _)| id).eq(item_ids);
         require!(
@@ -186,13 +192,13 @@ impl Simulation<'_> {
             receipt.verify(&self.committee).is_ok(),
             "node {node} serves the invalid {receipt:?}"
         );
-        let holders = self.checker.holders.get(&id).copied().unwrap_or_default();
+        let holders = self.holders.get(&id).copied().unwrap_or_default();
         require!(
             Promise::P1,
             holders.len() >= self.committee.threshold(),
             "{id:?} has a receipt, but only {holders:?} have synced it"
         );
-        let record = self.checker.get_round_mut(round);
+        let record = self.get_round_mut(round);
         let facts = &record.items[&id];
         require!(
             Promise::P6,
@@ -229,7 +235,7 @@ impl Simulation<'_> {
             .refusal
             .as_ref()
             .filter(|signed| signed.signer == node && signed.verify(&self.committee).is_ok());
-        let record = self.checker.get_round_mut(round);
+        let record = self.get_round_mut(round);
         let (facts, model) = (&record.items[&id], &record.model);
         let is_justified = signed.is_some_and(|signed| match &signed.statement.scope {
             RefusalScope::Submission(_, signed_reason) => {

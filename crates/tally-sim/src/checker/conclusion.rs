@@ -1,5 +1,7 @@
 //! Checks each round after the run: its result, shares and archives, and the clients' verdicts.
 
+use std::time::Duration;
+
 use tally_client::Verdict;
 use tally_crypto::bid::LaneTotal;
 use tally_crypto::threshold::{
@@ -13,10 +15,11 @@ use tally_protocol::{
 };
 use tally_replica::{ArchivePlan, BatchSource};
 
-use super::{ItemFacts, RoundRecord, require};
+use super::{Checker, ItemFacts, RoundRecord, require};
+use crate::carriers::Client;
 use crate::fixture::{MIN_BIDS, get_round_id};
-use crate::simulation::Simulation;
-use crate::{Fault, Promise, Violation};
+use crate::host::Host;
+use crate::{Fault, Promise, Report, Violation};
 
 impl RoundRecord {
     /// Iterates over the counted bids of `lane`.
@@ -163,10 +166,20 @@ impl RoundRecord {
     }
 }
 
-impl Simulation<'_> {
-    pub(crate) fn check_rounds(&mut self) -> Result<(), Violation> {
+impl Checker<'_> {
+    /// Checks a run that ends at `now`, and adds what it covered to `report`.
+    pub(crate) fn check_rounds(
+        &self,
+        hosts: &[Host],
+        clients: &[Client],
+        now: Duration,
+        report: &mut Report,
+    ) -> Result<(), Violation> {
+        report.commit_times.clone_from(&self.commit_times);
+        report.repair_request_count = self.repair_request_count;
+        report.accused_nodes = self.accused_nodes;
         for round in (0..self.scenario.rounds.len()).map(get_round_id) {
-            let record = self.checker.get_round(round);
+            let record = self.get_round(round);
             if let Some(verified) = &record.round {
                 record.check_shares(verified)?;
                 record
@@ -175,9 +188,7 @@ impl Simulation<'_> {
                     .map_or(Ok(()), |result| record.check_result(verified, result))?;
             }
             self.check_locks(round)?;
-            self.check_late_bids(round)?;
-            self.check_admitted_bids(round)?;
-            let record = self.checker.get_round(round);
+            self.check_history(round, clients, now, report)?;
             let Some(checkpoint) = &record.checkpoint else {
                 continue;
             };
@@ -194,45 +205,30 @@ impl Simulation<'_> {
                 "round {round} ends with {:?}",
                 checkpoint.statement
             );
-            let is_cancelled = record.model.is_cancelled;
-            let claims = self.audit_archives(round)?;
-            if is_cancelled {
-                self.report.cancellation_count += 1;
+            let claims = self.audit_archives(round, hosts, report)?;
+            if record.model.is_cancelled {
+                report.cancellation_count += 1;
             } else {
-                self.check_verdicts(round, &claims)?;
-                self.report.result_count += 1;
-                self.report.counted_bid_count +=
-                    self.checker.get_round(round).model.counted_bids.len() as u64;
-                self.report.claim_count += claims.len() as u64;
+                self.check_claims(round, clients, &claims)?;
+                report.result_count += 1;
+                report.counted_bid_count += record.model.counted_bids.len() as u64;
+                report.claim_count += claims.len() as u64;
             }
-            self.check_clients_finish(round)?;
-        }
-        Ok(())
-    }
-
-    /// No bid counts that did not exist when the grace period ended on the slowest correct clock.
-    fn check_late_bids(&self, round: RoundId) -> Result<(), Violation> {
-        let (record, latest_time) = (
-            self.checker.get_round(round),
-            self.get_grace_end(round, i64::min),
-        );
-        for (_, id) in &record.model.counted_bids {
-            let created_at = record.items[id].created_at;
-            require!(
-                Promise::P2,
-                created_at <= latest_time,
-                "{id:?} of {created_at:?} is counted, after {latest_time:?}"
-            );
         }
         Ok(())
     }
 
     /// Audits each distinct archive of the honest nodes, and returns the accepted claims.
-    fn audit_archives(&mut self, round: RoundId) -> Result<Vec<Claim>, Violation> {
-        let record = self.checker.get_round(round);
+    fn audit_archives(
+        &self,
+        round: RoundId,
+        hosts: &[Host],
+        report: &mut Report,
+    ) -> Result<Vec<Claim>, Violation> {
+        let record = self.get_round(round);
         let (mut archives, mut claims, mut skipped_count) = (Vec::new(), Vec::new(), 0);
         for node in self.scenario.get_honest_nodes().iter() {
-            let files = self.host(node).disk.get_files(round);
+            let files = hosts[usize::from(node.0) - 1].disk.get_files(round);
             let plan = files.and_then(|files| files.archive_plan.as_ref());
             let (Some(files), Some(plan)) = (files, plan) else {
                 skipped_count += 1;
@@ -286,18 +282,21 @@ impl Simulation<'_> {
             !archives.is_empty(),
             "no honest node has the archive of round {round}"
         );
-        self.report.skipped_round_count += skipped_count;
+        report.skipped_round_count += skipped_count;
         Ok(claims)
     }
 
-    /// Compares every verdict that a node gave or a client believed with what was counted.
-    fn check_verdicts(&self, round: RoundId, claims: &[Claim]) -> Result<(), Violation> {
-        let record = self.checker.get_round(round);
+    /// Compares every verdict on a claim, that a node gave or a client believed, with the archive.
+    fn check_claims(
+        &self,
+        round: RoundId,
+        clients: &[Client],
+        claims: &[Claim],
+    ) -> Result<(), Violation> {
+        let record = self.get_round(round);
         let (mut accepted, mut refused) =
             (record.accepted_items.clone(), record.refused_items.clone());
-        let clients = self
-            .carriers
-            .clients
+        let clients = clients
             .iter()
             .filter(|client| client.submission.header().round == round);
         for item in clients.flat_map(|client| client.delivery.items()) {
@@ -306,6 +305,9 @@ impl Simulation<'_> {
                 Verdict::Refused { .. } => _ = refused.insert(item.id),
                 Verdict::Unknown => {}
             }
+        }
+        for ids in [&mut accepted, &mut refused] {
+            ids.retain(|id| record.items[id].kind != ItemKind::Bid);
         }
         let lost = accepted.iter().find(|id| !record.is_counted(id, claims));
         require!(

@@ -4,29 +4,25 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, Checkpoint, ItemKind, NodeId, RecordBody, RoundId};
+use tally_protocol::{Certificate, Checkpoint, ItemKind, RecordBody, RoundId};
 use tally_replica::{BatchId, Block, Commit, Envelope, Message, Write};
 
-use super::require;
-use crate::fixture::{add_offset, get_round_index, to_simulated_time};
-use crate::simulation::Simulation;
+use super::{Checker, ObservedNode, require};
+use crate::fixture::{get_round_index, to_simulated_time};
 use crate::{Milestone, Promise, Violation};
 
-impl Simulation<'_> {
+impl Checker<'_> {
     /// Checks what the replica of `node` serves after a poll.
-    pub(crate) fn observe_replica(&mut self, node: NodeId) -> Result<(), Violation> {
-        let (now, host) = (self.now(), self.host(node));
+    pub(crate) fn observe_replica(&mut self, observed: ObservedNode) -> Result<(), Violation> {
+        let ObservedNode { node, host, now } = observed;
         let Some(replica) = host.replica.as_ref().filter(|_| !host.is_malicious) else {
             return Ok(());
         };
         let (round_id, round, result) =
             (replica.round(), replica.get_round(), replica.get_result());
-        if self.faults.unrecovered.contains(node) && !replica.get_status().is_recovering {
-            self.faults.unrecovered.remove(node);
-        }
         let round_index = get_round_index(round_id);
         if let Some(round) = round {
-            let known = self.checker.rounds[round_index]
+            let known = self.rounds[round_index]
                 .round
                 .get_or_insert_with(|| round.clone());
             require!(
@@ -34,39 +30,38 @@ impl Simulation<'_> {
                 known.digest() == round.digest(),
                 "node {node} serves other keys"
             );
-            if self.set_milestone(round_index, Milestone::Open, now) {
-                let close_time = round.manifest().close_time;
-                self.set_milestone(round_index, Milestone::Close, to_simulated_time(close_time));
-                self.schedule_bids(round_index, to_simulated_time(close_time));
-                self.schedule_extension(round_index, close_time);
-            }
+            self.rounds[round_index]
+                .opening_heights
+                .entry(node)
+                .or_insert_with(|| replica.get_status().height);
+            self.set_milestone(round_index, Milestone::Open, now);
+            let close_time = to_simulated_time(round.manifest().close_time);
+            self.set_milestone(round_index, Milestone::Close, close_time);
         }
         if let Some(result) = result {
-            let known = self.checker.rounds[round_index]
+            let known = self.rounds[round_index]
                 .result
                 .get_or_insert_with(|| result.clone());
             let is_equal = known.certificate.statement == result.certificate.statement
                 && known.lanes == result.lanes;
             require!(Promise::P5, is_equal, "node {node} serves a second result");
-            self.check_erasure(node, round_id)?;
-            if self.set_milestone(round_index, Milestone::Result, now) {
-                let period =
-                    Duration::from_millis(self.scenario.rounds[round_index].claim_period_ms);
-                self.set_milestone(round_index, Milestone::ClaimDeadline, now + period);
-                self.schedule_claims(round_index);
-            }
+            self.check_erasure(observed, round_id)?;
+            self.set_milestone(round_index, Milestone::Result, now);
+            let period = Duration::from_millis(self.scenario.rounds[round_index].claim_period_ms);
+            self.set_milestone(round_index, Milestone::ClaimDeadline, now + period);
         }
         Ok(())
     }
 
     pub(crate) fn observe_write(
         &mut self,
-        node: NodeId,
+        observed: ObservedNode,
         round: RoundId,
         write: &Write,
     ) -> Result<(), Violation> {
+        let node = observed.node;
         match write {
-            Write::Batch(batch) => _ = self.checker.batches.insert(batch.id(), batch.clone()),
+            Write::Batch(batch) => _ = self.batches.insert(batch.id(), batch.clone()),
             Write::Commit(bytes) => {
                 let commit: Commit =
                     decode_versioned(bytes).expect("a commit record is an encoded Commit");
@@ -79,7 +74,7 @@ impl Simulation<'_> {
                     "node {node} commits without a certificate"
                 );
                 for block in commit.blocks {
-                    self.observe_block(node, round, block)?;
+                    self.observe_block(observed, round, block)?;
                 }
             }
             _ => {}
@@ -89,12 +84,12 @@ impl Simulation<'_> {
 
     fn observe_block(
         &mut self,
-        node: NodeId,
+        ObservedNode { node, now, .. }: ObservedNode,
         round: RoundId,
         block: Block,
     ) -> Result<(), Violation> {
         let (round_index, height) = (get_round_index(round), block.height);
-        let record = &mut self.checker.rounds[round_index];
+        let record = &mut self.rounds[round_index];
         if let Some(known) = record.model.blocks.get(height as usize - 1) {
             require!(
                 Promise::Agreement,
@@ -103,7 +98,7 @@ impl Simulation<'_> {
             );
             return Ok(());
         }
-        tracing::debug!(now = ?self.queue.now(), %node, ?block, "commit");
+        tracing::debug!(?now, %node, ?block, "commit");
         let (next_height, close_time) = (
             record.model.blocks.len() as u64 + 1,
             record.model.close_time,
@@ -124,7 +119,7 @@ impl Simulation<'_> {
                 continue;
             };
             entry.insert(height);
-            let batch = self.checker.batches.get(id);
+            let batch = self.batches.get(id);
             let is_ignored =
                 id.kind.is_some() && (record.model.is_closed || record.model.is_cancelled);
             require!(
@@ -139,7 +134,10 @@ impl Simulation<'_> {
             });
         }
         record.model.blocks.push(block);
-        self.report.commit_times.push(self.queue.now());
+        if record.model.is_closed {
+            record.closed_set_time.get_or_insert(now);
+        }
+        self.commit_times.push(now);
         if let Some(extended_time) = record
             .model
             .close_time
@@ -157,10 +155,11 @@ impl Simulation<'_> {
     /// Checks a message that the honest `node` sends.
     pub(crate) fn observe_message(
         &mut self,
-        node: NodeId,
+        observed: ObservedNode,
         envelope: &Envelope,
     ) -> Result<(), Violation> {
-        let (round, files) = (envelope.round, self.host(node).disk.current_files());
+        let ObservedNode { node, host, .. } = observed;
+        let (round, files) = (envelope.round, host.disk.current_files());
         match &envelope.message {
             Message::Acknowledge(signed) if signed.signer == node => {
                 let missing = signed
@@ -175,7 +174,7 @@ impl Simulation<'_> {
                 );
             }
             Message::OutcomeSignatures(signatures) => {
-                let model = &self.checker.get_round(round).model;
+                let model = &self.get_round(round).model;
                 for (height, _) in signatures {
                     require!(
                         Promise::P1,
@@ -200,13 +199,15 @@ impl Simulation<'_> {
                     );
                 }
             }
-            Message::Consensus(message) => self.observe_consensus_message(node, round, message)?,
-            Message::GetRepair { .. } => self.report.repair_request_count += 1,
+            Message::Consensus(message) => {
+                self.observe_consensus_message(observed, round, message)?
+            }
+            Message::GetRepair { .. } => self.repair_request_count += 1,
             Message::Batch(batch) => {
                 if let Some(record) = batch.record().filter(|record| record.signer == node) {
-                    self.observe_record(node, round, &record.statement.body)?;
-                    if !self.checker.batches.contains_key(&batch.id()) {
-                        self.check_record_is_backed(node, round, &record.statement.body)?;
+                    self.observe_record(observed, round, &record.statement.body)?;
+                    if !self.batches.contains_key(&batch.id()) {
+                        self.check_record_is_backed(observed, round, &record.statement.body)?;
                     }
                 }
             }
@@ -218,11 +219,11 @@ impl Simulation<'_> {
     /// Checks that a new record does not leave before the sync of what it attests.
     fn check_record_is_backed(
         &self,
-        node: NodeId,
+        ObservedNode { node, host, .. }: ObservedNode,
         round: RoundId,
         body: &RecordBody,
     ) -> Result<(), Violation> {
-        let (disk, record) = (&self.host(node).disk, self.checker.get_round(round));
+        let (disk, record) = (&host.disk, self.get_round(round));
         let secrets = disk
             .current_files()
             .secrets
@@ -259,35 +260,27 @@ impl Simulation<'_> {
 
     fn observe_record(
         &mut self,
-        node: NodeId,
+        observed: ObservedNode,
         round: RoundId,
         body: &RecordBody,
     ) -> Result<(), Violation> {
-        let (now, round_index) = (self.now(), get_round_index(round));
+        let (ObservedNode { node, now, .. }, round_index) = (observed, get_round_index(round));
         match body {
-            RecordBody::Dealing(_) => _ = self.set_milestone(round_index, Milestone::Dealing, now),
-            RecordBody::Confirm(_) => {
-                _ = self.set_milestone(round_index, Milestone::Confirmation, now)
-            }
+            RecordBody::Dealing(_) => self.set_milestone(round_index, Milestone::Dealing, now),
+            RecordBody::Confirm(_) => self.set_milestone(round_index, Milestone::Confirmation, now),
             RecordBody::Seal {
                 kind: ItemKind::Bid,
                 ..
-            } => _ = self.set_milestone(round_index, Milestone::Seal, now),
-            RecordBody::EndorseCheckpoint { .. } => self.check_erasure(node, round)?,
+            } => self.set_milestone(round_index, Milestone::Seal, now),
+            RecordBody::EndorseCheckpoint { .. } => self.check_erasure(observed, round)?,
             RecordBody::Shares { chunk, shares } => {
-                let record = &mut self.checker.rounds[round_index];
+                let record = &mut self.rounds[round_index];
                 require!(
                     Promise::P3,
                     record.model.is_closed,
                     "node {node} sends shares before the log is closed"
                 );
                 record.shares.insert((node, *chunk, shares.clone()));
-                let earliest_time = self.get_grace_end(round, i64::max);
-                require!(
-                    Promise::P3,
-                    now >= earliest_time,
-                    "node {node} sends shares at {now:?}, before {earliest_time:?}"
-                );
                 self.set_milestone(round_index, Milestone::Shares, now);
             }
             _ => {}
@@ -296,10 +289,13 @@ impl Simulation<'_> {
     }
 
     /// Apart from the hash of the closed set, the secrets must now be too short to hold a scalar.
-    fn check_erasure(&self, node: NodeId, round: RoundId) -> Result<(), Violation> {
-        let secrets = self.host(node).disk.get_latest_secrets();
+    fn check_erasure(
+        &self,
+        ObservedNode { node, host, .. }: ObservedNode,
+        round: RoundId,
+    ) -> Result<(), Violation> {
+        let secrets = host.disk.get_latest_secrets();
         let closed_set = self
-            .checker
             .get_round(round)
             .result
             .as_ref()
@@ -316,35 +312,12 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Returns when `close_time + grace` comes on the correct clock whose offset `select` prefers.
-    pub(super) fn get_grace_end(&self, round: RoundId, select: fn(i64, i64) -> i64) -> Duration {
-        let close_time = self
-            .checker
-            .get_round(round)
-            .model
-            .close_time
-            .unwrap_or_default();
-        let offsets_ms = self
-            .scenario
-            .get_correct_nodes()
-            .iter()
-            .map(|node| self.host(node).clock_offset_ms);
-        add_offset(
-            to_simulated_time(close_time),
-            i64::from(self.scenario.grace_ms) - offsets_ms.reduce(select).unwrap_or(0),
-        )
-    }
-
     pub(crate) fn observe_end_of_round(
         &mut self,
-        node: NodeId,
+        ObservedNode { node, host, now }: ObservedNode,
         certificate: &Certificate<Checkpoint>,
     ) -> Result<(), Violation> {
-        let replica = self
-            .host(node)
-            .replica
-            .as_ref()
-            .expect("a replica ends its round");
+        let replica = host.replica.as_ref().expect("a replica ends its round");
         let (round, status) = (certificate.statement.round, replica.get_status());
         let is_valid = round >= replica.round() && certificate.verify(&self.committee).is_ok();
         require!(
@@ -353,7 +326,6 @@ impl Simulation<'_> {
             "node {node} ends its round with {certificate:?}"
         );
         let known = self
-            .checker
             .get_round_mut(round)
             .checkpoint
             .get_or_insert_with(|| certificate.clone());
@@ -362,16 +334,16 @@ impl Simulation<'_> {
             known.statement == certificate.statement,
             "round {round} has two checkpoints"
         );
-        if !self.host(node).is_malicious {
+        if !host.is_malicious {
             for accused in status.faulty_nodes {
                 require!(
                     Promise::P5,
-                    self.host(accused).is_malicious,
+                    self.is_malicious(accused),
                     "node {node} accuses the honest node {accused}"
                 );
-                self.report.accused_nodes.insert(accused);
+                self.accused_nodes.insert(accused);
             }
-            self.set_milestone(get_round_index(round), Milestone::Checkpoint, self.now());
+            self.set_milestone(get_round_index(round), Milestone::Checkpoint, now);
         }
         Ok(())
     }

@@ -6,11 +6,13 @@
 //! | [`messages`] | Each write and message of an honest node, as it happens. |
 //! | [`votes`] | Each vote and proposal of an honest node, as it happens. |
 //! | [`answers`] | Each answer to a client, as it happens. |
-//! | [`conclusion`] | The result, shares, archives and verdicts of each round, after the run. |
-//! | [`liveness`] | That the round, each admitted bid and each client got as far as promised. |
+//! | [`history`] | The clients' bids and the time of the close, by the rules of `tally-history`. |
+//! | [`conclusion`] | The result, shares, archives and claims of each round, after the run. |
+//! | [`liveness`] | That a round stalls only without a quorum of share holders. |
 
 mod answers;
 mod conclusion;
+mod history;
 mod liveness;
 mod messages;
 mod model;
@@ -21,19 +23,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_client::PreparedBid;
+use tally_history::Timeline;
 use tally_protocol::{
-    Certificate, Checkpoint, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason, RoundId,
-    VerifiedRound,
+    Certificate, Checkpoint, Committee, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason,
+    RoundId, VerifiedRound,
 };
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
-use self::answers::{Admission, OpenRequest};
-pub(crate) use self::liveness::VERDICT_TIMEOUT;
+use self::answers::{Arrival, OpenRequest};
 use self::model::LogModel;
 use self::votes::SignedBlocks;
-use crate::Scenario;
 use crate::disk::Disk;
 use crate::fixture::get_round_index;
+use crate::host::Host;
+use crate::{Milestone, Scenario};
 
 /// Returns a [`Violation`](crate::Violation) of the promise unless the condition holds.
 macro_rules! require {
@@ -70,13 +73,43 @@ pub(crate) struct RoundRecord {
     accepted_items: BTreeSet<ItemId>,
     /// The items with a certified refusal, or one that an honest node signed.
     refused_items: BTreeSet<ItemId>,
-    admissions: Vec<Admission>,
-    /// When each item first reached a running node.
-    arrival_times: BTreeMap<ItemId, Duration>,
+    /// The arrivals of submissions, by the client's index and the request.
+    arrivals: BTreeMap<(usize, RequestId), Arrival>,
+    /// The height of each node's log when it first served the round, since it last lost data.
+    opening_heights: BTreeMap<NodeId, u64>,
+    /// When a node first committed the block that closes the set.
+    closed_set_time: Option<Duration>,
 }
 
-#[derive(Default)]
-pub(crate) struct Checker {
+impl RoundRecord {
+    fn iterate_arrivals(&self, client_index: usize) -> impl Iterator<Item = &Arrival> {
+        let keys = (client_index, RequestId(0))..=(client_index, RequestId(u64::MAX));
+        self.arrivals.range(keys).map(|(_, arrival)| arrival)
+    }
+}
+
+/// A node at the moment at which it does something.
+#[derive(Clone, Copy)]
+pub(crate) struct ObservedNode<'a> {
+    node: NodeId,
+    host: &'a Host,
+    now: Duration,
+}
+
+impl<'a> ObservedNode<'a> {
+    pub(crate) fn new(hosts: &'a [Host], node: NodeId, now: Duration) -> Self {
+        Self {
+            node,
+            host: &hosts[usize::from(node.0) - 1],
+            now,
+        }
+    }
+}
+
+/// The observations of one run. It can change nothing in the run, and draws no random number.
+pub(crate) struct Checker<'a> {
+    scenario: &'a Scenario,
+    committee: Committee,
     /// One per round of the scenario, and one for the round that the nodes enter last.
     rounds: Vec<RoundRecord>,
     batches: BTreeMap<BatchId, Arc<Batch>>,
@@ -85,17 +118,56 @@ pub(crate) struct Checker {
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
+    /// The faults, in milliseconds of simulated time.
+    timeline: Timeline,
+    data_loss_counts: BTreeMap<NodeId, u32>,
+    /// The nodes whose key directory was ever damaged.
+    pub(crate) key_losers: NodeSet,
+    milestones: BTreeMap<(usize, Milestone), Duration>,
+    /// The milestones that the simulation has not taken yet, with their round indices.
+    pub(crate) new_milestones: Vec<(usize, Milestone, Duration)>,
+    commit_times: Vec<Duration>,
+    repair_request_count: u64,
+    accused_nodes: NodeSet,
 }
 
-impl Checker {
-    pub(crate) fn new(scenario: &Scenario) -> Self {
-        let rounds = (0..=scenario.rounds.len())
-            .map(|_| RoundRecord::default())
-            .collect();
-        Self {
-            rounds,
-            ..Self::default()
-        }
+impl<'a> Checker<'a> {
+    pub(crate) fn new(scenario: &'a Scenario, committee: Committee) -> Self {
+        let mut checker = Self {
+            scenario,
+            committee,
+            rounds: (0..=scenario.rounds.len())
+                .map(|_| RoundRecord::default())
+                .collect(),
+            batches: BTreeMap::new(),
+            holders: BTreeMap::new(),
+            send_times: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            timeline: Timeline::default(),
+            data_loss_counts: BTreeMap::new(),
+            key_losers: NodeSet::default(),
+            milestones: BTreeMap::new(),
+            new_milestones: Vec::new(),
+            commit_times: Vec::new(),
+            repair_request_count: 0,
+            accused_nodes: NodeSet::default(),
+        };
+        checker.observe_faults(i64::MIN, &[]);
+        checker
+    }
+
+    fn is_malicious(&self, node: NodeId) -> bool {
+        !self.scenario.get_honest_nodes().contains(node)
+    }
+
+    /// Fixes the time of a milestone, unless it has one.
+    fn set_milestone(&mut self, round_index: usize, milestone: Milestone, time: Duration) {
+        self.milestones
+            .entry((round_index, milestone))
+            .or_insert_with(|| {
+                self.new_milestones.push((round_index, milestone, time));
+                time
+            });
     }
 
     pub(crate) fn get_round(&self, round: RoundId) -> &RoundRecord {

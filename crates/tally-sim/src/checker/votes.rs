@@ -7,8 +7,7 @@ use std::collections::btree_map::Entry;
 use tally_protocol::{Digest, NodeId, NodeSet, RoundId, Signature};
 use tally_replica::{ConsensusMessage, VoteKind};
 
-use super::require;
-use crate::simulation::Simulation;
+use super::{Checker, ObservedNode, require};
 use crate::{Promise, Violation};
 
 /// A height, a view, and a kind of vote or `None` for the proposal.
@@ -41,25 +40,26 @@ impl SignedBlocks {
     }
 }
 
-impl Simulation<'_> {
+impl Checker<'_> {
     pub(super) fn observe_consensus_message(
         &mut self,
-        node: NodeId,
+        observed: ObservedNode,
         round: RoundId,
         message: &ConsensusMessage,
     ) -> Result<(), Violation> {
+        let node = observed.node;
         match message {
             ConsensusMessage::Vote(signed) if signed.signer == node => {
                 let vote = signed.statement;
                 let step = (vote.height, vote.view, Some(vote.kind));
                 vote.block.map_or(Ok(()), |block| {
-                    self.observe_signed_block(node, round, step, block, &signed.signature)
+                    self.observe_signed_block(observed, round, step, block, &signed.signature)
                 })
             }
             ConsensusMessage::Proposal(signed) if signed.signer == node => {
                 let (view, block) = (signed.statement.view, &signed.statement.block);
                 self.observe_signed_block(
-                    node,
+                    observed,
                     round,
                     (block.height, view, None),
                     block.get_id(),
@@ -72,7 +72,7 @@ impl Simulation<'_> {
 
     fn observe_signed_block(
         &mut self,
-        node: NodeId,
+        ObservedNode { node, host, .. }: ObservedNode,
         round: RoundId,
         step: Step,
         block: Digest,
@@ -81,7 +81,6 @@ impl Simulation<'_> {
         let (height, view, kind) = step;
         let description = format_args!("step {kind:?} of height {height}, view {view}");
         match self
-            .checker
             .get_round_mut(round)
             .signed_blocks
             .0
@@ -97,7 +96,7 @@ impl Simulation<'_> {
                 return Ok(());
             }
         }
-        let files = self.host(node).disk.current_files();
+        let files = host.disk.current_files();
         let mut records = files.iterate_vote_records().rev();
         let is_durable =
             records.any(|record| record.array_windows().any(|bytes| *bytes == signature.0));
@@ -108,7 +107,7 @@ impl Simulation<'_> {
         );
         if kind == Some(VoteKind::Precommit) {
             // The node's own prevote can leave just after the precommit; `check_locks` requires it.
-            let signed_blocks = &self.checker.get_round(round).signed_blocks;
+            let signed_blocks = &self.get_round(round).signed_blocks;
             let prevoters = signed_blocks.find_prevoters(height, view, block);
             require!(
                 Promise::Agreement,
@@ -123,7 +122,7 @@ impl Simulation<'_> {
     /// A precommit needs a quorum of prevotes, and so does a prevote against the node's lock. This
     /// runs last, because a node's precommit can leave just before the prevote that it counts.
     pub(super) fn check_locks(&self, round: RoundId) -> Result<(), Violation> {
-        let signed_blocks = &self.checker.get_round(round).signed_blocks;
+        let signed_blocks = &self.get_round(round).signed_blocks;
         for (&((height, view, kind), node), &block) in &signed_blocks.0 {
             // The malicious nodes may have prevoted for anything.
             let has_quorum = |view| {
@@ -136,7 +135,7 @@ impl Simulation<'_> {
                 (Some(VoteKind::Prevote), Some((lock_view, locked_block))) => {
                     locked_block == block
                         || (lock_view..view).any(has_quorum)
-                        || self.faults.key_losers.contains(node)
+                        || self.key_losers.contains(node)
                 }
                 _ => true,
             };

@@ -7,6 +7,7 @@ mod faults;
 mod malicious;
 mod overload;
 mod quorum;
+mod regressions;
 mod rounds;
 mod seeds;
 

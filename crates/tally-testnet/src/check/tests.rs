@@ -268,7 +268,7 @@ fn each_planted_fault_is_reported() {
         (
             Fixture::lose_bid,
             Promise::P7,
-            "sent at -600 ms) was admitted",
+            "sent at -600 ms) reached a node in time",
         ),
     ];
     for (plant_fault, promise, text) in cases {
@@ -297,14 +297,28 @@ fn bid_may_be_lost_with_its_entry_node() {
 }
 
 #[test]
-fn slow_clock_may_admit_a_late_bid() {
+fn only_a_weak_quorum_of_slow_clocks_may_admit_a_late_bid() {
     let mut run = Fixture::new();
     run.outcomes[5].as_mut().unwrap().sent_at_ms = 900.0;
     assert_eq!(run.check_promises().violations.len(), 1);
     run.add_fault(-9_000.0, 1, NodeAction::Clock(-3_600_000));
-    assert_eq!(run.check_promises().violations, []);
-    run.outcomes[5].as_mut().unwrap().sent_at_ms = 2_100.0;
     assert_eq!(run.check_promises().violations.len(), 1);
+    run.add_fault(-9_000.0, 2, NodeAction::Clock(-1_000));
+    assert_eq!(run.check_promises().violations, []);
+    run.outcomes[5].as_mut().unwrap().sent_at_ms = 1_100.0;
+    assert_eq!(run.check_promises().violations.len(), 1);
+}
+
+#[test]
+fn no_clock_excuses_a_result_before_the_true_close() {
+    let mut run = Fixture::new();
+    (1..=4).for_each(|node| run.add_fault(-30_000.0, node, NodeAction::Clock(3_600_000)));
+    run.record.close_to_result_ms = Some(-23_000.0);
+    let violations = run.check_promises().violations;
+    assert_eq!(
+        Vec::from_iter(violations.iter().map(|violation| violation.promise)),
+        [Promise::P3]
+    );
 }
 
 #[test]

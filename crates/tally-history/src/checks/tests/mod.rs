@@ -1,5 +1,7 @@
 //! A consistent run of a 3-of-4 committee passes, and one change to it fails each check.
 
+mod faults;
+
 use std::sync::Arc;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
@@ -11,7 +13,7 @@ use super::{CHECKS, CheckOptions, check_promises};
 use crate::history::Answer;
 use crate::inventory::{BidFilter, RecordContent, StoredRecord};
 use crate::shares::ShareSummary;
-use crate::{Archive, History, Inventory, NodeState, SendRecord};
+use crate::{Archive, History, Inventory, SendRecord, Upload};
 
 const ROUND: RoundId = RoundId(1);
 /// The indices of the sends. Those before `DUPLICATE` are accepted, three on lane 0 and one on 1.
@@ -34,6 +36,14 @@ fn get_key(number: u8) -> SigningKey {
 
 fn get_id(index: usize) -> ItemId {
     ItemId([index as u8; 32])
+}
+
+/// Returns an upload to node 1 that takes at most 900 ms.
+fn create_upload(sent_at_ms: i64) -> Upload {
+    Upload {
+        latest_arrival_ms: Some(sent_at_ms + 900),
+        ..Upload::not_before(NodeId(1), sent_at_ms)
+    }
 }
 
 fn create_committee() -> Committee {
@@ -127,14 +137,13 @@ fn create_history(committee: &Committee) -> History {
     let mut history = History::new(committee, ROUND, Arc::new(create_manifest()));
     let create_send = |index: usize, carrier: u32, sent_at_ms| SendRecord {
         id: get_id(index),
-
         carrier: CarrierIndex(carrier),
         lane: LaneIndex((index == THIN_LANE_BID).into()),
         step: [Some(0), Some(1)].get(index).copied().flatten(),
-        is_valid: index != INVALID,
+        defect: (index == INVALID).then_some(Reason::InvalidProof),
         sent_at_ms,
         ended_at_ms: sent_at_ms + 20_000,
-        uploads: vec![NodeId(1)],
+        uploads: vec![create_upload(sent_at_ms)],
     };
     let first = create_receipt(committee, &create_send(0, 0, 0), None);
     for index in 0..DUPLICATE {
@@ -282,6 +291,11 @@ impl Fixture {
         self.archive.as_mut().unwrap()
     }
 
+    fn set_send_time(&mut self, index: usize, sent_at_ms: i64) {
+        let send = &mut self.history.sends[index].0;
+        (send.sent_at_ms, send.uploads) = (sent_at_ms, vec![create_upload(sent_at_ms)]);
+    }
+
     fn count_bid(&mut self, index: usize) {
         self.get_archive().counted_bids.insert(get_id(index));
     }
@@ -289,18 +303,11 @@ impl Fixture {
     fn empty_disk(&mut self, number: u8) {
         self.inventories[usize::from(number) - 1].bids = BidFilter::new(NodeId(number), [].iter());
     }
-
-    /// Puts the first `node_count` nodes in `state` for the whole run.
-    fn set_states(&mut self, node_count: usize, state: NodeState) {
-        self.history
-            .timeline
-            .add_change(-60_000, vec![state; node_count]);
-    }
 }
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 33] = [
+const VIOLATIONS: [(&str, Change); 34] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -317,7 +324,7 @@ const VIOLATIONS: [(&str, Change); 33] = [
     }),
     ("result_holder_has_every_bid", |run| run.empty_disk(4)),
     ("refusal_is_justified", |run| {
-        run.history.sends[INVALID].0.is_valid = true
+        run.history.sends[INVALID].0.defect = None
     }),
     ("refusal_is_justified", |run| {
         run.history.sends[LATE].1 = Answer::Refusals(Reason::Late, vec![0, 0])
@@ -329,9 +336,7 @@ const VIOLATIONS: [(&str, Change); 33] = [
     ("carrier_has_one_bid_per_lane", |run| {
         run.count_bid(DUPLICATE)
     }),
-    ("late_bid_is_not_counted", |run| {
-        run.history.sends[1].0.sent_at_ms = 10
-    }),
+    ("late_bid_is_not_counted", |run| run.set_send_time(1, 10)),
     ("late_bid_is_refused_as_late", |run| {
         run.history.sends[LATE].1 = Answer::Refusals(Reason::NotRecordedBeforeClose, vec![0, 1])
     }),
@@ -340,6 +345,9 @@ const VIOLATIONS: [(&str, Change); 33] = [
     }),
     ("set_closes_after_the_grace_period", |run| {
         run.history.result.as_mut().unwrap().0 = 1_900
+    }),
+    ("timely_bid_is_not_refused_as_late", |run| {
+        run.set_send_time(LATE, -1_000)
     }),
     ("bid_is_not_dropped_silently", |run| {
         run.history.sends[LATE].1 = Answer::Unknown
@@ -391,10 +399,10 @@ const VIOLATIONS: [(&str, Change); 33] = [
     }),
     ("counted_bid_is_valid", |run| run.count_bid(INVALID)),
     ("admitted_bid_is_counted", |run| {
-        run.history.sends[LATE].0.sent_at_ms = -1_000
+        run.set_send_time(LATE, -1_000)
     }),
     ("admitted_bid_is_counted", |run| {
-        run.history.sends[LATE].0.sent_at_ms = -10;
+        run.set_send_time(LATE, -10);
         run.history.sends[LATE].1 = Answer::Refusals(Reason::NotRecordedBeforeClose, vec![0, 1]);
     }),
     ("admitted_bid_is_counted", |run| {
@@ -446,121 +454,6 @@ fn every_check_can_fail() {
             actual.contains(&expected),
             "violation {index} fails {actual:?}; expected {expected}"
         );
-    }
-}
-
-#[test]
-fn faults_excuse_only_what_the_promises_allow() {
-    let changes: [Change; 4] = [
-        |run| {
-            run.set_states(
-                1,
-                NodeState {
-                    has_lost_data: true,
-                    ..NodeState::default()
-                },
-            );
-            run.empty_disk(1);
-            run.history.result_holders.remove(NodeId(1));
-        },
-        |run| {
-            run.set_states(
-                1,
-                NodeState {
-                    side: 1,
-                    ..NodeState::default()
-                },
-            );
-            run.history.sends[LATE].0.sent_at_ms = -3_000;
-        },
-        |run| {
-            run.set_states(
-                1,
-                NodeState {
-                    clock_offset_ms: -1_000,
-                    ..NodeState::default()
-                },
-            );
-            run.history.sends[1].0.sent_at_ms = 900;
-        },
-        |run| {
-            run.set_states(
-                2,
-                NodeState {
-                    has_lost_keys: true,
-                    ..NodeState::default()
-                },
-            );
-            (run.history.result, run.archive) = (None, None);
-        },
-    ];
-    for (index, apply_change) in changes.into_iter().enumerate() {
-        let mut fixture = Fixture::new();
-        apply_change(&mut fixture);
-        assert_eq!(fixture.get_failed_names(), [""; 0], "change {index}");
-    }
-}
-
-/// The set closes at 20,500 ms, and node 1 gets the lost bid at -3,000 ms.
-#[test]
-fn proviso_of_p7_ends_three_grace_periods_after_the_close() {
-    let up = NodeState::default();
-    let down = NodeState {
-        is_down: true,
-        ..up
-    };
-    let wiped = NodeState {
-        has_lost_data: true,
-        ..up
-    };
-    let split = NodeState { side: 1, ..up };
-    let cases = [
-        (vec![(6_001, [down; 4]), (9_000, [up; 4])], true),
-        (vec![(6_000, [down; 4]), (9_000, [up; 4])], false),
-        (
-            vec![(6_001, [down; 4]), (9_000, [wiped, up, up, up])],
-            false,
-        ),
-        (
-            vec![(6_001, [down; 4]), (9_000, [up, up, wiped, wiped])],
-            true,
-        ),
-        // A node that lost its data earlier is covered if it stays up until the set is closed.
-        (
-            vec![(-30_000, [wiped, up, up, up]), (20_501, [down; 4])],
-            true,
-        ),
-        // Node 1 recovers from its restart only if it is connected to a quorum afterwards.
-        (
-            vec![
-                (-30_000, [down, up, up, up]),
-                (-20_000, [split, split, up, up]),
-                (6_001, [down; 4]),
-            ],
-            false,
-        ),
-        (
-            vec![
-                (-30_000, [down, up, up, up]),
-                (-20_000, [up; 4]),
-                (-10_000, [split, split, up, up]),
-                (6_001, [down; 4]),
-            ],
-            true,
-        ),
-    ];
-    for (index, (changes, is_covered)) in cases.into_iter().enumerate() {
-        let mut fixture = Fixture::new();
-        let history = &mut fixture.history;
-        history.sends[LATE].0.sent_at_ms = -3_000;
-        history.result.as_mut().unwrap().0 = 30_000;
-        for (time_ms, states) in changes {
-            history.timeline.add_change(time_ms, states.into());
-        }
-        let has_violation = fixture
-            .get_failed_names()
-            .contains(&"admitted_bid_is_counted");
-        assert_eq!(has_violation, is_covered, "case {index}");
     }
 }
 

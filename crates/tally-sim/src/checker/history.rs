@@ -1,0 +1,322 @@
+//! Records the faults and the clients' sends as a [`History`], and applies the checks that the
+//! simulator shares with runs of real processes.
+
+use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
+
+use tally_client::{ItemReport, Verdict};
+use tally_history::{
+    Check, CheckOptions, History, NodeState, ProcessState, SendRecord, Upload, check_verdicts,
+};
+use tally_protocol::{CarrierIndex, ItemKind, NodeId, Reason, RoundId};
+
+use super::{Checker, require};
+use crate::carriers::Client;
+use crate::fixture::{get_round_index, to_milliseconds, to_simulated_time};
+use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
+
+/// A node that is not congested sends a bid well within this time of its admission.
+const MIN_SEND_DELAY: Duration = Duration::from_millis(500);
+
+impl Checker<'_> {
+    /// Notes the damage that `fault` does to data directories when it starts.
+    pub(crate) fn observe_damage(&mut self, fault: &Fault) {
+        let nodes = match *fault {
+            Fault::Crash { nodes, data, .. } if data != Damage::Intact => nodes,
+            Fault::CorruptBatches(node) => node.into(),
+            _ => return,
+        };
+        for node in nodes.iter() {
+            *self.data_loss_counts.entry(node).or_default() += 1;
+        }
+        for record in &mut self.rounds {
+            record
+                .opening_heights
+                .retain(|node, _| !nodes.contains(*node));
+        }
+    }
+
+    /// Notes that exactly `faults` are active from `time_ms` on.
+    pub(crate) fn observe_faults(&mut self, time_ms: i64, faults: &[&Fault]) {
+        let states = self
+            .scenario
+            .nodes()
+            .iter()
+            .map(|node| self.derive_state(node, faults))
+            .collect();
+        self.timeline.add_change(time_ms, states);
+    }
+
+    fn derive_state(&self, node: NodeId, faults: &[&Fault]) -> NodeState {
+        let peers = self.scenario.nodes().difference(node.into());
+        let is_blocked = |peer: &NodeId| faults.iter().any(|fault| fault.blocks_link(node, *peer));
+        let mut state = NodeState {
+            is_malicious: self.is_malicious(node),
+            unreachable_peers: peers.iter().filter(is_blocked).collect(),
+            clock_offset_ms: self.scenario.get_clock_offset_ms(node),
+            data_loss_count: self.data_loss_counts.get(&node).copied().unwrap_or(0),
+            has_lost_keys: self.key_losers.contains(node),
+            ..NodeState::default()
+        };
+        let mut added_delay_ms = 0u64;
+        for fault in faults {
+            match **fault {
+                _ if fault.get_crashed_nodes().contains(node) => {
+                    state.process = ProcessState::Killed
+                }
+                Fault::Pause(nodes)
+                    if nodes.contains(node) && state.process == ProcessState::Running =>
+                {
+                    state.process = ProcessState::Paused;
+                }
+                Fault::ClockStep(nodes, step_ms) if nodes.contains(node) => {
+                    state.clock_offset_ms += step_ms
+                }
+                Fault::UnreliableLinks { nodes, .. } if nodes.contains(node) => {
+                    state.unreachable_peers = peers
+                }
+                // A limited link delays the id of a batch by at most its buffer. The batch is in
+                // time if its id is.
+                Fault::SlowBulkLinks(nodes, delay_ms)
+                | Fault::LimitedBandwidth {
+                    nodes,
+                    buffer_ms: delay_ms,
+                    ..
+                } if nodes.contains(node) => {
+                    added_delay_ms += delay_ms;
+                }
+                Fault::SlowDisk(nodes, ..) if nodes.contains(node) => {
+                    added_delay_ms += u64::from(self.scenario.grace_ms)
+                }
+                _ => {}
+            }
+        }
+        state.added_delay_ms = added_delay_ms.try_into().unwrap_or(u32::MAX);
+        state
+    }
+
+    /// Returns the time of `milestone` in `round`, if it was reached.
+    fn get_milestone_time(&self, round: RoundId, milestone: Milestone) -> Option<Duration> {
+        self.milestones
+            .get(&(get_round_index(round), milestone))
+            .copied()
+    }
+
+    /// Returns `time` in milliseconds after the close of `round`.
+    fn to_history_time(&self, round: RoundId, time: Duration) -> i64 {
+        let close_time = self.get_round(round).model.close_time.unwrap_or_default();
+        to_milliseconds(time) - to_milliseconds(to_simulated_time(close_time))
+    }
+
+    /// Returns the attempt of the client with `client_index` to get a verdict on `item`.
+    fn create_send(
+        &self,
+        client_index: usize,
+        client: &Client,
+        item: &ItemReport,
+        end_time: Duration,
+    ) -> SendRecord {
+        let round = client.submission.header().round;
+        let record = self.get_round(round);
+        let facts = &record.items[&item.id];
+        let uploads = record.iterate_arrivals(client_index).map(|arrival| {
+            let time_ms = self.to_history_time(round, arrival.time);
+            let is_before_extension =
+                arrival.close_time.is_some() && arrival.close_time != record.model.close_time;
+            let is_excused = !arrival.is_admitted
+                && (arrival.is_excused || is_before_extension || !self.scenario.is_strict);
+            Upload {
+                latest_arrival_ms: (!is_excused).then_some(time_ms),
+                is_admitted: arrival.is_admitted,
+                ..Upload::not_before(arrival.node, time_ms)
+            }
+        });
+        let ended_at = item
+            .latency
+            .map_or(end_time, |latency| client.started_at + latency);
+        SendRecord {
+            id: item.id,
+            carrier: CarrierIndex(facts.carrier_index),
+            lane: facts.content.item.lane,
+            step: facts.content.secret.step(),
+            defect: facts.defect,
+            sent_at_ms: self.to_history_time(round, client.started_at),
+            ended_at_ms: self.to_history_time(round, ended_at),
+            uploads: uploads.collect(),
+        }
+    }
+
+    /// Checks what the clients of `round` sent and got back, in a run that ends at `now`.
+    pub(super) fn check_history(
+        &self,
+        round: RoundId,
+        clients: &[Client],
+        now: Duration,
+        report: &mut Report,
+    ) -> Result<(), Violation> {
+        let record = self.get_round(round);
+        let Some(manifest) = record.model.manifest.clone() else {
+            return Ok(());
+        };
+        let end_time = self
+            .get_milestone_time(round, Milestone::Checkpoint)
+            .unwrap_or(now);
+        let result = self
+            .get_milestone_time(round, Milestone::Result)
+            .zip(record.result.as_ref());
+        let mut history = History::new(&self.committee, round, manifest);
+        history.timeline = self
+            .timeline
+            .clone()
+            .with_origin(-self.to_history_time(round, Duration::ZERO));
+        history.result = result.map(|(time, result)| {
+            (
+                self.to_history_time(round, time),
+                result.certificate.statement,
+            )
+        });
+        history.closed_set_ms = record
+            .closed_set_time
+            .map(|time| self.to_history_time(round, time));
+        history.end_ms = self.to_history_time(round, end_time);
+
+        // Nodes answer for a cancelled round after its end too, unless they skipped its checkpoint.
+        let is_last_round = get_round_index(round) + 1 == self.scenario.rounds.len();
+        let is_answerable =
+            is_last_round && record.model.is_cancelled && record.checkpoint.is_some();
+        let mut coverage = Coverage::default();
+        let clients = clients.iter().enumerate();
+        for (index, client) in
+            clients.filter(|(_, client)| client.submission.header().round == round)
+        {
+            for item in client.delivery.items() {
+                let send = self.create_send(index, client, item, end_time);
+                require!(
+                    Promise::P2,
+                    item.latency.is_some()
+                        || !is_answerable
+                            && !history.is_verdict_due(send.sent_at_ms, send.ended_at_ms),
+                    "{send:?} gets no verdict: {:?}",
+                    client.delivery
+                );
+                report.unknown_count += u64::from(item.latency.is_none());
+                let reason = item.verdict.reason();
+                reason.inspect(|reason| *report.refusal_counts.entry(*reason).or_default() += 1);
+                if client.submission.header().kind == ItemKind::Bid {
+                    self.add_coverage(&mut coverage, round, &send, &item.verdict);
+                    history.add_send(send, &item.verdict);
+                }
+            }
+        }
+        if !record.model.is_closed || record.model.is_cancelled {
+            return Ok(());
+        }
+        let counted_bids: HashSet<_> = record
+            .model
+            .counted_bids
+            .iter()
+            .map(|(_, id)| *id)
+            .collect();
+        let options = CheckOptions {
+            clock_tolerance_ms: 0,
+            link_delay_ms: *self.scenario.delay_ms.end() as u32,
+            max_example_count: 1,
+        };
+        let mut checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);
+        if !self.scenario.is_strict {
+            let has_wrong_clock =
+                self.scenario.get_correct_nodes() != self.scenario.get_honest_nodes();
+            checks.retain(|check| {
+                !(check.name.starts_with("timely_")
+                    || has_wrong_clock && check.name.starts_with("late_"))
+            });
+        }
+        find_violation(round, &checks).map_or(Ok(()), Err)?;
+        let p7_checks = checks.iter().filter(|check| check.promise == Promise::P7);
+        report.guaranteed_bid_count += p7_checks.map(|check| check.case_count).sum::<u64>();
+        report.admitted_bid_count += coverage.admitted.len() as u64;
+        report.delayed_bid_count += coverage.delayed.len() as u64;
+        report.timely_bid_count += coverage.timely.len() as u64;
+        report.timely_refused_as_late_count += coverage.timely_refused_as_late.len() as u64;
+        report.counted_late_bid_count += coverage.counted_late.len() as u64;
+        Ok(())
+    }
+
+    fn add_coverage(
+        &self,
+        coverage: &mut Coverage,
+        round: RoundId,
+        send: &SendRecord,
+        verdict: &Verdict,
+    ) {
+        let record = self.get_round(round);
+        let list_admissions = || send.uploads.iter().filter(|upload| upload.is_admitted);
+        let is_delayed = |upload: &Upload| {
+            let send_time = self.send_times.get(&send.id);
+            send_time.is_some_and(|time| {
+                self.to_history_time(round, time.saturating_sub(MIN_SEND_DELAY))
+                    > upload.earliest_arrival_ms
+            })
+        };
+        let is_timely = send
+            .uploads
+            .iter()
+            .any(|upload| upload.earliest_arrival_ms < 0);
+        let is_late = self.to_history_time(round, record.items[&send.id].created_at) >= 0;
+        for (slots, is_member) in [
+            (&mut coverage.admitted, list_admissions().next().is_some()),
+            (&mut coverage.delayed, list_admissions().any(is_delayed)),
+            (&mut coverage.timely, is_timely),
+            (
+                &mut coverage.timely_refused_as_late,
+                is_timely && verdict.reason() == Some(Reason::Late),
+            ),
+            (
+                &mut coverage.counted_late,
+                is_late && record.model.is_counted(&send.id),
+            ),
+        ] {
+            if is_member && send.defect.is_none() {
+                slots.insert((send.carrier, send.lane));
+            }
+        }
+    }
+}
+
+/// Names the promise of the last failed check, and describes all that failed.
+fn find_violation(round: RoundId, checks: &[Check]) -> Option<Violation> {
+    let failed_checks = checks
+        .iter()
+        .rev()
+        .filter(|check| check.violation_count > 0);
+    let lines = failed_checks.clone().map(|check| {
+        let Check {
+            promise,
+            name,
+            violation_count,
+            case_count,
+            examples,
+            ..
+        } = check;
+        format!(
+            "\n  {promise} {name}, {violation_count} of {case_count}: {}",
+            examples[0]
+        )
+    });
+    Some(Violation {
+        promise: failed_checks.clone().next()?.promise,
+        message: format!("round {round} fails{}", String::from_iter(lines)),
+    })
+}
+
+type Slots = BTreeSet<(CarrierIndex, tally_protocol::LaneIndex)>;
+
+/// The carriers' lanes behind the counts of a [`Report`].
+#[derive(Default)]
+struct Coverage {
+    admitted: Slots,
+    delayed: Slots,
+    timely: Slots,
+    timely_refused_as_late: Slots,
+    counted_late: Slots,
+}
