@@ -45,6 +45,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let inputs = [false, false, true].map(|is_suspect| BidInput {
         context,
         bytes: data,
+        hints: &[],
         is_suspect,
     });
     let verified = verify_bids(round.encryption_key(), &inputs, rng);

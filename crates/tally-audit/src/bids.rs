@@ -144,6 +144,7 @@ fn verify_batch(
     let inputs = items.iter().map(|item| BidInput {
         context: round.get_bid_context(item.carrier_key, item.lane),
         bytes: item.bytes,
+        hints: &[],
         is_suspect: false,
     });
     let verified = verify_bids(

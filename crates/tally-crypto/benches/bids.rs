@@ -1,6 +1,7 @@
 //! Proving, verifying and decoding bids of 256 steps on one core, with `elastic-elgamal` at 256
 //! options for comparison. Run with `cargo bench -p tally-crypto --bench bids`. The environment
-//! variable `TALLY_BENCH_BACKEND` selects the backend: `auto` (the default), `ifma` or `portable`.
+//! variable `TALLY_BENCH_BACKEND` selects the backend: `auto` (the default), `ifma`, `avx2` or
+//! `portable`. Valid bids have decompression hints unless `TALLY_BENCH_NO_HINTS` is set.
 
 mod backend;
 
@@ -75,7 +76,7 @@ mod verify {
         /// A flipped bit in the last response.
         Corrupted,
         /// The same, with `is_suspect` set.
-        Hinted,
+        Suspected,
         /// A proof that fails only the element equation, which is the most expensive to isolate.
         Forged,
     }
@@ -126,8 +127,15 @@ mod verify {
             inputs.push(BidInput {
                 context: CONTEXT,
                 bytes,
-                is_suspect: is_invalid && fault == Fault::Hinted,
+                hints: &[],
+                is_suspect: is_invalid && fault == Fault::Suspected,
             });
+        }
+        let screened = bid::verify_bids(key, &inputs, &mut rng);
+        if std::env::var_os("TALLY_BENCH_NO_HINTS").is_none() {
+            for (index, input) in inputs.iter_mut().enumerate() {
+                input.hints = screened.get_hints(index).unwrap_or_default();
+            }
         }
         bencher.counter(ItemsCount::new(size)).bench_local(|| {
             let verified = bid::verify_bids(key, &inputs, &mut rng);
@@ -137,7 +145,7 @@ mod verify {
         });
     }
 
-    /// Both backends in one run, whatever `TALLY_BENCH_BACKEND` says.
+    /// All backends in one run, whatever `TALLY_BENCH_BACKEND` says.
     #[divan::bench(args = Backend::list_supported(), sample_count = 20)]
     fn by_backend(bencher: Bencher, backend: Backend) {
         time_batch(
@@ -188,13 +196,13 @@ mod verify {
     }
 
     #[divan::bench(args = [10, 100], sample_count = 5)]
-    fn by_invalid_percent_with_hints(bencher: Bencher, invalid_percent: u32) {
+    fn by_suspected_percent(bencher: Bencher, invalid_percent: u32) {
         time_batch(
             bencher,
             &create_key(3),
             BATCH_SIZE,
             invalid_percent,
-            Fault::Hinted,
+            Fault::Suspected,
         );
     }
 }
@@ -206,6 +214,7 @@ fn add_verified_bid(bencher: Bencher) {
     let input = BidInput {
         context: CONTEXT,
         bytes,
+        hints: &[],
         is_suspect: false,
     };
     let verified = bid::verify_bids(&key, &[input], &mut create_rng());

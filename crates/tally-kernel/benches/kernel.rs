@@ -4,7 +4,9 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use divan::Bencher;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use tally_kernel::{Backend, PointBatch, PointBytes, PublicScalar, Terms};
+use tally_kernel::{
+    Backend, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, PublicScalar, Terms,
+};
 
 const POINT_COUNT: usize = 2048;
 
@@ -37,6 +39,16 @@ fn decompress(bencher: Bencher, backend: Backend) {
     bencher
         .counter(POINT_COUNT)
         .bench(|| backend.decompress(&encodings));
+}
+
+#[divan::bench(args = Backend::list_supported())]
+fn decompress_hinted(bencher: Bencher, backend: Backend) {
+    let encodings = generate_encodings(POINT_COUNT);
+    let mut hints = [MISSING_HINT; POINT_COUNT / HINT_GROUP_SIZE];
+    backend.decompress_hinted(&encodings, &mut hints);
+    bencher
+        .counter(POINT_COUNT)
+        .bench_local(|| backend.decompress_hinted(&encodings, &mut hints));
 }
 
 #[divan::bench(args = Backend::list_supported())]

@@ -5,20 +5,43 @@ use std::str::FromStr;
 
 use curve25519_dalek::RistrettoPoint;
 
+use crate::cpu::Portable;
 #[cfg(target_arch = "x86_64")]
-use crate::ifma::{self, Ifma};
-use crate::points::Storage;
-use crate::{PointBatch, PointBytes, Points, PublicScalar, portable};
+use crate::cpu::{Avx2, Ifma};
+use crate::rows::Rows;
+use crate::{HINT_GROUP_SIZE, Hint, PointBatch, PointBytes, Points, PublicScalar};
+use crate::{combination, encoding, hints, multiscalar};
+
+/// Evaluates `$operation` with `$cpu` bound to the [`crate::cpu::Cpu`] of `$backend`.
+macro_rules! dispatch {
+    ($backend:expr, |$cpu:ident| $operation:expr) => {
+        match $backend.0 {
+            $crate::backend::Implementation::Portable($cpu) => $operation,
+            #[cfg(test)]
+            $crate::backend::Implementation::Portable32($cpu) => $operation,
+            #[cfg(target_arch = "x86_64")]
+            $crate::backend::Implementation::Avx2($cpu) => $operation,
+            #[cfg(target_arch = "x86_64")]
+            $crate::backend::Implementation::Ifma($cpu) => $operation,
+        }
+    };
+}
+pub(crate) use dispatch;
 
 /// An implementation of the arithmetic that this processor can run. The default is the fastest.
 ///
-/// The text form is `ifma` or `portable`; parsing also accepts `auto` for [`Backend::detect`].
+/// The text form is one of [`Backend::NAMES`]; parsing also accepts `auto` for [`Backend::detect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Backend(pub(crate) Implementation);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Implementation {
-    Portable,
+    Portable(Portable<{ usize::BITS }>),
+    /// The arithmetic of WebAssembly, so that the tests of every target cover it.
+    #[cfg(test)]
+    Portable32(Portable<32>),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2),
     #[cfg(target_arch = "x86_64")]
     Ifma(Ifma),
 }
@@ -26,12 +49,14 @@ pub(crate) enum Implementation {
 /// The reason that a backend name was refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BackendError {
-    /// The name is not one of the three known names.
-    #[error("unknown arithmetic backend {0:?}: expected \"auto\", \"ifma\" or \"portable\"")]
+    /// The name is neither `auto` nor one of [`Backend::NAMES`].
+    #[error(
+        "unknown arithmetic backend {0:?}: expected \"auto\", \"ifma\", \"avx2\" or \"portable\""
+    )]
     UnknownName(String),
-    /// The IFMA backend was requested on a processor that cannot run it.
-    #[error("arithmetic backend \"ifma\" requires a processor with AVX-512 IFMA: use \"auto\"")]
-    Unsupported,
+    /// This processor lacks the instructions of the named backend.
+    #[error("this processor lacks the instructions of arithmetic backend {0:?}: use \"auto\"")]
+    Unsupported(String),
 }
 
 /// An encoding that is not the canonical encoding of a ristretto255 point.
@@ -62,26 +87,34 @@ impl<'a> Terms<'a> {
         );
         Self { points, scalars }
     }
+
+    fn borrow_parts(&self) -> (Rows<'_>, &[PublicScalar]) {
+        (self.points.as_slice().rows, self.scalars)
+    }
 }
 
 impl Backend {
-    /// curve25519-dalek, which runs on every target.
-    pub const PORTABLE: Self = Self(Implementation::Portable);
+    /// Ordinary integer instructions, which every target has.
+    pub const PORTABLE: Self = Self(Implementation::Portable(Portable));
+
+    /// The names of all backends, whether this processor supports them or not.
+    pub const NAMES: [&str; 3] = ["portable", "avx2", "ifma"];
 
     /// Returns the fastest backend of this processor.
     pub fn detect() -> Self {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(cpu) = Ifma::detect() {
-            return Self(Implementation::Ifma(cpu));
-        }
-        Self::PORTABLE
+        Self::list_supported().pop().unwrap_or(Self::PORTABLE)
     }
 
-    /// Lists every backend of this processor, the portable one first.
+    /// Lists every backend of this processor, slowest first.
     pub fn list_supported() -> Vec<Self> {
-        let mut backends = vec![Self::PORTABLE, Self::detect()];
-        backends.dedup();
-        backends
+        let implementations = [
+            Some(Implementation::Portable(Portable)),
+            #[cfg(target_arch = "x86_64")]
+            Avx2::detect().map(Implementation::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            Ifma::detect().map(Implementation::Ifma),
+        ];
+        implementations.into_iter().flatten().map(Self).collect()
     }
 
     /// Decodes every encoding.
@@ -96,35 +129,48 @@ impl Backend {
     /// Decodes every encoding, and returns the ascending indices of the invalid ones, which decode
     /// to the identity.
     pub fn decompress_each(self, encodings: &[PointBytes]) -> (PointBatch, Vec<usize>) {
-        match self.0 {
-            Implementation::Portable => {
-                let (points, invalid_indices) = portable::decompress(encodings);
-                (Points(Storage::Portable(points.into())), invalid_indices)
-            }
-            #[cfg(target_arch = "x86_64")]
-            Implementation::Ifma(cpu) => {
-                let (rows, invalid_indices) = ifma::decompress(cpu, encodings);
-                (Points(Storage::Ifma(cpu, rows)), invalid_indices)
-            }
-        }
+        let (rows, invalid_indices) = dispatch!(self, |cpu| encoding::decompress(cpu, encodings));
+        (self.wrap_rows(rows), invalid_indices)
     }
 
-    /// Converts points of curve25519-dalek, which costs one compression each on the IFMA backend.
+    /// Returns what [`Self::decompress_each`] returns, whatever `hints` holds, but about five times
+    /// as fast for each group of [`HINT_GROUP_SIZE`] encodings whose hint is right. Afterwards every
+    /// group of valid encodings has a right hint.
+    ///
+    /// # Panics
+    /// Unless there is one hint for each group, including an incomplete last one.
+    pub fn decompress_hinted(
+        self,
+        encodings: &[PointBytes],
+        hints: &mut [Hint],
+    ) -> (PointBatch, Vec<usize>) {
+        let group_count = encodings.len().div_ceil(HINT_GROUP_SIZE);
+        assert_eq!(
+            hints.len(),
+            group_count,
+            "hint count must equal group count"
+        );
+        let (rows, invalid_indices) =
+            dispatch!(self, |cpu| hints::decompress_hinted(cpu, encodings, hints));
+        (self.wrap_rows(rows), invalid_indices)
+    }
+
+    /// Converts points of curve25519-dalek, through their encodings.
     pub fn import_points(self, points: &[RistrettoPoint]) -> PointBatch {
-        Points(Storage::Portable(points.into()))
-            .to_backend(self)
-            .into_owned()
+        let encodings: Vec<_> = points.iter().map(|point| point.compress().0).collect();
+        self.decompress_each(&encodings).0
     }
 
     /// Returns `count` copies of the identity.
     pub fn create_identities(self, count: usize) -> PointBatch {
-        Points(match self.0 {
-            Implementation::Portable => {
-                Storage::Portable(vec![RistrettoPoint::default(); count].into())
-            }
-            #[cfg(target_arch = "x86_64")]
-            Implementation::Ifma(cpu) => Storage::Ifma(cpu, ifma::Rows::create_identities(count)),
-        })
+        self.wrap_rows(Rows::create_identities(count))
+    }
+
+    pub(crate) fn wrap_rows(self, rows: Rows<'_>) -> Points<'_> {
+        Points {
+            backend: self,
+            rows,
+        }
     }
 
     /// Computes independent multiscalar multiplications: output `i` is the sum of `scalar · point`
@@ -133,23 +179,15 @@ impl Backend {
     /// The cost is proportional to the bit length of the largest scalar of each sum. Many small
     /// sums in one call share their doublings.
     pub fn sum_products<'a>(self, sums: &[impl AsRef<[Terms<'a>]>]) -> PointBatch {
-        let sums = sums.iter().map(|sum| sum.as_ref().iter());
-        Points(match self.0 {
-            Implementation::Portable => Storage::Portable(
-                sums.map(|sum| {
-                    let terms = sum.map(|terms| (terms.points.to_portable(), terms.scalars));
-                    portable::sum_products(&terms.collect::<Vec<_>>())
-                })
-                .collect(),
-            ),
-            #[cfg(target_arch = "x86_64")]
-            Implementation::Ifma(cpu) => {
-                let sums =
-                    sums.map(|sum| sum.map(|terms| (terms.points.to_rows(cpu), terms.scalars)));
-                let sums: Vec<Vec<_>> = sums.map(Iterator::collect).collect();
-                Storage::Ifma(cpu, ifma::sum_products(cpu, &sums))
-            }
-        })
+        let sums = sums
+            .iter()
+            .map(|sum| sum.as_ref().iter().map(Terms::borrow_parts).collect());
+        self.sum_parts(&sums.collect::<Vec<_>>())
+    }
+
+    /// Not generic, so that the arithmetic is compiled once, with this crate's optimization level.
+    fn sum_parts(self, sums: &[Vec<(Rows<'_>, &[PublicScalar])>]) -> PointBatch {
+        self.wrap_rows(dispatch!(self, |cpu| multiscalar::sum_products(cpu, sums)))
     }
 
     /// Computes a linear combination of equally long columns: output `i` is the sum of
@@ -165,22 +203,14 @@ impl Backend {
             columns.iter().all(|(_, column)| column.len() == length),
             "every column must have length {length}"
         );
-        let columns = columns.iter();
-        Points(match self.0 {
-            Implementation::Portable => {
-                let columns = columns.map(|(scalar, column)| (*scalar, column.to_portable()));
-                let sums = portable::combine_columns(&columns.collect::<Vec<_>>(), length);
-                Storage::Portable(sums.into())
-            }
-            #[cfg(target_arch = "x86_64")]
-            Implementation::Ifma(cpu) => {
-                let columns = columns.map(|(scalar, column)| (*scalar, column.to_rows(cpu)));
-                Storage::Ifma(
-                    cpu,
-                    ifma::combine_columns(cpu, &columns.collect::<Vec<_>>(), length),
-                )
-            }
-        })
+        let columns: Vec<_> = columns
+            .iter()
+            .map(|(scalar, column)| (*scalar, column.as_slice().rows))
+            .collect();
+        let rows = dispatch!(self, |cpu| combination::combine_columns(
+            cpu, &columns, length
+        ));
+        self.wrap_rows(rows)
     }
 }
 
@@ -192,10 +222,14 @@ impl Default for Backend {
 
 impl fmt::Display for Backend {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(if *self == Self::PORTABLE {
-            "portable"
-        } else {
-            "ifma"
+        formatter.pad(match self.0 {
+            Implementation::Portable(_) => "portable",
+            #[cfg(test)]
+            Implementation::Portable32(_) => "portable32",
+            #[cfg(target_arch = "x86_64")]
+            Implementation::Avx2(_) => "avx2",
+            #[cfg(target_arch = "x86_64")]
+            Implementation::Ifma(_) => "ifma",
         })
     }
 }
@@ -206,9 +240,9 @@ impl FromStr for Backend {
     fn from_str(name: &str) -> Result<Self, BackendError> {
         match name {
             "auto" => Ok(Self::detect()),
-            "portable" => Ok(Self::PORTABLE),
-            "ifma" if Self::detect() == Self::PORTABLE => Err(BackendError::Unsupported),
-            "ifma" => Ok(Self::detect()),
+            _ if Self::NAMES.contains(&name) => (Self::list_supported().into_iter())
+                .find(|backend| backend.to_string() == name)
+                .ok_or_else(|| BackendError::Unsupported(name.to_owned())),
             _ => Err(BackendError::UnknownName(name.to_owned())),
         }
     }

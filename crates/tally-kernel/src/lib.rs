@@ -1,11 +1,10 @@
-//! Batched ristretto255 arithmetic for **public** data.
+//! Batched ristretto255 arithmetic, with one point in each 64-bit lane of a vector.
 //!
-//! Every operation here is variable-time: branches and memory addresses depend on its inputs.
-//! Secret keys, nonces and prices must stay on the constant-time routines of curve25519-dalek.
+//! The operations are for **public** data: branches and memory addresses depend on their inputs.
 //!
-//! One API has two implementations, chosen by a [`Backend`] value. The IFMA backend computes on
-//! eight points at once, one in each 64-bit lane of an AVX-512 register. The portable backend calls
-//! curve25519-dalek. Both accept the same encodings and return the same group elements.
+//! A [`Backend`] value chooses the instruction set: AVX-512 IFMA with eight lanes, AVX2 with four,
+//! or ordinary integers with one. Only the vector type and the field's multiplication differ between
+//! them. All accept the same encodings and return the same results.
 //!
 //! ```
 //! use curve25519_dalek::{RistrettoPoint, Scalar};
@@ -20,15 +19,32 @@
 //! # Ok::<(), tally_kernel::InvalidPoint>(())
 //! ```
 
+#![allow(clippy::needless_range_loop, reason = "see the `cpu` module")]
+
 mod backend;
 mod chain;
-#[cfg(target_arch = "x86_64")]
-mod ifma;
+mod combination;
+mod cpu;
+mod curve;
+mod elementwise;
+mod encoding;
+mod field;
+mod hints;
+mod multiscalar;
 mod points;
-mod portable;
+mod power;
+mod rows;
 mod scalar;
+#[cfg(test)]
+mod tests;
+
+#[cfg(test)]
+extern crate self as tally_kernel;
+#[cfg(test)]
+use tests::main;
 
 pub use backend::{Backend, BackendError, InvalidPoint, Terms};
+pub use hints::{HINT_GROUP_SIZE, Hint, MISSING_HINT};
 pub use points::{PointBatch, Points};
 pub use scalar::{ProductSum, PublicScalar};
 

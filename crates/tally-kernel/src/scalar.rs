@@ -9,6 +9,8 @@ use std::ops::{Add, AddAssign, Mul, Neg, Sub, SubAssign};
 
 use curve25519_dalek::Scalar;
 
+use crate::rows::{read_words, write_words};
+
 type Words = [u64; 4];
 
 /// ℓ = 2^252 + 27742317777372353535851937790883648493.
@@ -39,11 +41,7 @@ impl PublicScalar {
 
     /// Returns the canonical little-endian encoding.
     pub fn to_bytes(self) -> [u8; 32] {
-        let mut bytes = [0; 32];
-        for (chunk, word) in bytes.as_chunks_mut().0.iter_mut().zip(self.0) {
-            *chunk = word.to_le_bytes();
-        }
-        bytes
+        write_words(self.0)
     }
 
     /// Returns `self · factor` for each of `factors`.
@@ -71,7 +69,6 @@ impl PublicScalar {
     }
 
     /// Returns the largest bit length of `scalars`, or 0 if there are none.
-    #[cfg(target_arch = "x86_64")]
     pub(crate) fn find_max_bit_length<'a>(scalars: impl Iterator<Item = &'a Self>) -> u32 {
         let merge = |union: Words, scalar: &Self| {
             std::array::from_fn(|index| union[index] | scalar.0[index])
@@ -94,7 +91,6 @@ impl PublicScalar {
     }
 
     /// Returns the integer sum `self + addend` modulo 2^256, without reduction modulo ℓ.
-    #[cfg(target_arch = "x86_64")]
     #[inline]
     pub(crate) fn add_unreduced(self, addend: Words) -> Words {
         add_words(self.0, addend)
@@ -122,10 +118,6 @@ impl ProductSum {
         let prepend_word = |[a, b, c, d]: Words, word: u64| reduce_product([word, a, b, c, d, 0]);
         PublicScalar(lower.into_iter().rfold([a, b, c, 0], prepend_word))
     }
-}
-
-fn read_words<const N: usize>(bytes: &[u8]) -> [u64; N] {
-    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
 }
 
 #[inline]

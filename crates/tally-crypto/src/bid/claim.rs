@@ -187,7 +187,7 @@ impl Statement {
     }
 
     fn export_points(&self) -> [RistrettoPoint; 3] {
-        let points = self.points.to_portable();
+        let points = self.points.export_points();
         [points[0], points[1], points[2]]
     }
 

@@ -1,5 +1,7 @@
 //! How price steps are packed into group elements (section 2).
 
+use tally_kernel::HINT_GROUP_SIZE;
+
 use super::FIELD_SIZE;
 use super::one_of_many::Shape;
 
@@ -113,6 +115,16 @@ impl BidLayout {
     /// The size in bytes of a bid: its ciphertext and its validity proof.
     pub fn bid_size(&self) -> usize {
         self.ciphertext_size() + self.bid_shape.proof_size()
+    }
+
+    /// The size in bytes of the decompression hints of a bid (section 6.5).
+    pub fn hints_size(&self) -> usize {
+        FIELD_SIZE * self.point_count().div_ceil(HINT_GROUP_SIZE)
+    }
+
+    /// The number of points of a bid, which come before its scalars.
+    pub(super) fn point_count(&self) -> usize {
+        (self.ciphertext_size() + self.bid_shape.commitments_size()) / FIELD_SIZE
     }
 
     /// The size in bytes of the proof of an award claim.

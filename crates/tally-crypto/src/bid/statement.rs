@@ -73,7 +73,7 @@ pub(super) fn fold_keys(key: &EncryptionKey, coefficients: &[u128]) -> Ristretto
         .collect();
     let bases = key.get_bases();
     let terms = Terms::new(bases.slice(1..bases.len()), &scalars);
-    key.get_backend().sum_products(&[[terms]]).to_portable()[0]
+    key.get_backend().sum_products(&[[terms]]).export_points()[0]
 }
 
 /// Returns the folded plaintext `v_s` of every slot that the proof can index.

@@ -11,7 +11,9 @@
 use std::ops::Range;
 
 use rand_core::CryptoRng;
-use tally_kernel::{PointBatch, Points, ProductSum, PublicScalar, Terms};
+use tally_kernel::{
+    HINT_GROUP_SIZE, Hint, MISSING_HINT, PointBatch, Points, ProductSum, PublicScalar, Terms,
+};
 
 use super::one_of_many::Responses;
 use super::residuals::Residuals;
@@ -36,8 +38,11 @@ pub struct BidInput<'a> {
     pub context: Context,
     /// The encoded bid.
     pub bytes: &'a [u8],
-    /// An untrusted hint that the proof is invalid. Suspects form a batch of their own, so that they
-    /// cannot fail the others' batch. The hint affects only the running time.
+    /// Another verifier's [`VerifiedBids::get_hints`] for the bid, or nothing. They are untrusted,
+    /// and affect only the running time.
+    pub hints: &'a [u8],
+    /// Whether the proof is probably invalid. Suspects form a batch of their own, so that they
+    /// cannot fail the others' batch. This affects only the running time.
     pub is_suspect: bool,
 }
 
@@ -45,6 +50,9 @@ pub struct BidInput<'a> {
 #[derive(Clone, Debug)]
 pub struct VerifiedBids {
     points: PointBatch,
+    /// One for each group of `points`.
+    hints: Vec<Hint>,
+    hints_per_bid: usize,
     /// The ciphertext of each input, as a range of `points`.
     ciphertexts: Vec<Result<Range<usize>, BidError>>,
 }
@@ -56,6 +64,16 @@ impl VerifiedBids {
     /// If `index` is not an index of the inputs.
     pub fn get_verdict(&self, index: usize) -> Result<(), BidError> {
         self.get_ciphertext(index).map(drop)
+    }
+
+    /// Returns [`hints_size`](super::BidLayout::hints_size) bytes with which the input at `index`
+    /// verifies faster, or `None` if it is invalid.
+    ///
+    /// # Panics
+    /// If `index` is not an index of the inputs.
+    pub fn get_hints(&self, index: usize) -> Option<&[u8]> {
+        let start = self.ciphertexts[index].as_ref().ok()?.start / HINT_GROUP_SIZE;
+        Some(self.hints[start..start + self.hints_per_bid].as_flattened())
     }
 
     pub(super) fn get_ciphertext(&self, index: usize) -> Result<Points<'_>, BidError> {
@@ -72,16 +90,26 @@ pub fn verify_bids(
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> VerifiedBids {
     let layout = key.layout();
-    let point_count =
-        (layout.ciphertext_size() + layout.bid_shape().commitments_size()) / FIELD_SIZE;
+    let hints_per_bid = layout.hints_size() / FIELD_SIZE;
+    // Identities pad the points of each bid to whole groups.
+    let point_count = HINT_GROUP_SIZE * hints_per_bid;
     let candidates: Vec<usize> = (0..inputs.len())
         .filter(|&index| inputs[index].bytes.len() == layout.bid_size())
         .collect();
     let mut encodings = Vec::with_capacity(candidates.len() * point_count);
-    for &index in &candidates {
-        encodings.extend_from_slice(&inputs[index].bytes.as_chunks().0[..point_count]);
+    let mut hints = vec![MISSING_HINT; candidates.len() * hints_per_bid];
+    for (&index, hints) in candidates.iter().zip(hints.chunks_mut(hints_per_bid)) {
+        let input = &inputs[index];
+        encodings.extend_from_slice(&input.bytes.as_chunks().0[..layout.point_count()]);
+        encodings.resize(
+            encodings.len().next_multiple_of(HINT_GROUP_SIZE),
+            [0; FIELD_SIZE],
+        );
+        if input.hints.len() == layout.hints_size() {
+            hints.as_flattened_mut().copy_from_slice(input.hints);
+        }
     }
-    let (points, invalid_indices) = key.get_backend().decompress_each(&encodings);
+    let (points, invalid_indices) = key.get_backend().decompress_hinted(&encodings, &mut hints);
     drop(encodings);
     let mut is_canonical = vec![true; candidates.len()];
     for index in invalid_indices {
@@ -128,6 +156,8 @@ pub fn verify_bids(
     }
     VerifiedBids {
         points,
+        hints,
+        hints_per_bid,
         ciphertexts,
     }
 }

@@ -104,7 +104,7 @@ pub fn decrypt_totals(
     let seed_index = elements.len();
     elements.append(&keys.get_backend().create_identities(1));
     let plaintexts = vartime_unblind(elements, &nodes, share_sets);
-    let seed_point = -plaintexts.select([seed_index]).to_portable()[0];
+    let seed_point = -plaintexts.select([seed_index]).export_points()[0];
 
     let mut histograms = Vec::with_capacity(totals.len());
     for (index, total) in totals.iter().enumerate() {
@@ -211,7 +211,7 @@ impl<'a> Chunk<'a> {
         let halved_secrets: Zeroizing<Vec<_>> =
             Zeroizing::new(bid_secrets.iter().map(Scalar::div_by_2).collect());
         let method = MultiplicationMethod::choose(halved_secrets.len());
-        for base in self.lane_bases.to_portable().iter() {
+        for base in self.lane_bases.export_points().iter() {
             append_doubled_points(&method.multiply_base(base, &halved_secrets), &mut bytes);
         }
         let seed_share = key_share.secrets[dimensions.get_seed_index()] * self.seed_base;
@@ -313,7 +313,7 @@ impl<'a> Chunk<'a> {
         let seed_statement = DleqStatement {
             public_key: verification_keys
                 .select([dimensions.get_seed_index()])
-                .to_portable()[0],
+                .export_points()[0],
             base: self.seed_base,
             image: parse_point(share_fields.last()?)?,
         };

@@ -50,7 +50,7 @@ pub(super) fn verify_openings(secrets: &[Scalar], commitments: &PointBatch) -> b
     secrets
         .iter()
         .map(RistrettoPoint::mul_base)
-        .eq(commitments.to_portable().iter().copied())
+        .eq(commitments.export_points().iter().copied())
 }
 
 /// Returns the weight of the value at `node` when interpolating at `target` from distinct `nodes`.

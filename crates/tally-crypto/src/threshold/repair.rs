@@ -214,7 +214,7 @@ impl<'a> Repair<'a> {
             .keys
             .get_verification_keys(peer)?
             .select([mask_index])
-            .to_portable()[0];
+            .export_points()[0];
         let shared_point = Zeroizing::new((key_share.secrets[mask_index] * peer_key).compress());
         let helper = key_share.node();
         let mut transcript = Zeroizing::new(Transcript::new("tally v1 repair masks"));

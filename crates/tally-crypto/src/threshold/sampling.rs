@@ -80,5 +80,5 @@ pub(super) fn vartime_sum_products<T: Into<PublicScalar>>(
     let sum = points
         .get_backend()
         .sum_products(&[[Terms::new(points, &scalars)]]);
-    sum.to_portable()[0]
+    sum.export_points()[0]
 }

@@ -1,4 +1,4 @@
-//! Compares the fastest backend with curve25519-dalek on arbitrary programs of batch operations.
+//! Compares every supported backend with curve25519-dalek on arbitrary programs of batch operations.
 //!
 //! Run it from `crates/tally-kernel` with `cargo fuzz run --sanitizer none differential`.
 
@@ -8,5 +8,7 @@
 mod program;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    program::run_program(tally_kernel::Backend::detect(), bytes);
+    for backend in tally_kernel::Backend::list_supported() {
+        program::run_program(backend, bytes);
+    }
 });

@@ -9,7 +9,7 @@ use tally_kernel::{Backend, InvalidPoint, PointBytes};
 
 /// The first check of RFC 9496 decoding that an integer fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Class {
+pub(crate) enum Class {
     Valid,
     TopBitSet,
     NotReduced,
@@ -19,8 +19,22 @@ enum Class {
     NegativeProduct,
 }
 
-fn get_modulus() -> BigUint {
+pub(crate) fn get_modulus() -> BigUint {
     (BigUint::from(1u8) << 255) - 19u8
+}
+
+pub(crate) fn compute_even_root(square: BigUint) -> Option<BigUint> {
+    let p = &get_modulus();
+    let candidate = square.modpow(&((p + 3u8) / 8u8), p);
+    let rotated = &candidate * BigUint::from(2u8).modpow(&((p - 1u8) / 4u8), p) % p;
+    [p - &candidate, p - &rotated, candidate, rotated]
+        .into_iter()
+        .find(|root| !root.bit(0) && root * root % p == &square % p)
+}
+
+pub(crate) fn encode_integer(integer: &BigUint) -> [u8; 32] {
+    let bytes = integer.to_bytes_le();
+    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
 }
 
 /// Classifies `s` with the affine formulas x = |2s/√v| and y = (1 − s²)/(1 + s²).
@@ -39,13 +53,7 @@ fn classify_integer(s: &BigUint) -> Class {
         return Class::ZeroY;
     }
     let v = (invert(121_666u32.into()) * 121_665u32 * &u1 * &u1 + p - &u2 * &u2 % p) % p;
-    let candidate = v.modpow(&((p + 3u8) / 8u8), p);
-    let roots = [
-        &candidate * BigUint::from(2u8).modpow(&((p - 1u8) / 4u8), p) % p,
-        candidate,
-    ];
-    let root = roots.into_iter().find(|root| root * root % p == v);
-    let Some(root) = root.filter(|_| u2 != BigUint::ZERO) else {
+    let Some(root) = compute_even_root(v).filter(|_| u2 != BigUint::ZERO) else {
         return Class::NotSquare;
     };
     let x = s * 2u8 * invert(root) % p;
@@ -57,7 +65,7 @@ fn classify_integer(s: &BigUint) -> Class {
     }
 }
 
-fn list_cases() -> Vec<(PointBytes, Class)> {
+pub(crate) fn list_cases() -> Vec<(PointBytes, Class)> {
     let p = get_modulus();
     let mut integers: Vec<BigUint> = (0..40u8)
         .flat_map(|offset| [offset.into(), &p + 19u8 - offset])
@@ -83,19 +91,11 @@ fn list_cases() -> Vec<(PointBytes, Class)> {
             valid,
         ]);
     }
-    let encode = |integer: &BigUint| {
-        let mut bytes = integer.to_bytes_le();
-        bytes.resize(32, 0);
-        (
-            std::array::from_fn(|index| bytes[index]),
-            classify_integer(integer),
-        )
-    };
+    let encode = |integer| (encode_integer(integer), classify_integer(integer));
     integers.iter().map(encode).collect()
 }
 
-#[test]
-fn every_class_of_encoding_gets_the_verdict_of_the_specification() {
+pub(crate) fn every_class_of_encoding_gets_the_verdict_of_the_specification(backend: Backend) {
     let cases = list_cases();
     let examples: BTreeMap<_, _> = cases
         .iter()
@@ -113,34 +113,32 @@ fn every_class_of_encoding_gets_the_verdict_of_the_specification() {
             class == Class::Valid
         );
     }
-    for backend in Backend::list_supported() {
-        for &(encoding, class) in &cases {
-            let decoded = backend
-                .decompress(&[encoding])
-                .map(|points| points.compress());
-            let expected = if class == Class::Valid {
-                Ok(vec![encoding])
-            } else {
-                Err(InvalidPoint { index: 0 })
-            };
-            assert_eq!(decoded, expected, "{class:?} on {backend}");
-        }
-        // An invalid encoding in any lane of any vector affects no other lane.
-        for (&class, &encoding) in examples.iter().skip(1) {
-            for (length, index) in [33, 41, 49]
-                .into_iter()
-                .flat_map(|length| (0..length).map(move |index| (length, index)))
-            {
-                let mut encodings = vec![examples[&Class::Valid]; length];
-                encodings[index] = encoding;
-                let (points, invalid_indices) = backend.decompress_each(&encodings);
-                encodings[index] = [0; 32];
-                assert_eq!(
-                    (points.compress(), invalid_indices),
-                    (encodings, vec![index]),
-                    "{class:?} on {backend}"
-                );
-            }
+    for &(encoding, class) in &cases {
+        let decoded = backend
+            .decompress(&[encoding])
+            .map(|points| points.compress());
+        let expected = if class == Class::Valid {
+            Ok(vec![encoding])
+        } else {
+            Err(InvalidPoint { index: 0 })
+        };
+        assert_eq!(decoded, expected, "{class:?} on {backend}");
+    }
+    // An invalid encoding in any lane of any vector affects no other lane.
+    for (&class, &encoding) in examples.iter().skip(1) {
+        for (length, index) in [33, 41, 49]
+            .into_iter()
+            .flat_map(|length| (0..length).map(move |index| (length, index)))
+        {
+            let mut encodings = vec![examples[&Class::Valid]; length];
+            encodings[index] = encoding;
+            let (points, invalid_indices) = backend.decompress_each(&encodings);
+            encodings[index] = [0; 32];
+            assert_eq!(
+                (points.compress(), invalid_indices),
+                (encodings, vec![index]),
+                "{class:?} on {backend}"
+            );
         }
     }
 }

@@ -1,9 +1,12 @@
 //! Differential tests of every supported backend against plain curve25519-dalek.
 
 mod encodings;
+mod harness;
+mod hints;
 mod program;
 
 use std::collections::HashSet;
+use std::process::ExitCode;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use proptest::prelude::*;
@@ -11,13 +14,31 @@ use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_kernel::{Backend, BackendError, PointBatch, PublicScalar, Terms};
 
-proptest! {
-    #[test]
-    fn random_programs_match_the_reference(bytes in prop::collection::vec(any::<u8>(), 0..8000)) {
-        for backend in Backend::list_supported() {
-            program::run_program(backend, &bytes);
-        }
+fn main() -> ExitCode {
+    let mut trials = harness::list_trials!["any", Some(());
+        products_of_extreme_scalars_match_the_reference,
+        scalars_at_or_above_the_group_order_are_not_canonical,
+        backend_names_round_trip,
+    ];
+    for name in Backend::NAMES {
+        trials.extend(harness::list_trials![name, name.parse().ok();
+            random_programs_match_the_reference,
+            multiscalar_multiplication_is_correct_at_every_window_width,
+            multiscalar_multiplication_is_correct_for_long_and_unbalanced_sums,
+            fingerprints_distinguish_small_multiples,
+            encodings::every_class_of_encoding_gets_the_verdict_of_the_specification,
+            hints::a_hint_is_the_sum_of_the_even_roots,
+            hints::only_groups_with_wrong_hints_take_square_roots,
+            hints::degenerate_hints_change_no_verdict,
+        ]);
     }
+    harness::run_trials(trials)
+}
+
+fn random_programs_match_the_reference(backend: Backend) {
+    proptest!(|(bytes in prop::collection::vec(any::<u8>(), 0..8000))| {
+        program::run_program(backend, &bytes);
+    });
 }
 
 /// Returns `count` points `i·G`, from `i = 0`.
@@ -37,10 +58,8 @@ fn list_multiples(backend: Backend, count: usize) -> PointBatch {
 }
 
 /// The sizes and bit lengths select every window width, and the patterns every extreme digit.
-#[test]
-fn multiscalar_multiplication_is_correct_at_every_window_width() {
+fn multiscalar_multiplication_is_correct_at_every_window_width(backend: Backend) {
     let mut rng = ChaCha20Rng::seed_from_u64(1);
-    let backend = Backend::detect();
     let points = list_multiples(backend, 12_000);
     for count in [0, 1, 9, 30, 90, 250, 700, 2_000, 12_000] {
         for bit_length in [1, 14, 15, 86, 126, 127, 128, 150, 254] {
@@ -74,10 +93,8 @@ fn multiscalar_multiplication_is_correct_at_every_window_width() {
 
 /// Long sums are split into chunks of at most 16,384 terms, also inside a part. Scalars that are
 /// equal or mostly zero put all points in one bucket, and the lanes far out of step.
-#[test]
-fn multiscalar_multiplication_is_correct_for_long_and_unbalanced_sums() {
+fn multiscalar_multiplication_is_correct_for_long_and_unbalanced_sums(backend: Backend) {
     let mut rng = ChaCha20Rng::seed_from_u64(2);
-    let backend = Backend::detect();
     let points = list_multiples(backend, 32_769);
     let random: Vec<_> = (0..points.len())
         .map(|_| Scalar::random(&mut rng))
@@ -113,21 +130,17 @@ fn multiscalar_multiplication_is_correct_for_long_and_unbalanced_sums() {
     }
 }
 
-#[test]
-fn fingerprints_distinguish_small_multiples() {
-    for backend in Backend::list_supported() {
-        let fingerprints =
-            list_multiples(backend, 5_000).compute_fingerprints(&backend.create_identities(5_000));
-        assert_eq!(
-            fingerprints.into_iter().collect::<HashSet<_>>().len(),
-            5_000
-        );
-    }
+fn fingerprints_distinguish_small_multiples(backend: Backend) {
+    let fingerprints =
+        list_multiples(backend, 5_000).compute_fingerprints(&backend.create_identities(5_000));
+    assert_eq!(
+        fingerprints.into_iter().collect::<HashSet<_>>().len(),
+        5_000
+    );
 }
 
 /// The operands are next to the bounds of the reduction: ℓ/2, ℓ, and the powers of two that split them.
-#[test]
-fn products_of_extreme_scalars_match_the_reference() {
+fn products_of_extreme_scalars_match_the_reference((): ()) {
     let two = Scalar::from(2u8);
     let powers = [0, 64, 125, 126, 127, 128, 192, 251, 252]
         .map(|exponent| std::iter::repeat_n(two, exponent).product::<Scalar>());
@@ -151,8 +164,7 @@ fn products_of_extreme_scalars_match_the_reference() {
     }
 }
 
-#[test]
-fn scalars_at_or_above_the_group_order_are_not_canonical() {
+fn scalars_at_or_above_the_group_order_are_not_canonical((): ()) {
     let mut bytes = (-Scalar::ONE).to_bytes();
     assert_eq!(
         PublicScalar::from_canonical_bytes(&bytes),
@@ -167,14 +179,13 @@ fn scalars_at_or_above_the_group_order_are_not_canonical() {
     );
 }
 
-#[test]
-fn backend_names_round_trip() {
+fn backend_names_round_trip((): ()) {
     for backend in Backend::list_supported() {
         assert_eq!(backend.to_string().parse(), Ok(backend));
     }
     assert_eq!("auto".parse(), Ok(Backend::detect()));
     assert_eq!(
-        "avx2".parse::<Backend>(),
-        Err(BackendError::UnknownName("avx2".into()))
+        "neon".parse::<Backend>(),
+        Err(BackendError::UnknownName("neon".into()))
     );
 }

@@ -5,7 +5,9 @@
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use tally_kernel::{Backend, PointBatch, PointBytes, ProductSum, PublicScalar, Terms};
+use tally_kernel::{
+    Backend, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, ProductSum, PublicScalar, Terms,
+};
 
 const MAX_POINT_COUNT: usize = 70;
 
@@ -104,10 +106,36 @@ impl State {
     }
 
     fn decompress(&mut self, input: &mut Input<'_>) {
+        // Earlier points give valid groups, and repeated ones give degenerate groups.
+        let known = self.actual.compress();
+        let known_share = input.read_below(9);
         let encodings: Vec<_> = (0..input.read_below(42))
-            .map(|_| input.read_encoding())
+            .map(|_| {
+                if input.read_below(8) < known_share {
+                    known[input.read_below(known.len())]
+                } else {
+                    input.read_encoding()
+                }
+            })
             .collect();
         let (points, invalid_indices) = self.backend.decompress_each(&encodings);
+
+        let mut hints = vec![MISSING_HINT; encodings.len().div_ceil(HINT_GROUP_SIZE)];
+        // The first pass has no hints, and the second has those of the first, with some changed.
+        for _ in 0..2 {
+            let (hinted_points, hinted_indices) =
+                self.backend.decompress_hinted(&encodings, &mut hints);
+            assert_eq!(hinted_points.compress(), points.compress());
+            assert_eq!(hinted_indices, invalid_indices);
+            for index in 0..hints.len() {
+                match input.read_below(8) {
+                    0 => hints[index] = input.read_encoding(),
+                    1 => hints[index] = hints[input.read_below(hints.len())],
+                    2 => hints[index][input.read_below(32)] ^= 1 << input.read_below(8),
+                    _ => {}
+                }
+            }
+        }
         for (index, encoding) in encodings.into_iter().enumerate() {
             let point = CompressedRistretto(encoding).decompress();
             assert_eq!(
@@ -199,7 +227,7 @@ impl State {
         assert_eq!(
             self.actual
                 .compute_fingerprints(&self.actual.select(vec![index; sums.len()])),
-            self.backend
+            Backend::PORTABLE
                 .import_points(&sums)
                 .compute_fingerprints(&zero),
         );

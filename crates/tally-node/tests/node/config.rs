@@ -60,7 +60,7 @@ fn unsafe_or_mistyped_settings_are_refused() {
         ("\ntls_key", "\n#tls_key", "must be set together"),
         (
             "#arithmetic_backend = \"portable",
-            "arithmetic_backend = \"avx2",
+            "arithmetic_backend = \"neon",
             "unknown arithmetic backend",
         ),
         (

@@ -92,6 +92,7 @@ impl Verifier {
                         bids.push(BidInput {
                             context,
                             bytes: &item.bytes,
+                            hints: &[],
                             is_suspect,
                         });
                         origins.push((outputs.len(), items.len()));

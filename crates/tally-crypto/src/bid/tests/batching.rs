@@ -134,7 +134,7 @@ proptest! {
             bids.push(bid);
         }
         let inputs: Vec<_> = (bids.iter().zip(&cases))
-            .map(|(bytes, case)| BidInput { context: CONTEXT, bytes, is_suspect: case.2 })
+            .map(|(bytes, case)| BidInput { context: CONTEXT, bytes, hints: &[], is_suspect: case.2 })
             .collect();
         let verified = round.verify_inputs(&inputs);
         for (index, bid) in bids.iter().enumerate() {

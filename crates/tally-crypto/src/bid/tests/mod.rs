@@ -26,8 +26,6 @@ struct TestRound {
     secret_keys: Vec<Scalar>,
     public_keys: Vec<PointBytes>,
     key: EncryptionKey,
-    /// The same key on the portable backend, which must give the same verdicts.
-    portable_key: EncryptionKey,
     rng: ChaCha20Rng,
 }
 
@@ -47,7 +45,6 @@ impl TestRound {
             layout,
             secret_keys,
             public_keys,
-            portable_key: key.clone().with_backend(Backend::PORTABLE),
             key,
             rng,
         }
@@ -64,21 +61,30 @@ impl TestRound {
             .map(|bytes| BidInput {
                 context: CONTEXT,
                 bytes,
+                hints: &[],
                 is_suspect: false,
             })
             .collect();
         self.verify_inputs(&inputs)
     }
 
-    /// Verifies `inputs`, and checks that the portable backend gives the same verdicts and points.
+    /// Verifies `inputs`, and checks that every backend gives the same verdicts and points, without
+    /// hints, with right ones, with those of another bid, and with too few.
     fn verify_inputs(&mut self, inputs: &[BidInput<'_>]) -> VerifiedBids {
-        let portable = verify_bids(&self.portable_key, inputs, &mut self.rng.clone());
         let verified = verify_bids(&self.key, inputs, &mut self.rng);
-        for index in 0..inputs.len() {
-            assert_eq!(
-                verified.get_ciphertext(index),
-                portable.get_ciphertext(index)
-            );
+        let get_hints = |index| verified.get_hints(index % inputs.len()).unwrap_or_default();
+        for (offset, backend) in Backend::list_supported().into_iter().enumerate() {
+            let mut inputs = inputs.to_vec();
+            for (index, input) in inputs.iter_mut().enumerate() {
+                input.hints =
+                    [get_hints(index), get_hints(index + 1), &[], &[1; 32]][(index + offset) % 4];
+            }
+            let key = self.key.clone().with_backend(backend);
+            let other = verify_bids(&key, &inputs, &mut self.rng.clone());
+            for index in 0..inputs.len() {
+                assert_eq!(other.get_ciphertext(index), verified.get_ciphertext(index));
+                assert_eq!(other.get_hints(index), verified.get_hints(index));
+            }
         }
         verified
     }
@@ -88,6 +94,7 @@ impl TestRound {
         let input = BidInput {
             context,
             bytes,
+            hints: &[],
             is_suspect: false,
         };
         let verdict = self.verify_inputs(&[input]).get_verdict(0);
@@ -119,14 +126,14 @@ impl TestRound {
 
     /// The number of fields of a bid that are points. The others are scalars.
     fn count_bid_points(&self) -> usize {
-        (self.layout.ciphertext_size() + self.layout.bid_shape().commitments_size()) / FIELD_SIZE
+        self.layout.point_count()
     }
 
     fn decrypt_elements(&self, ciphertext: &[u8]) -> PointBatch {
         let points = Backend::PORTABLE
             .decompress(ciphertext.as_chunks().0)
             .unwrap();
-        let points = points.to_portable();
+        let points = points.export_points();
         let elements = points[1..].iter().zip(&self.secret_keys);
         let plaintexts: Vec<_> = elements
             .map(|(element, secret)| element - secret * points[0])

@@ -59,7 +59,7 @@ fn describe_round(mut round: TestRound) -> Value {
         "valid_bids": valid_bids,
         "invalid_bids": list_invalid_bids(&mut round, &bids[1].0),
         "total": hex::encode(total.to_bytes()),
-        "decrypted_elements": encode_points(&elements.to_portable()),
+        "decrypted_elements": encode_points(&elements.export_points()),
         "histogram": Decoder::new(layout).decode_lane(&elements, 4).unwrap(),
         "claims": list_claims(&mut round, &bids[1]),
     })

@@ -1,21 +1,21 @@
-//! Eight points of the Edwards curve −x² + y² = 1 + d·x²·y², in extended coordinates.
+//! One point in each lane, on the Edwards curve −x² + y² = 1 + d·x²·y², in extended coordinates.
 //!
 //! The addition and doubling formulas are complete: they hold for every pair of points, so no
 //! input, however chosen, needs a special case. A ristretto255 element is a coset of the 4-torsion
 //! subgroup, and any of its four points represents it.
 
-use super::field::{Field, Limbs, ONE, Unreduced, ZERO};
-use super::simd::{Ifma, Mask};
+use crate::cpu::{Cpu, Mask, Vector};
+use crate::field::{Constant, Field, ONE, Unreduced, ZERO};
 
 /// d = −121665/121666.
-pub(super) const CURVE_D: Limbs = [
+pub(crate) const CURVE_D: Constant = [
     0x34dca135978a3,
     0x1a8283b156ebd,
     0x5e7a26001c029,
     0x739c663a03cbb,
     0x52036cee2b6ff,
 ];
-const TWICE_D: Limbs = [
+const TWICE_D: Constant = [
     0x69b9426b2f159,
     0x35050762add7a,
     0x3cf44c0038052,
@@ -25,33 +25,33 @@ const TWICE_D: Limbs = [
 
 /// (X : Y : Z : T) with x = X/Z, y = Y/Z and x·y = T/Z. Every limb is below 2^59.
 #[derive(Clone, Copy)]
-pub(super) struct Extended {
-    pub(super) x: Unreduced,
-    pub(super) y: Unreduced,
-    pub(super) z: Unreduced,
-    pub(super) t: Unreduced,
+pub(crate) struct Extended<C: Cpu> {
+    pub(crate) x: Unreduced<C>,
+    pub(crate) y: Unreduced<C>,
+    pub(crate) z: Unreduced<C>,
+    pub(crate) t: Unreduced<C>,
 }
 
 /// An addend prepared as (Y + X, Y − X, 2d·T).
 #[derive(Clone, Copy)]
-pub(super) struct Addend {
-    pub(super) sum: Field,
-    pub(super) difference: Field,
-    pub(super) scaled_t: Field,
+pub(crate) struct Addend<C: Cpu> {
+    pub(crate) sum: Field<C>,
+    pub(crate) difference: Field<C>,
+    pub(crate) scaled_t: Field<C>,
 }
 
 /// The result of an addition or doubling before its last multiplications: x = E/G and y = H/F.
 #[derive(Clone, Copy)]
-pub(super) struct Completed {
-    pub(super) e: Field,
-    pub(super) f: Field,
-    pub(super) g: Field,
-    pub(super) h: Field,
+pub(crate) struct Completed<C: Cpu> {
+    pub(crate) e: Field<C>,
+    pub(crate) f: Field<C>,
+    pub(crate) g: Field<C>,
+    pub(crate) h: Field<C>,
 }
 
-impl Extended {
+impl<C: Cpu> Extended<C> {
     #[inline(always)]
-    pub(super) fn identity(cpu: Ifma) -> Self {
+    pub(crate) fn identity(cpu: C) -> Self {
         let (zero, one) = (
             Field::splat(cpu, ZERO).widen(),
             Field::splat(cpu, ONE).widen(),
@@ -65,7 +65,7 @@ impl Extended {
     }
 
     #[inline(always)]
-    pub(super) fn from_affine(x: Field, y: Field) -> Self {
+    pub(crate) fn from_affine(x: Field<C>, y: Field<C>) -> Self {
         let z = Field::splat(x.get_cpu(), ONE).widen();
         Self {
             x: x.widen(),
@@ -77,7 +77,7 @@ impl Extended {
 
     /// Returns `replacement` in the lanes of `mask`, and `self` in the others.
     #[inline(always)]
-    pub(super) fn replace_lanes(&self, mask: Mask, replacement: &Self) -> Self {
+    pub(crate) fn replace_lanes(&self, mask: Mask, replacement: &Self) -> Self {
         Self {
             x: self.x.replace_lanes(mask, replacement.x),
             y: self.y.replace_lanes(mask, replacement.y),
@@ -87,7 +87,7 @@ impl Extended {
     }
 
     #[inline(always)]
-    pub(super) fn to_addend(self) -> Addend {
+    pub(crate) fn to_addend(self) -> Addend<C> {
         let t = self.t.reduce();
         Addend {
             sum: (self.y + self.x).reduce(),
@@ -98,19 +98,29 @@ impl Extended {
 
     /// Adds a point with Z = 1, negated in the lanes of `negation_mask`.
     #[inline(always)]
-    pub(super) fn add_affine(self, addend: Addend, negation_mask: Mask) -> Completed {
+    pub(crate) fn add_affine(self, addend: Addend<C>, negation_mask: Mask) -> Completed<C> {
         self.add_scaled(addend, self.z, negation_mask)
     }
 
     /// Adds a point with the given Z coordinate, negated in the lanes of `negation_mask`.
     #[inline(always)]
-    pub(super) fn add_projective(self, addend: Addend, z: Field, negation_mask: Mask) -> Completed {
+    pub(crate) fn add_projective(
+        self,
+        addend: Addend<C>,
+        z: Field<C>,
+        negation_mask: Mask,
+    ) -> Completed<C> {
         self.add_scaled(addend, self.z.reduce() * z, negation_mask)
     }
 
     /// `z_product` is the product of the Z coordinates of the two points.
     #[inline(always)]
-    fn add_scaled(self, addend: Addend, z_product: Unreduced, negation_mask: Mask) -> Completed {
+    fn add_scaled(
+        self,
+        addend: Addend<C>,
+        z_product: Unreduced<C>,
+        negation_mask: Mask,
+    ) -> Completed<C> {
         // Negating the addend swaps its sum and difference and negates C, which swaps F and G.
         let a =
             (self.y - self.x).reduce() * addend.difference.replace_lanes(negation_mask, addend.sum);
@@ -130,7 +140,7 @@ impl Extended {
 
     /// Returns `self + other`. Not inlined, to keep the code of its many callers small.
     #[inline(never)]
-    pub(super) fn add(&self, other: &Self) -> Self {
+    pub(crate) fn add(&self, other: &Self) -> Self {
         self.x.0[0].get_cpu().run(
             #[inline(always)]
             || {
@@ -141,7 +151,7 @@ impl Extended {
     }
 
     #[inline(always)]
-    fn double(self) -> Completed {
+    fn double(self) -> Completed<C> {
         let (xx, yy, zz) = (
             self.x.reduce().square(),
             self.y.reduce().square(),
@@ -159,7 +169,7 @@ impl Extended {
 
     /// Returns `2^count · self`.
     #[inline(never)]
-    pub(super) fn double_repeatedly(&self, count: u32) -> Self {
+    pub(crate) fn double_repeatedly(&self, count: u32) -> Self {
         if count == 0 {
             return *self;
         }
@@ -177,9 +187,9 @@ impl Extended {
     }
 }
 
-impl Completed {
+impl<C: Cpu> Completed<C> {
     #[inline(always)]
-    pub(super) fn to_extended(self) -> Extended {
+    pub(crate) fn to_extended(self) -> Extended<C> {
         Extended {
             x: self.e * self.f,
             y: self.g * self.h,

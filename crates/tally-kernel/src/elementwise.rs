@@ -1,17 +1,17 @@
 //! Operations that treat each point of a sequence independently.
 
-use super::power::invert_all;
-use super::rows::{Rows, list_blocks, load_affine, load_extended, store_completed};
-use super::simd::{Ifma, LANE_COUNT, Mask};
+use crate::cpu::{Cpu, Mask};
+use crate::power::invert_all;
+use crate::rows::{Rows, list_blocks, load_affine, load_extended, store_completed};
 
 /// Adds or subtracts `addends[i]` to or from `rows[i]`. The lengths must be equal.
-pub(crate) fn add_each(cpu: Ifma, rows: &mut Rows<'_>, addends: &Rows<'_>, is_negated: bool) {
+pub(crate) fn add_each<C: Cpu>(cpu: C, rows: &mut Rows<'_>, addends: &Rows<'_>, is_negated: bool) {
     let negation_mask = if is_negated { Mask::MAX } else { 0 };
     let mut sums = rows.take_extended(cpu);
     cpu.run(
         #[inline(always)]
         || {
-            for indices in list_blocks(sums.len()) {
+            for indices in list_blocks::<C>(sums.len()) {
                 let points = load_extended(cpu, &sums, &indices);
                 let sum = match addends {
                     Rows::Affine(addends) => points.add_affine(
@@ -31,14 +31,14 @@ pub(crate) fn add_each(cpu: Ifma, rows: &mut Rows<'_>, addends: &Rows<'_>, is_ne
 }
 
 /// The four points that represent the identity are exactly those with x·y = 0.
-pub(crate) fn get_identity_flags(cpu: Ifma, rows: &Rows<'_>) -> Vec<bool> {
+pub(crate) fn get_identity_flags<C: Cpu>(cpu: C, rows: &Rows<'_>) -> Vec<bool> {
     let mut flags = vec![false; rows.len()];
     cpu.run(
         #[inline(always)]
         || {
-            for indices in list_blocks(rows.len()) {
+            for indices in list_blocks::<C>(rows.len()) {
                 let mask = rows.load(cpu, &indices).t.reduce().is_zero();
-                for lane in 0..LANE_COUNT {
+                for lane in 0..C::LANE_COUNT {
                     flags[indices[lane]] = mask >> lane & 1 == 1;
                 }
             }
@@ -49,15 +49,19 @@ pub(crate) fn get_identity_flags(cpu: Ifma, rows: &Rows<'_>) -> Vec<bool> {
 
 /// The fingerprint is 64 bits of |x·y|. Adding a 4-torsion point maps (x, y) to (−x, −y) or
 /// ±(y, x)·√−1, which changes only the sign of x·y, so it is the same for all four representatives.
-pub(crate) fn compute_fingerprints(cpu: Ifma, rows: &Rows<'_>, addends: &Rows<'_>) -> Vec<u64> {
-    let block_count = rows.len().div_ceil(LANE_COUNT);
-    let mut fingerprints = Vec::with_capacity(block_count * LANE_COUNT);
+pub(crate) fn compute_fingerprints<C: Cpu>(
+    cpu: C,
+    rows: &Rows<'_>,
+    addends: &Rows<'_>,
+) -> Vec<u64> {
+    let block_count = rows.len().div_ceil(C::LANE_COUNT);
+    let mut fingerprints = Vec::with_capacity(block_count * C::LANE_COUNT);
     cpu.run(
         #[inline(always)]
         || {
             let mut numerators = Vec::with_capacity(block_count);
             let mut denominators = Vec::with_capacity(block_count);
-            for indices in list_blocks(rows.len()) {
+            for indices in list_blocks::<C>(rows.len()) {
                 let addend = addends.load(cpu, &indices);
                 let sum = rows
                     .load(cpu, &indices)
@@ -68,7 +72,8 @@ pub(crate) fn compute_fingerprints(cpu: Ifma, rows: &Rows<'_>, addends: &Rows<'_
             }
             invert_all(cpu, &mut denominators);
             for (numerator, inverse) in numerators.into_iter().zip(denominators) {
-                fingerprints.extend(numerator.multiply(inverse).abs().to_words()[1].to_array());
+                let products = numerator.multiply(inverse).abs().to_rows();
+                fingerprints.extend(products[..C::LANE_COUNT].iter().map(|row| row.0[0][1]));
             }
         },
     );

@@ -1,15 +1,15 @@
-//! The sums of eight windows, without storing any bucket.
+//! The sums of the windows of one pass, without storing any bucket.
 //!
 //! The sum of a window is Σ magnitude · bucket, which equals the sum over all magnitudes `m` of the
 //! buckets from `m` upwards. Each lane therefore keeps one running sum of its points in the order of
 //! a [`Schedule`], and adds it to its total whenever a bucket ends. Buckets end at different steps
-//! in different lanes, so the running sums wait in a queue until eight can be added at once.
+//! in different lanes, so the running sums wait in a queue until all lanes can add one.
 
-use super::curve::{Addend, Extended};
-use super::field::Field;
-use super::rows::{AffineRow, Indices, list_blocks, load_affine};
 use super::schedule::{LOOKAHEAD, Schedule};
-use super::simd::{Ifma, LANE_COUNT, Mask, Row};
+use crate::cpu::{Cpu, Indices, MAX_LANE_COUNT, Mask, Row, Vector};
+use crate::curve::{Addend, Extended};
+use crate::field::Field;
+use crate::rows::{AffineRow, list_blocks, load_affine};
 
 /// The number of buckets by which one lane can be ahead of another at no extra cost.
 const QUEUE_CAPACITY: usize = 8;
@@ -18,14 +18,14 @@ const QUEUE_CAPACITY: usize = 8;
 pub(super) type AddendRow = Row<3>;
 
 /// Appends the addend of each of `rows` to `table`.
-pub(super) fn append_addends(cpu: Ifma, rows: &[AffineRow], table: &mut Vec<AddendRow>) {
+pub(super) fn append_addends<C: Cpu>(cpu: C, rows: &[AffineRow], table: &mut Vec<AddendRow>) {
     let start = table.len();
     table.resize(start + rows.len(), Row([[0; 4]; 3]));
     let output = &mut table[start..];
     cpu.run(
         #[inline(always)]
         || {
-            for indices in list_blocks(rows.len()) {
+            for indices in list_blocks::<C>(rows.len()) {
                 let addend = load_affine(cpu, rows, &indices).to_addend();
                 cpu.scatter(addend.sum.to_words(), output, &indices, 0);
                 cpu.scatter(addend.difference.to_words(), output, &indices, 1);
@@ -36,7 +36,7 @@ pub(super) fn append_addends(cpu: Ifma, rows: &[AffineRow], table: &mut Vec<Adde
 }
 
 #[inline(always)]
-fn load_addend(cpu: Ifma, table: &[AddendRow], indices: &Indices) -> Addend {
+fn load_addend<C: Cpu>(cpu: C, table: &[AddendRow], indices: &Indices) -> Addend<C> {
     Addend {
         sum: Field::from_words(cpu.gather(table, indices, 0)),
         difference: Field::from_words(cpu.gather(table, indices, 1)),
@@ -45,17 +45,17 @@ fn load_addend(cpu: Ifma, table: &[AddendRow], indices: &Indices) -> Addend {
 }
 
 /// A sum in each lane, whose addends arrive one lane at a time.
-struct QueuedSum {
-    total: Extended,
+struct QueuedSum<C: Cpu> {
+    total: Extended<C>,
     /// A ring buffer. The `lengths[lane]` entries from `head` hold the waiting addends of `lane`.
-    queue: [Extended; QUEUE_CAPACITY],
+    queue: [Extended<C>; QUEUE_CAPACITY],
     head: usize,
-    lengths: [usize; LANE_COUNT],
+    lengths: [usize; MAX_LANE_COUNT],
 }
 
-impl QueuedSum {
+impl<C: Cpu> QueuedSum<C> {
     #[inline(always)]
-    fn push_lane(&mut self, points: &Extended, lane: usize) {
+    fn push_lane(&mut self, points: &Extended<C>, lane: usize) {
         if self.lengths[lane] == QUEUE_CAPACITY {
             self.add_head();
         }
@@ -70,7 +70,7 @@ impl QueuedSum {
     #[inline(never)]
     fn add_head(&mut self) {
         let mut occupied_mask: Mask = 0;
-        for (lane, length) in self.lengths.iter_mut().enumerate() {
+        for (lane, length) in self.lengths[..C::LANE_COUNT].iter_mut().enumerate() {
             occupied_mask |= Mask::from(*length > 0) << lane;
             *length = length.saturating_sub(1);
         }
@@ -84,7 +84,11 @@ impl QueuedSum {
 }
 
 /// Returns Σ digit · point for the window of each lane. `table` has the terms of `schedule`.
-pub(super) fn sum_windows(cpu: Ifma, table: &[AddendRow], schedule: &mut Schedule) -> Extended {
+pub(super) fn sum_windows<C: Cpu>(
+    cpu: C,
+    table: &[AddendRow],
+    schedule: &mut Schedule,
+) -> Extended<C> {
     cpu.run(
         #[inline(always)]
         || {
@@ -97,11 +101,13 @@ pub(super) fn sum_windows(cpu: Ifma, table: &[AddendRow], schedule: &mut Schedul
             };
             let mut negation_mask = 0;
             for step in 0..schedule.transitions.len() - 1 {
-                for index in schedule.get_indices(step + LOOKAHEAD) {
-                    cpu.prefetch(table, index);
+                for &index in &schedule.get_indices::<C>(step + LOOKAHEAD)[..C::LANE_COUNT] {
+                    let address = table.as_ptr().wrapping_add(index).cast::<u8>();
+                    cpu.prefetch(address);
+                    cpu.prefetch(address.wrapping_add(64));
                 }
                 negation_mask ^= schedule.transitions[step].sign_mask;
-                let addend = load_addend(cpu, table, &schedule.get_indices(step));
+                let addend = load_addend(cpu, table, &schedule.get_indices::<C>(step));
                 running_sum = running_sum.add_affine(addend, negation_mask).to_extended();
 
                 let mut boundary_mask = schedule.transitions[step + 1].boundary_mask;
@@ -113,7 +119,7 @@ pub(super) fn sum_windows(cpu: Ifma, table: &[AddendRow], schedule: &mut Schedul
                     boundary_mask &= boundary_mask - 1;
                 }
             }
-            while sum.lengths != [0; LANE_COUNT] {
+            while sum.lengths != [0; MAX_LANE_COUNT] {
                 sum.add_head();
             }
             sum.total

@@ -1,24 +1,39 @@
-//! Points in memory, one row each, so that any eight of them can be loaded into a vector.
+//! Points in memory, one row each, so that any of them can be loaded into a vector together.
+//! The rows are the same on every backend.
 
 use std::borrow::Cow;
 use std::ops::Range;
 
-use super::curve::{Completed, Extended};
-use super::field::{Field, Unreduced};
-use super::power::invert_all;
-use super::simd::{Ifma, LANE_COUNT, Row, Vector};
+use crate::cpu::{Cpu, Indices, Limbs, Row, Vector};
+use crate::curve::{Completed, Extended};
+use crate::field::{Field, Unreduced};
+use crate::power::invert_all;
 
 /// The canonical words of x and y: 64 bytes.
-pub(super) type AffineRow = Row<2>;
+pub(crate) type AffineRow = Row<2>;
 /// Limbs 0 to 3 of X, of Y, of Z and of T, then limb 4 of each: 160 bytes.
-pub(super) type ExtendedRow = Row<5>;
+pub(crate) type ExtendedRow = Row<5>;
 
-pub(super) const AFFINE_IDENTITY: AffineRow = Row([[0; 4], [1, 0, 0, 0]]);
-pub(super) const EXTENDED_IDENTITY: ExtendedRow =
+pub(crate) const AFFINE_IDENTITY: AffineRow = Row([[0; 4], [1, 0, 0, 0]]);
+pub(crate) const EXTENDED_IDENTITY: ExtendedRow =
     Row([[0; 4], [1, 0, 0, 0], [1, 0, 0, 0], [0; 4], [0; 4]]);
 
-/// The row index of each lane.
-pub(super) type Indices = [usize; LANE_COUNT];
+/// Row `i` for lane `i`.
+pub(crate) const LANES: Indices = [0, 1, 2, 3, 4, 5, 6, 7];
+
+/// Splits a little-endian integer of `8·N` bytes into words.
+#[inline(always)]
+pub(crate) fn read_words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
+}
+
+/// Reverses [`read_words`].
+#[inline(always)]
+pub(crate) fn write_words(words: [u64; 4]) -> [u8; 32] {
+    let mut bytes = [0; 32];
+    bytes.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+    bytes
+}
 
 /// A sequence of points. Decompression gives the compact affine form, and arithmetic the other.
 #[derive(Clone)]
@@ -27,35 +42,44 @@ pub(crate) enum Rows<'a> {
     Extended(Cow<'a, [ExtendedRow]>),
 }
 
-/// Returns the eight indices from `start`, with any index past `length` replaced by the last one.
+/// Returns consecutive indices from `start`, with any index past `length` replaced by the last one.
 /// The surplus lanes thus repeat the last point, and storing them rewrites the same value.
 #[inline(always)]
-pub(super) fn get_block_indices(start: usize, length: usize) -> Indices {
+pub(crate) fn get_block_indices(start: usize, length: usize) -> Indices {
     std::array::from_fn(|lane| (start + lane).min(length - 1))
 }
 
 /// Splits `0..length` into blocks with [`get_block_indices`].
 #[inline(always)]
-pub(super) fn list_blocks(length: usize) -> impl Iterator<Item = Indices> {
+pub(crate) fn list_blocks<C: Cpu>(length: usize) -> impl Iterator<Item = Indices> {
     (0..length)
-        .step_by(LANE_COUNT)
+        .step_by(C::LANE_COUNT)
         .map(move |start| get_block_indices(start, length))
 }
 
 #[inline(always)]
-pub(super) fn load_affine(cpu: Ifma, rows: &[AffineRow], indices: &Indices) -> Extended {
+pub(crate) fn load_affine<C: Cpu>(cpu: C, rows: &[AffineRow], indices: &Indices) -> Extended<C> {
     let (x, y) = (cpu.gather(rows, indices, 0), cpu.gather(rows, indices, 1));
     Extended::from_affine(Field::from_words(x), Field::from_words(y))
 }
 
 #[inline(always)]
-pub(super) fn store_affine(x: Field, y: Field, rows: &mut [AffineRow], indices: &Indices) {
+pub(crate) fn store_affine<C: Cpu>(
+    x: Field<C>,
+    y: Field<C>,
+    rows: &mut [AffineRow],
+    indices: &Indices,
+) {
     x.get_cpu().scatter(x.to_words(), rows, indices, 0);
     y.get_cpu().scatter(y.to_words(), rows, indices, 1);
 }
 
 #[inline(always)]
-pub(super) fn load_extended(cpu: Ifma, rows: &[ExtendedRow], indices: &Indices) -> Extended {
+pub(crate) fn load_extended<C: Cpu>(
+    cpu: C,
+    rows: &[ExtendedRow],
+    indices: &Indices,
+) -> Extended<C> {
     let top_limbs = cpu.gather(rows, indices, 4);
     Extended {
         x: load_coordinate(rows, indices, 0, top_limbs),
@@ -66,18 +90,22 @@ pub(super) fn load_extended(cpu: Ifma, rows: &[ExtendedRow], indices: &Indices) 
 }
 
 #[inline(always)]
-fn load_coordinate(
+fn load_coordinate<C: Cpu>(
     rows: &[ExtendedRow],
     indices: &Indices,
     group: usize,
-    top_limbs: [Vector; 4],
-) -> Unreduced {
+    top_limbs: [C::Vector; 4],
+) -> Unreduced<C> {
     let [a, b, c, d] = top_limbs[0].get_cpu().gather(rows, indices, group);
-    Unreduced([a, b, c, d, top_limbs[group]])
+    Unreduced(C::Limbs::from_radix51([a, b, c, d, top_limbs[group]]))
 }
 
 #[inline(always)]
-pub(super) fn store_extended(points: Extended, rows: &mut [ExtendedRow], indices: &Indices) {
+pub(crate) fn store_extended<C: Cpu>(
+    points: Extended<C>,
+    rows: &mut [ExtendedRow],
+    indices: &Indices,
+) {
     let top_limbs = [
         store_coordinate(points.x, rows, indices, 0),
         store_coordinate(points.y, rows, indices, 1),
@@ -90,7 +118,11 @@ pub(super) fn store_extended(points: Extended, rows: &mut [ExtendedRow], indices
 /// Like `store_extended(sum.to_extended(), …)`, but each coordinate is stored as soon as it is
 /// computed, so that its shuffles overlap the next multiplication and few vectors are spilled.
 #[inline(always)]
-pub(super) fn store_completed(sum: Completed, rows: &mut [ExtendedRow], indices: &Indices) {
+pub(crate) fn store_completed<C: Cpu>(
+    sum: Completed<C>,
+    rows: &mut [ExtendedRow],
+    indices: &Indices,
+) {
     let t = store_coordinate(sum.e * sum.h, rows, indices, 3);
     let x = store_coordinate(sum.e * sum.f, rows, indices, 0);
     let y = store_coordinate(sum.g * sum.h, rows, indices, 1);
@@ -100,13 +132,13 @@ pub(super) fn store_completed(sum: Completed, rows: &mut [ExtendedRow], indices:
 
 /// Stores limbs 0 to 3, and returns limb 4.
 #[inline(always)]
-fn store_coordinate(
-    coordinate: Unreduced,
+fn store_coordinate<C: Cpu>(
+    coordinate: Unreduced<C>,
     rows: &mut [ExtendedRow],
     indices: &Indices,
     group: usize,
-) -> Vector {
-    let [lower_limbs @ .., top_limb] = coordinate.0;
+) -> C::Vector {
+    let [lower_limbs @ .., top_limb] = coordinate.0.to_uncarried_radix51();
     top_limb
         .get_cpu()
         .scatter(lower_limbs, rows, indices, group);
@@ -146,7 +178,7 @@ impl Rows<'_> {
         }
     }
 
-    pub(crate) fn append(&mut self, cpu: Ifma, other: &Rows<'_>) {
+    pub(crate) fn append<C: Cpu>(&mut self, cpu: C, other: &Rows<'_>) {
         if let (Self::Affine(rows), Rows::Affine(other)) = (&mut *self, other) {
             rows.to_mut().extend_from_slice(other);
         } else {
@@ -157,7 +189,7 @@ impl Rows<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn load(&self, cpu: Ifma, indices: &Indices) -> Extended {
+    pub(crate) fn load<C: Cpu>(&self, cpu: C, indices: &Indices) -> Extended<C> {
         match self {
             Self::Affine(rows) => load_affine(cpu, rows, indices),
             Self::Extended(rows) => load_extended(cpu, rows, indices),
@@ -165,21 +197,21 @@ impl Rows<'_> {
     }
 
     /// Moves the points out in extended form, and leaves `self` empty.
-    pub(super) fn take_extended(&mut self, cpu: Ifma) -> Vec<ExtendedRow> {
+    pub(crate) fn take_extended<C: Cpu>(&mut self, cpu: C) -> Vec<ExtendedRow> {
         match std::mem::replace(self, Self::create_identities(0)) {
             Self::Extended(rows) => rows.into_owned(),
             affine => affine.to_extended(cpu).into_owned(),
         }
     }
 
-    fn to_extended(&self, cpu: Ifma) -> Cow<'_, [ExtendedRow]> {
+    fn to_extended<C: Cpu>(&self, cpu: C) -> Cow<'_, [ExtendedRow]> {
         match self {
             Self::Extended(rows) => Cow::Borrowed(rows),
             Self::Affine(rows) => cpu.run(
                 #[inline(always)]
                 || {
                     let mut output = vec![EXTENDED_IDENTITY; rows.len()];
-                    for indices in list_blocks(rows.len()) {
+                    for indices in list_blocks::<C>(rows.len()) {
                         store_extended(load_affine(cpu, rows, &indices), &mut output, &indices);
                     }
                     output.into()
@@ -189,19 +221,19 @@ impl Rows<'_> {
     }
 
     /// Returns the affine form. Converting costs one inversion for all the points.
-    pub(crate) fn to_affine(&self, cpu: Ifma) -> Cow<'_, [AffineRow]> {
+    pub(crate) fn to_affine<C: Cpu>(&self, cpu: C) -> Cow<'_, [AffineRow]> {
         match self {
             Self::Affine(rows) => Cow::Borrowed(rows),
             Self::Extended(rows) => cpu.run(
                 #[inline(always)]
                 || {
-                    let mut inverses = Vec::with_capacity(rows.len().div_ceil(LANE_COUNT));
-                    for indices in list_blocks(rows.len()) {
+                    let mut inverses = Vec::with_capacity(rows.len().div_ceil(C::LANE_COUNT));
+                    for indices in list_blocks::<C>(rows.len()) {
                         inverses.push(load_extended(cpu, rows, &indices).z.reduce());
                     }
                     invert_all(cpu, &mut inverses);
                     let mut output = vec![AFFINE_IDENTITY; rows.len()];
-                    for (indices, inverse) in list_blocks(rows.len()).zip(inverses) {
+                    for (indices, inverse) in list_blocks::<C>(rows.len()).zip(inverses) {
                         let Extended { x, y, .. } = load_extended(cpu, rows, &indices);
                         let (x, y) = (x.reduce().multiply(inverse), y.reduce().multiply(inverse));
                         store_affine(x, y, &mut output, &indices);

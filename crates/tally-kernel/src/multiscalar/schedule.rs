@@ -1,11 +1,11 @@
 //! The order in which each lane of a multiscalar multiplication visits the points.
 //!
-//! A pass covers eight adjacent windows of the scalars, one in each lane. Every lane visits all the
+//! A pass covers adjacent windows of the scalars, one in each lane. Every lane visits all the
 //! points, sorted by the magnitude of its signed digit, largest first. So all lanes take the same
 //! number of steps. That number and the order depend on the scalars, which must be public.
 
-use super::simd::{LANE_COUNT, Mask};
 use crate::PublicScalar;
+use crate::cpu::{Cpu, Indices, MAX_LANE_COUNT, Mask};
 
 /// The most terms in one schedule, so that indices and counts fit in 16 bits.
 pub(super) const MAX_TERM_COUNT: usize = 1 << 14;
@@ -18,10 +18,10 @@ const MAX_WINDOW_COUNT: usize = 1 << MAX_WIDTH;
 /// The padding of one cache line keeps the lanes in different cache sets.
 const LANE_LENGTH: usize = MAX_TERM_COUNT + 32;
 
-/// Eight windows of `width` bits, starting at byte `byte_offset` of each scalar.
+/// One window of `width` bits for each lane, starting at bit `bit_offset` of each scalar.
 #[derive(Clone, Copy)]
 pub(super) struct Pass {
-    pub(super) byte_offset: usize,
+    pub(super) bit_offset: usize,
     pub(super) width: usize,
 }
 
@@ -36,7 +36,7 @@ pub(super) struct Transition {
 
 /// The sorted terms of one pass. Its buffers are reused by the next pass.
 pub(super) struct Schedule {
-    lanes: Box<[Lane; LANE_COUNT]>,
+    lanes: Box<[Lane; MAX_LANE_COUNT]>,
     /// One for each step, and one after the last step.
     pub(super) transitions: Vec<Transition>,
 }
@@ -61,8 +61,8 @@ impl Schedule {
             cursors: [0; _],
             bucket_ends: Vec::new(),
         };
-        let Ok(lanes) = vec![lane; LANE_COUNT].try_into() else {
-            unreachable!("the vector has LANE_COUNT elements")
+        let Ok(lanes) = vec![lane; MAX_LANE_COUNT].try_into() else {
+            unreachable!("the vector has MAX_LANE_COUNT elements")
         };
         Self {
             lanes,
@@ -71,25 +71,25 @@ impl Schedule {
     }
 
     /// Sorts at most [`MAX_TERM_COUNT`] terms by their digits in `pass`, with a counting sort.
-    pub(super) fn sort_terms<'a>(
+    pub(super) fn sort_terms<'a, C: Cpu>(
         &mut self,
         scalars: impl Iterator<Item = &'a [PublicScalar]>,
         pass: Pass,
         bias: [u64; 4],
     ) {
-        for lane in self.lanes.iter_mut() {
+        for lane in self.lanes[..C::LANE_COUNT].iter_mut() {
             lane.cursors[..1 << pass.width].fill(0);
         }
         let mut term_count = 0;
         for scalars in scalars {
-            self.count_windows(scalars, term_count, pass, bias);
+            self.count_windows::<C>(scalars, term_count, pass, bias);
             term_count += scalars.len();
         }
         self.transitions.clear();
         self.transitions
             .resize(term_count + 1, Transition::default());
         let mut step_count = 0;
-        for (index, lane) in self.lanes.iter_mut().enumerate() {
+        for (index, lane) in self.lanes[..C::LANE_COUNT].iter_mut().enumerate() {
             lane.assign_steps(pass.width, 1 << index, &mut self.transitions);
             lane.distribute_terms(term_count);
             // Terms whose digit is zero come last, and need no step.
@@ -98,7 +98,7 @@ impl Schedule {
         self.transitions.truncate(step_count + 1);
     }
 
-    fn count_windows(
+    fn count_windows<C: Cpu>(
         &mut self,
         scalars: &[PublicScalar],
         start: usize,
@@ -110,13 +110,16 @@ impl Schedule {
         for (index, scalar) in (start..MAX_TERM_COUNT).zip(scalars) {
             let [word_0, word_1, word_2, word_3] = scalar.add_unreduced(bias);
             let words = [word_0, word_1, word_2, word_3, 0];
-            for (half, lanes) in self.lanes.as_chunks_mut::<4>().0.iter_mut().enumerate() {
-                let offset = (8 * pass.byte_offset + 4 * half * pass.width) % 256;
+            for (half, lanes) in self.lanes[..C::LANE_COUNT]
+                .chunks_exact_mut(C::LANE_COUNT.min(4))
+                .enumerate()
+            {
+                let offset = (pass.bit_offset + 4 * half * pass.width) % 256;
                 let pair =
                     u128::from(words[offset / 64]) | u128::from(words[offset / 64 + 1]) << 64;
-                let mut bits = (pair >> (offset % 64)) as usize;
+                let mut bits = (pair >> (offset % 64)) as u64;
                 for lane in lanes {
-                    let window = bits & mask;
+                    let window = bits as usize & mask;
                     lane.windows[index] = window as u16;
                     lane.cursors[window] = lane.cursors[window].wrapping_add(1);
                     bits = bits.wrapping_shr(pass.width as u32);
@@ -127,8 +130,8 @@ impl Schedule {
 
     /// Returns the term that each lane adds at `step`. Past the last step, it is arbitrary.
     #[inline(always)]
-    pub(super) fn get_indices(&self, step: usize) -> [usize; LANE_COUNT] {
-        std::array::from_fn(|lane| self.lanes[lane].indices[step].into())
+    pub(super) fn get_indices<C: Cpu>(&self, step: usize) -> Indices {
+        std::array::from_fn(|lane| self.lanes[lane % C::LANE_COUNT].indices[step].into())
     }
 
     /// Removes the next bucket of `lane` if it ends at `step`, and returns whether it did.

@@ -3,12 +3,12 @@
 //! Each lane computes one output. The scalars are compiled once, into an addition chain or into the
 //! schedule of Straus's method, and all lanes follow that program, so no operand is transposed.
 
-use super::curve::{Addend, Extended};
-use super::field::Field;
-use super::rows::{EXTENDED_IDENTITY, Rows, list_blocks, store_extended};
-use super::simd::{Ifma, Mask};
 use crate::PublicScalar;
 use crate::chain::{AdditionChain, Multiple};
+use crate::cpu::{Cpu, Mask};
+use crate::curve::{Addend, Extended};
+use crate::field::Field;
+use crate::rows::{EXTENDED_IDENTITY, Rows, list_blocks, store_extended};
 
 /// The number of vectors that follow a chain together. Most steps depend on the previous one.
 const INTERLEAVE: usize = 2;
@@ -63,8 +63,8 @@ fn recode_scalar(scalar: PublicScalar, table_start: usize, steps: &mut Vec<Step>
 }
 
 /// Returns Σ scalar · `column[i]` for each `i` in `0..length`.
-pub(crate) fn combine_columns(
-    cpu: Ifma,
+pub(crate) fn combine_columns<C: Cpu>(
+    cpu: C,
     columns: &[(PublicScalar, Rows<'_>)],
     length: usize,
 ) -> Rows<'static> {
@@ -78,14 +78,14 @@ pub(crate) fn combine_columns(
     }
 }
 
-fn evaluate_chain(
-    cpu: Ifma,
+fn evaluate_chain<C: Cpu>(
+    cpu: C,
     chain: &AdditionChain,
     columns: &[(PublicScalar, Rows<'_>)],
     length: usize,
 ) -> Rows<'static> {
     let mut output = vec![EXTENDED_IDENTITY; length];
-    let blocks: Vec<_> = list_blocks(length).collect();
+    let blocks: Vec<_> = list_blocks::<C>(length).collect();
     let mut registers = Vec::with_capacity(INTERLEAVE * columns.len());
     cpu.run(
         #[inline(always)]
@@ -115,7 +115,11 @@ fn evaluate_chain(
 }
 
 #[inline(always)]
-fn add_multiple(sum: &Extended, registers: &[Extended], term: Multiple) -> Extended {
+fn add_multiple<C: Cpu>(
+    sum: &Extended<C>,
+    registers: &[Extended<C>],
+    term: Multiple,
+) -> Extended<C> {
     let point = &registers[term.register];
     let mut multiple;
     let mut addend = point;
@@ -131,8 +135,8 @@ fn add_multiple(sum: &Extended, registers: &[Extended], term: Multiple) -> Exten
         .to_extended()
 }
 
-fn evaluate_straus(
-    cpu: Ifma,
+fn evaluate_straus<C: Cpu>(
+    cpu: C,
     columns: &[(PublicScalar, Rows<'_>)],
     length: usize,
 ) -> Rows<'static> {
@@ -147,11 +151,11 @@ fn evaluate_straus(
     steps.sort_by_key(|step| std::cmp::Reverse(step.bit));
 
     let mut output = vec![EXTENDED_IDENTITY; length];
-    let mut table: Vec<(Addend, Field)> = Vec::with_capacity(table_length);
+    let mut table: Vec<(Addend<C>, Field<C>)> = Vec::with_capacity(table_length);
     cpu.run(
         #[inline(always)]
         || {
-            for indices in list_blocks(length) {
+            for indices in list_blocks::<C>(length) {
                 table.clear();
                 for ((_, column), &entry_count) in columns.iter().zip(&entry_counts) {
                     let mut multiple = column.load(cpu, &indices);

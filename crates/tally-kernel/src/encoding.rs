@@ -3,17 +3,19 @@
 //! Both are dominated by one inverse square root, a chain of 251 dependent squarings, so several
 //! vectors are processed together to keep the multipliers busy.
 
-use super::curve::CURVE_D;
-use super::field::{Field, Limbs, ONE, SQRT_MINUS_ONE, ZERO};
-use super::power::raise_to_p58;
-use super::rows::{AFFINE_IDENTITY, AffineRow, Rows, get_block_indices, store_affine};
-use super::simd::{Ifma, LANE_COUNT, Mask, Row};
 use crate::PointBytes;
+use crate::cpu::{Cpu, MAX_LANE_COUNT, Mask, Row, Vector};
+use crate::curve::CURVE_D;
+use crate::field::{Constant, Field, ONE, SQRT_MINUS_ONE, ZERO};
+use crate::power::raise_to_p58;
+use crate::rows::{
+    AFFINE_IDENTITY, AffineRow, Rows, get_block_indices, read_words, store_affine, write_words,
+};
 
 /// The number of vectors whose square roots are computed together.
 const INTERLEAVE: usize = 4;
 /// 1/√(−1 − d).
-const INVERSE_SQRT_A_MINUS_D: Limbs = [
+pub(crate) const INVERSE_SQRT_A_MINUS_D: Constant = [
     0xfdaa805d40ea,
     0x2eb482e57d339,
     0x7610274bc58,
@@ -22,35 +24,65 @@ const INVERSE_SQRT_A_MINUS_D: Limbs = [
 ];
 
 /// Returns the points, and the indices of the invalid encodings, which decode to the identity.
-pub(crate) fn decompress(cpu: Ifma, encodings: &[PointBytes]) -> (Rows<'static>, Vec<usize>) {
+pub(crate) fn decompress<C: Cpu>(cpu: C, encodings: &[PointBytes]) -> (Rows<'static>, Vec<usize>) {
     let mut rows = vec![AFFINE_IDENTITY; encodings.len()];
-    let mut invalid_indices = Vec::new();
-    let chunk_length = INTERLEAVE * LANE_COUNT;
-    let chunks = encodings
-        .chunks(chunk_length)
-        .zip(rows.chunks_mut(chunk_length));
-    for (chunk_index, (encodings, rows)) in chunks.enumerate() {
-        let valid_bits = match encodings.len().div_ceil(LANE_COUNT) {
-            1 => decompress_chunk::<1>(cpu, encodings, rows),
-            2 => decompress_chunk::<2>(cpu, encodings, rows),
-            3 => decompress_chunk::<3>(cpu, encodings, rows),
-            _ => decompress_chunk::<INTERLEAVE>(cpu, encodings, rows),
-        };
-        let invalid_offsets = (0..encodings.len()).filter(|offset| valid_bits >> offset & 1 == 0);
-        invalid_indices.extend(invalid_offsets.map(|offset| chunk_index * chunk_length + offset));
-    }
+    let invalid_indices = decompress_selected(cpu, encodings, 0..encodings.len(), &mut rows, None);
     (Rows::Affine(rows.into()), invalid_indices)
 }
 
-/// Decodes 1 to `8·N` encodings. Bit `i` of the result tells whether encoding `i` is valid.
-fn decompress_chunk<const N: usize>(
-    cpu: Ifma,
+/// Decodes the `encodings` at `indices` to the same indices of `rows`, and returns those of the
+/// invalid ones. `roots` receives the even root `t` that [`crate::hints`] defines.
+pub(crate) fn decompress_selected<C: Cpu>(
+    cpu: C,
     encodings: &[PointBytes],
+    mut indices: impl Iterator<Item = usize>,
     rows: &mut [AffineRow],
-) -> u64 {
-    let mut words = [Row([[0; 4]]); INTERLEAVE * LANE_COUNT];
-    for (row, encoding) in words.iter_mut().zip(encodings) {
-        row.0[0] = std::array::from_fn(|index| u64::from_le_bytes(encoding.as_chunks().0[index]));
+    mut roots: Option<&mut [Row<1>]>,
+) -> Vec<usize> {
+    let (mut invalid_indices, mut chunk) = (Vec::new(), Vec::new());
+    loop {
+        chunk.clear();
+        chunk.extend(indices.by_ref().take(INTERLEAVE * C::LANE_COUNT));
+        let decompress = match chunk.len().div_ceil(C::LANE_COUNT) {
+            0 => return invalid_indices,
+            1 => decompress_chunk::<C, 1>,
+            2 => decompress_chunk::<C, 2>,
+            3 => decompress_chunk::<C, 3>,
+            _ => decompress_chunk::<C, INTERLEAVE>,
+        };
+        let invalid_masks = decompress(cpu, encodings, &chunk, rows, roots.as_deref_mut());
+        for (offset, &index) in chunk.iter().enumerate() {
+            if invalid_masks[offset / C::LANE_COUNT] >> (offset % C::LANE_COUNT) & 1 == 1 {
+                invalid_indices.push(index);
+            }
+        }
+    }
+}
+
+/// Step 1 of decoding. Returns `s`, and the lanes in which `words` is odd or not below p.
+#[inline(always)]
+pub(crate) fn parse_encodings<C: Cpu>(words: [C::Vector; 4]) -> (Field<C>, Mask) {
+    let s = Field::<C>::from_words(words);
+    let mut invalid_mask = words[0].test_bits(s.get_cpu().splat(1));
+    let canonical = s.to_words();
+    for index in 0..4 {
+        let difference = canonical[index] - words[index];
+        invalid_mask |= difference.test_bits(difference);
+    }
+    (s, invalid_mask)
+}
+
+/// Decodes the `N` vectors of `encodings` at `indices`, and returns the invalid lanes of each.
+fn decompress_chunk<C: Cpu, const N: usize>(
+    cpu: C,
+    encodings: &[PointBytes],
+    indices: &[usize],
+    rows: &mut [AffineRow],
+    mut roots: Option<&mut [Row<1>]>,
+) -> [Mask; INTERLEAVE] {
+    let mut words = [Row([[0; 4]]); INTERLEAVE * MAX_LANE_COUNT];
+    for (row, &index) in words.iter_mut().zip(indices) {
+        row.0[0] = read_words(&encodings[index]);
     }
     cpu.run(
         #[inline(always)]
@@ -59,19 +91,8 @@ fn decompress_chunk<const N: usize>(
             let mut states = [([zero; 4], 0); N];
             let mut radicands = [zero; N];
             for block in 0..N {
-                let input = cpu.gather(
-                    &words,
-                    &get_block_indices(block * LANE_COUNT, rows.len()),
-                    0,
-                );
-                let s = Field::from_words(input);
-                // Step 1: the input must be below p, which also clears bit 255, and even.
-                let mut invalid_mask = input[0].test_bits(cpu.splat(1));
-                let canonical = s.to_words();
-                for index in 0..4 {
-                    let difference = canonical[index] - input[index];
-                    invalid_mask |= difference.test_bits(difference);
-                }
+                let offsets = get_block_indices(block * C::LANE_COUNT, indices.len());
+                let (s, invalid_mask) = parse_encodings::<C>(cpu.gather(&words, &offsets, 0));
                 // Step 2, up to the square root.
                 let s_squared = s.square();
                 let u1 = (one.widen() - s_squared).reduce();
@@ -83,7 +104,7 @@ fn decompress_chunk<const N: usize>(
                 states[block] = ([s, u1, u2, v], invalid_mask);
             }
             let powers = raise_to_p58(&radicands);
-            let mut valid_bits = 0;
+            let mut invalid_masks = [0; INTERLEAVE];
             for block in 0..N {
                 let ([s, u1, u2, v], mut invalid_mask) = states[block];
                 let (inverse_root, square_mask) =
@@ -99,15 +120,17 @@ fn decompress_chunk<const N: usize>(
                     x.replace_lanes(invalid_mask, zero),
                     y.replace_lanes(invalid_mask, one),
                 );
-                store_affine(
-                    x,
-                    y,
-                    rows,
-                    &get_block_indices(block * LANE_COUNT, rows.len()),
-                );
-                valid_bits |= u64::from(!invalid_mask) << (block * LANE_COUNT);
+                let offsets = get_block_indices(block * C::LANE_COUNT, indices.len());
+                let targets = offsets.map(|offset| indices[offset]);
+                store_affine(x, y, rows, &targets);
+                if let Some(roots) = &mut roots {
+                    let factor = Field::splat(cpu, INVERSE_SQRT_A_MINUS_D);
+                    let root = v.multiply(x_denominator).multiply(factor).abs();
+                    cpu.scatter(root.to_words(), roots, &targets, 0);
+                }
+                invalid_masks[block] = invalid_mask;
             }
-            valid_bits
+            invalid_masks
         },
     )
 }
@@ -115,7 +138,7 @@ fn decompress_chunk<const N: usize>(
 /// Given `power` = `radicand`^((p − 5)/8), returns ±1/√`radicand` and the lanes in which `radicand`
 /// is a nonzero square. The root of zero is zero. Neither caller depends on the sign.
 #[inline(always)]
-fn finish_inverse_root(radicand: Field, power: Field) -> (Field, Mask) {
+fn finish_inverse_root<C: Cpu>(radicand: Field<C>, power: Field<C>) -> (Field<C>, Mask) {
     let cpu = radicand.get_cpu();
     let one = Field::splat(cpu, ONE).widen();
     // radicand^((p − 1)/4) is ±1 for a nonzero square, and ±√−1 or 0 otherwise.
@@ -131,26 +154,23 @@ fn finish_inverse_root(radicand: Field, power: Field) -> (Field, Mask) {
     )
 }
 
-pub(crate) fn compress(cpu: Ifma, rows: &Rows<'_>) -> Vec<PointBytes> {
+pub(crate) fn compress<C: Cpu>(cpu: C, rows: &Rows<'_>) -> Vec<PointBytes> {
     let mut encodings = Vec::with_capacity(rows.len());
-    for start in (0..rows.len()).step_by(INTERLEAVE * LANE_COUNT) {
-        let chunk = rows.slice(start..rows.len().min(start + INTERLEAVE * LANE_COUNT));
-        let mut words = [Row([[0; 4]]); INTERLEAVE * LANE_COUNT];
-        if chunk.len() <= LANE_COUNT {
-            compress_chunk::<1>(cpu, &chunk, &mut words);
+    for start in (0..rows.len()).step_by(INTERLEAVE * C::LANE_COUNT) {
+        let chunk = rows.slice(start..rows.len().min(start + INTERLEAVE * C::LANE_COUNT));
+        let mut words = [Row([[0; 4]]); INTERLEAVE * MAX_LANE_COUNT];
+        if chunk.len() <= C::LANE_COUNT {
+            compress_chunk::<C, 1>(cpu, &chunk, &mut words);
         } else {
-            compress_chunk::<INTERLEAVE>(cpu, &chunk, &mut words);
+            compress_chunk::<C, INTERLEAVE>(cpu, &chunk, &mut words);
         }
-        encodings.extend(words[..chunk.len()].iter().map(|row| -> PointBytes {
-            let bytes = row.0[0].map(u64::to_le_bytes);
-            std::array::from_fn(|index| bytes.as_flattened()[index])
-        }));
+        encodings.extend(words[..chunk.len()].iter().map(|row| write_words(row.0[0])));
     }
     encodings
 }
 
 /// Encodes 1 to `8·N` points into the first rows of `words`.
-fn compress_chunk<const N: usize>(cpu: Ifma, rows: &Rows<'_>, words: &mut [Row<1>]) {
+fn compress_chunk<C: Cpu, const N: usize>(cpu: C, rows: &Rows<'_>, words: &mut [Row<1>]) {
     cpu.run(
         #[inline(always)]
         || {
@@ -158,7 +178,7 @@ fn compress_chunk<const N: usize>(cpu: Ifma, rows: &Rows<'_>, words: &mut [Row<1
             let mut states = [[zero; 6]; N];
             let mut radicands = [zero; N];
             for block in 0..N {
-                let point = rows.load(cpu, &get_block_indices(block * LANE_COUNT, rows.len()));
+                let point = rows.load(cpu, &get_block_indices(block * C::LANE_COUNT, rows.len()));
                 let (x, y) = (point.x.reduce(), point.y.reduce());
                 let u1 = (point.z + point.y)
                     .reduce()
@@ -188,7 +208,7 @@ fn compress_chunk<const N: usize>(cpu: Ifma, rows: &Rows<'_>, words: &mut [Row<1
                 cpu.scatter(
                     s.to_words(),
                     words,
-                    &get_block_indices(block * LANE_COUNT, rows.len()),
+                    &get_block_indices(block * C::LANE_COUNT, rows.len()),
                     0,
                 );
             }

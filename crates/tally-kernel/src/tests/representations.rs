@@ -5,48 +5,38 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 
-use super::curve::Extended;
-use super::field::{Field, SQRT_MINUS_ONE, Unreduced, map_limbs};
-use super::rows::{EXTENDED_IDENTITY, Rows, get_block_indices, store_extended};
-use super::{Ifma, decompress};
-use crate::points::Storage;
-use crate::{PointBatch, Points, PublicScalar, Terms};
+use crate::cpu::{Portable, Simd, map_limbs};
+use crate::curve::Extended;
+use crate::field::{Field, ONE, SQRT_MINUS_ONE, Unreduced};
+use crate::rows::{EXTENDED_IDENTITY, LANES, Rows, store_extended};
+use crate::{Backend, PointBatch, PublicScalar, Terms};
 
 /// Returns eight representations of `point`: its four torsion representatives, each with two values
 /// of Z, and with the largest multiple of p added that keeps every limb below 2^59.
-fn list_representations(cpu: Ifma, point: RistrettoPoint) -> PointBatch {
-    let affine = decompress(cpu, &[point.compress().0]).0.load(cpu, &[0; 8]);
-    let (x, y) = (affine.x.reduce(), affine.y.reduce());
+fn list_representations(backend: Backend, point: RistrettoPoint) -> PointBatch {
+    let cpu = Portable::<64>;
+    let affine = backend.import_points(&[point]).rows.load(cpu, &LANES);
+    let (mut x, mut y) = (affine.x.reduce(), affine.y.reduce());
     let root = Field::splat(cpu, SQRT_MINUS_ONE);
-    let x_rotated = x
-        .replace_lanes(0b1100_1100, y.multiply(root))
-        .negate_lanes(0b1010_1010);
-    let y_rotated = y
-        .replace_lanes(0b1100_1100, x.multiply(root))
-        .negate_lanes(0b1010_1010);
-    let z = affine
-        .z
-        .reduce()
-        .replace_lanes(0xf0, Field::splat(cpu, [7, 1 << 50, 0, 3, 1 << 49]));
-    let enlarge = |value: Field| {
-        let modulus_limb = |index| (1 << 51) - if index == 0 { 19 } else { 1 };
-        (value * z).reduce().widen()
-            + Unreduced(map_limbs!(|index| cpu.splat(254 * modulus_limb(index))))
-    };
-    let points = Extended {
-        x: enlarge(x_rotated),
-        y: enlarge(y_rotated),
-        z: enlarge(affine.z.reduce()),
-        t: enlarge(x_rotated.multiply(y_rotated)),
-    };
+    let modulus_limb = |index| (1 << 51) - if index == 0 { 19 } else { 1 };
+    let excess = Unreduced(map_limbs!(|index| cpu.splat(254 * modulus_limb(index))));
     let mut rows = vec![EXTENDED_IDENTITY; 8];
-    store_extended(points, &mut rows, &get_block_indices(0, 8));
-    Points(Storage::Ifma(cpu, Rows::Extended(rows.into())))
+    for index in 0..8 {
+        let z = Field::splat(cpu, [ONE, [7, 1 << 50, 0, 3, 1 << 49]][index / 4]);
+        let enlarge = |value| z.multiply(value).widen() + excess;
+        let points = Extended {
+            x: enlarge(x),
+            y: enlarge(y),
+            z: enlarge(Field::splat(cpu, ONE)),
+            t: enlarge(x.multiply(y)),
+        };
+        store_extended(points, &mut rows, &[index; _]);
+        (x, y) = (y.multiply(root), x.multiply(root));
+    }
+    backend.wrap_rows(Rows::Extended(rows.into()))
 }
 
-#[test]
-fn every_representation_of_a_point_behaves_alike() {
-    let Some(cpu) = Ifma::detect() else { return };
+pub(super) fn every_representation_of_a_point_behaves_alike(backend: Backend) {
     let mut rng = ChaCha20Rng::seed_from_u64(1);
     for case in 0..50 {
         let point = if case == 0 {
@@ -55,8 +45,7 @@ fn every_representation_of_a_point_behaves_alike() {
             RistrettoPoint::random(&mut rng)
         };
         let scalar = Scalar::random(&mut rng);
-        let points = list_representations(cpu, point);
-        let backend = points.get_backend();
+        let points = list_representations(backend, point);
         assert_eq!(points.compress(), [point.compress().0; 8]);
         assert_eq!(points.get_identity_flags(), [case == 0; 8]);
 

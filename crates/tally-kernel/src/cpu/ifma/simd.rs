@@ -1,19 +1,14 @@
-//! Safe wrappers of the AVX-512 instructions. This is the only `unsafe` code in the project.
+//! Safe wrappers of the AVX-512 instructions.
 //!
 //! An intrinsic is safe to call when the processor supports it. An [`Ifma`] value is created only
-//! after detecting that support, and a [`Vector`] only from an `Ifma` or another `Vector`, so
+//! after detecting that support, and a [`Vector512`] only from an `Ifma` or another `Vector512`, so
 //! holding either is the proof. Memory is accessed through references only.
 
 use std::arch::asm;
 use std::arch::x86_64::*;
 use std::mem::transmute;
-use std::ops::{Add, BitAnd, BitOr, Sub};
 
-/// The number of 64-bit lanes in a vector.
-pub(super) const LANE_COUNT: usize = 8;
-
-/// One bit for each lane, lane 0 in the lowest bit.
-pub(super) type Mask = u8;
+use crate::cpu::{Indices, Mask, Row, Simd, Vector};
 
 /// Proof that the processor supports AVX-512 F, DQ and IFMA.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,20 +16,7 @@ pub(crate) struct Ifma(());
 
 /// Eight unsigned 64-bit integers. Addition and subtraction wrap.
 #[derive(Clone, Copy)]
-pub(super) struct Vector(__m512i);
-
-/// The data of one lane in memory: `N` groups of four words.
-#[derive(Clone, Copy)]
-#[repr(align(32))]
-pub(crate) struct Row<const N: usize>(pub(super) [[u64; 4]; N]);
-
-/// Evaluates intrinsics that take no pointer.
-macro_rules! intrinsic {
-    ($expression:expr) => {
-        // SAFETY: every caller has an `Ifma` or `Vector` argument, so the instruction is supported.
-        unsafe { $expression }
-    };
-}
+pub(crate) struct Vector512(__m512i);
 
 impl Ifma {
     pub(crate) fn detect() -> Option<Self> {
@@ -43,10 +25,15 @@ impl Ifma {
             && is_x86_feature_detected!("avx512ifma");
         is_supported.then_some(Self(()))
     }
+}
 
-    /// Calls `operation`, which must be `#[inline(always)]`, with the target features enabled.
+impl Simd for Ifma {
+    type Vector = Vector512;
+
+    const LANE_COUNT: usize = 8;
+
     #[inline(always)]
-    pub(super) fn run<T>(self, operation: impl FnOnce() -> T) -> T {
+    fn run<T>(self, operation: impl FnOnce() -> T) -> T {
         #[target_feature(enable = "avx512f,avx512dq,avx512ifma")]
         fn call<T>(operation: impl FnOnce() -> T) -> T {
             // Without a 64-byte aligned local, the compiler may not align the stack frame, and
@@ -58,24 +45,17 @@ impl Ifma {
     }
 
     #[inline(always)]
-    pub(super) fn splat(self, value: u64) -> Vector {
-        Vector(intrinsic!(_mm512_set1_epi64(value as i64)))
+    fn splat(self, value: u64) -> Vector512 {
+        Vector512(intrinsic!(_mm512_set1_epi64(value as i64)))
     }
 
     #[inline(always)]
-    pub(super) fn load(self, lanes: [u64; LANE_COUNT]) -> Vector {
-        // SAFETY: both types have 64 bytes, and every bit pattern is valid in both.
-        Vector(unsafe { transmute::<[u64; LANE_COUNT], __m512i>(lanes) })
-    }
-
-    /// Loads one group of `rows[indices[lane]]` into each lane, by transposing.
-    #[inline(always)]
-    pub(super) fn gather<const N: usize>(
+    fn gather<const N: usize>(
         self,
         rows: &[Row<N>],
-        indices: &[usize; LANE_COUNT],
+        indices: &Indices,
         group: usize,
-    ) -> [Vector; 4] {
+    ) -> [Vector512; 4] {
         let mut pairs = [self.splat(0); 4];
         for lane in 0..4 {
             let halves = [
@@ -84,7 +64,7 @@ impl Ifma {
             ];
             // SAFETY: `[u64; 4]` and `__m256i` have 32 bytes, and every bit pattern is valid.
             let [low, high] = unsafe { transmute::<[[u64; 4]; 2], [__m256i; 2]>(halves) };
-            pairs[lane] = Vector(intrinsic!(_mm512_inserti64x4::<1>(
+            pairs[lane] = Vector512(intrinsic!(_mm512_inserti64x4::<1>(
                 _mm512_castsi256_si512(low),
                 high
             )));
@@ -92,24 +72,23 @@ impl Ifma {
         transpose_halves(pairs)
     }
 
-    /// Starts to load `elements[index]` into the cache. `index` may be out of bounds.
     #[inline(always)]
-    pub(super) fn prefetch<T>(self, elements: &[T], index: usize) {
-        let address = elements.as_ptr().wrapping_add(index).cast::<i8>();
-        for offset in (0..size_of::<T>()).step_by(64) {
-            // SAFETY: a prefetch has no effect on the program and never faults, at any address.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(address.wrapping_add(offset)) };
-        }
+    fn create_selector(self, mask: Mask) -> Mask {
+        mask
     }
 
-    /// Stores each lane into one group of `rows[indices[lane]]`. Lanes with equal indices must hold
-    /// equal data.
     #[inline(always)]
-    pub(super) fn scatter<const N: usize>(
+    fn prefetch(self, address: *const u8) {
+        // SAFETY: a prefetch has no effect on the program and never faults, at any address.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(address.cast()) };
+    }
+
+    #[inline(always)]
+    fn scatter<const N: usize>(
         self,
-        words: [Vector; 4],
+        words: [Vector512; 4],
         rows: &mut [Row<N>],
-        indices: &[usize; LANE_COUNT],
+        indices: &Indices,
         group: usize,
     ) {
         let pairs = transpose_halves(words);
@@ -128,9 +107,9 @@ impl Ifma {
 
 /// Transposes the 4×4 matrix in the low halves of four vectors, and the one in the high halves.
 #[inline(always)]
-fn transpose_halves([a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
-    let low_pairs = a.get_cpu().load([0, 1, 8, 9, 4, 5, 12, 13]).0;
-    let high_pairs = a.get_cpu().load([2, 3, 10, 11, 6, 7, 14, 15]).0;
+fn transpose_halves([a, b, c, d]: [Vector512; 4]) -> [Vector512; 4] {
+    let low_pairs = intrinsic!(_mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13));
+    let high_pairs = intrinsic!(_mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15));
     intrinsic!({
         let (even_ab, odd_ab) = (
             _mm512_unpacklo_epi64(a.0, b.0),
@@ -141,26 +120,15 @@ fn transpose_halves([a, b, c, d]: [Vector; 4]) -> [Vector; 4] {
             _mm512_unpackhi_epi64(c.0, d.0),
         );
         [
-            Vector(_mm512_permutex2var_epi64(even_ab, low_pairs, even_cd)),
-            Vector(_mm512_permutex2var_epi64(odd_ab, low_pairs, odd_cd)),
-            Vector(_mm512_permutex2var_epi64(even_ab, high_pairs, even_cd)),
-            Vector(_mm512_permutex2var_epi64(odd_ab, high_pairs, odd_cd)),
+            Vector512(_mm512_permutex2var_epi64(even_ab, low_pairs, even_cd)),
+            Vector512(_mm512_permutex2var_epi64(odd_ab, low_pairs, odd_cd)),
+            Vector512(_mm512_permutex2var_epi64(even_ab, high_pairs, even_cd)),
+            Vector512(_mm512_permutex2var_epi64(odd_ab, high_pairs, odd_cd)),
         ]
     })
 }
 
-impl Vector {
-    #[inline(always)]
-    pub(super) fn get_cpu(self) -> Ifma {
-        Ifma(())
-    }
-
-    #[inline(always)]
-    pub(super) fn to_array(self) -> [u64; LANE_COUNT] {
-        // SAFETY: both types have 64 bytes, and every bit pattern is valid in both.
-        unsafe { transmute::<__m512i, [u64; LANE_COUNT]>(self.0) }
-    }
-
+impl Vector512 {
     /// Returns `self` through an empty assembly statement, which the compiler cannot look through.
     #[inline(always)]
     fn fence(self) -> Self {
@@ -193,53 +161,52 @@ impl Vector {
     pub(super) fn multiply_wrapping(self, other: Self) -> Self {
         Self(intrinsic!(_mm512_mullo_epi64(self.0, other.0)))
     }
+}
+
+impl Vector for Vector512 {
+    type Cpu = Ifma;
+    type Selector = Mask;
 
     #[inline(always)]
-    pub(super) fn shift_left<const BITS: u32>(self) -> Self {
-        Self(intrinsic!(_mm512_slli_epi64::<BITS>(self.0)))
+    fn get_cpu(self) -> Ifma {
+        Ifma(())
     }
 
     #[inline(always)]
-    pub(super) fn shift_right<const BITS: u32>(self) -> Self {
-        Self(intrinsic!(_mm512_srli_epi64::<BITS>(self.0)))
+    fn shift_left(self, bit_count: u32) -> Self {
+        let counts = self.get_cpu().splat(bit_count.into());
+        Self(intrinsic!(_mm512_sllv_epi64(self.0, counts.0)))
     }
 
     #[inline(always)]
-    pub(super) fn double(self) -> Self {
-        self + self
+    fn shift_right(self, bit_count: u32) -> Self {
+        let counts = self.get_cpu().splat(bit_count.into());
+        Self(intrinsic!(_mm512_srlv_epi64(self.0, counts.0)))
     }
 
-    /// Returns the lanes in which `self & other` is not zero.
     #[inline(always)]
-    pub(super) fn test_bits(self, other: Self) -> Mask {
+    fn test_bits(self, other: Self) -> Mask {
         intrinsic!(_mm512_test_epi64_mask(self.0, other.0))
     }
 
-    /// Returns `replacement` in the lanes of `mask`, and `self` in the others.
     #[inline(always)]
-    pub(super) fn replace_lanes(self, mask: Mask, replacement: Self) -> Self {
+    fn replace_lanes(self, mask: Mask, replacement: Self) -> Self {
         Self(intrinsic!(_mm512_mask_blend_epi64(
             mask,
             self.0,
             replacement.0
         )))
     }
+
+    #[inline(always)]
+    fn add_folded_carry(self, carry: Self) -> Self {
+        self.add_low_product(carry, self.get_cpu().splat(19))
+    }
 }
 
-macro_rules! implement_operator {
-    ($operator:ident, $method:ident, $intrinsic:ident) => {
-        impl $operator for Vector {
-            type Output = Self;
-
-            #[inline(always)]
-            fn $method(self, other: Self) -> Self {
-                Self(intrinsic!($intrinsic(self.0, other.0)))
-            }
-        }
-    };
-}
-
-implement_operator!(Add, add, _mm512_add_epi64);
-implement_operator!(Sub, sub, _mm512_sub_epi64);
-implement_operator!(BitAnd, bitand, _mm512_and_si512);
-implement_operator!(BitOr, bitor, _mm512_or_si512);
+implement_operators!(Vector512:
+    Add add _mm512_add_epi64,
+    Sub sub _mm512_sub_epi64,
+    BitAnd bitand _mm512_and_si512,
+    BitOr bitor _mm512_or_si512
+);

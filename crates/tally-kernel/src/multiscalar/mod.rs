@@ -1,21 +1,24 @@
 //! Multiscalar multiplication by the bucket method, with one window in each lane.
 //!
-//! A pass covers eight adjacent windows of `width` bits, that is `width` bytes of every scalar.
+//! A pass covers as many adjacent windows of `width` bits as a vector has lanes.
 //! [`Schedule`] sorts the terms by their signed digit in each window, and [`sum_windows`] adds the
 //! points in that order. The final Horner evaluation instead gives one sum to each lane.
+
+mod buckets;
+mod schedule;
 
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use super::buckets::{AddendRow, append_addends, sum_windows};
-use super::curve::Extended;
-use super::rows::{
-    AffineRow, EXTENDED_IDENTITY, ExtendedRow, Rows, get_block_indices, list_blocks, load_extended,
+use self::buckets::{AddendRow, append_addends, sum_windows};
+use self::schedule::{MAX_TERM_COUNT, MAX_WIDTH, Pass, Schedule};
+use crate::PublicScalar;
+use crate::cpu::Cpu;
+use crate::curve::Extended;
+use crate::rows::{
+    AffineRow, EXTENDED_IDENTITY, ExtendedRow, LANES, Rows, list_blocks, load_extended,
     store_extended,
 };
-use super::schedule::{MAX_TERM_COUNT, MAX_WIDTH, Pass, Schedule};
-use super::simd::{Ifma, LANE_COUNT};
-use crate::PublicScalar;
 
 /// The cost of one bucket, in tenths of the cost of adding a point.
 const BUCKET_COST_TENTHS: usize = 20;
@@ -37,45 +40,53 @@ struct Plan {
 
 impl Plan {
     /// Chooses the cheapest passes for `term_count` scalars of at most `bit_length` bits.
-    fn new(term_count: usize, bit_length: u32) -> Self {
+    fn new<C: Cpu>(term_count: usize, bit_length: u32) -> Self {
         // With widths of at least 2 the bias is below 2/3 of the range that the passes cover, so two
         // spare bits keep `scalar + bias` in that range.
-        let byte_count = (bit_length as usize + 2).div_ceil(8).max(2);
-        let list_widths =
-            |pass_count: usize| (0..pass_count).map(move |index| (byte_count + index) / pass_count);
-        let estimate_cost = |&pass_count: &usize| -> usize {
-            list_widths(pass_count)
-                .map(|width| 10 * term_count + (BUCKET_COST_TENTHS << (width - 1)))
-                .sum()
+        let total_width = (bit_length as usize + 2).div_ceil(C::LANE_COUNT).max(2);
+        let list_widths = |pass_count: usize| {
+            (0..pass_count).map(move |index| (total_width + index) / pass_count)
         };
-        let pass_counts = byte_count.div_ceil(MAX_WIDTH)..=byte_count / 2;
+        let estimate_cost = |&pass_count: &usize| -> usize {
+            let (width, wider_count) = (total_width / pass_count, total_width % pass_count);
+            10 * term_count * pass_count
+                + (pass_count + wider_count) * (BUCKET_COST_TENTHS << (width - 1))
+        };
+        let pass_counts = total_width.div_ceil(MAX_WIDTH)..=total_width / 2;
         let mut plan = Self {
             passes: Vec::new(),
             bias: [0; 4],
         };
-        let mut byte_offset = 0;
+        let mut bit_offset = 0;
         for width in list_widths(pass_counts.min_by_key(estimate_cost).unwrap_or(1)) {
-            plan.passes.push(Pass { byte_offset, width });
-            for window in 1..=LANE_COUNT {
-                let bit = 8 * byte_offset + window * width - 1;
+            plan.passes.push(Pass { bit_offset, width });
+            for window in 1..=C::LANE_COUNT {
+                let bit = bit_offset + window * width - 1;
                 plan.bias[bit / 64] |= 1 << (bit % 64);
             }
-            byte_offset += width;
+            bit_offset += C::LANE_COUNT * width;
         }
         plan
     }
 }
 
 /// Returns one point for each element of `sums`.
-pub(crate) fn sum_products(cpu: Ifma, sums: &[Vec<(Rows<'_>, &[PublicScalar])>]) -> Rows<'static> {
+pub(crate) fn sum_products<C: Cpu>(
+    cpu: C,
+    sums: &[Vec<(Rows<'_>, &[PublicScalar])>],
+) -> Rows<'static> {
     let mut output = vec![EXTENDED_IDENTITY; sums.len()];
-    for (sums, output) in sums.chunks(LANE_COUNT).zip(output.chunks_mut(LANE_COUNT)) {
+    for (sums, output) in sums
+        .chunks(C::LANE_COUNT)
+        .zip(output.chunks_mut(C::LANE_COUNT))
+    {
         let chunk_lengths = sums.iter().map(|sum| choose_chunk_length(sum));
         let scalars = sums.iter().flatten().flat_map(|(_, scalars)| *scalars);
         let bit_length = PublicScalar::find_max_bit_length(scalars);
-        let plan = Plan::new(chunk_lengths.max().unwrap_or(0), bit_length);
-        // Row `(pass · sums.len() + sum) · 8 + window` receives the sum of one window.
-        let mut window_sums = vec![EXTENDED_IDENTITY; plan.passes.len() * sums.len() * LANE_COUNT];
+        let plan = Plan::new::<C>(chunk_lengths.max().unwrap_or(0), bit_length);
+        // Row `(pass · sums.len() + sum) · LANE_COUNT + window` receives the sum of one window.
+        let mut window_sums =
+            vec![EXTENDED_IDENTITY; plan.passes.len() * sums.len() * C::LANE_COUNT];
         for (sum_index, sum) in sums.iter().enumerate() {
             let points: Vec<Cow<'_, _>> = sum.iter().map(|(rows, _)| rows.to_affine(cpu)).collect();
             let terms = points
@@ -87,7 +98,7 @@ pub(crate) fn sum_products(cpu: Ifma, sums: &[Vec<(Rows<'_>, &[PublicScalar])>])
                 .enumerate()
             {
                 let outputs = window_sums
-                    .chunks_mut(LANE_COUNT)
+                    .chunks_mut(C::LANE_COUNT)
                     .skip(sum_index)
                     .step_by(sums.len());
                 sum_chunk(cpu, chunk, &plan, chunk_index == 0, outputs);
@@ -126,9 +137,9 @@ fn split_terms<'a>(
     chunks
 }
 
-/// Adds the window sums of `terms` to the eight rows of `outputs` for each pass of `plan`.
-fn sum_chunk<'a>(
-    cpu: Ifma,
+/// Adds the window sums of `terms` to one of `outputs` for each pass of `plan`.
+fn sum_chunk<'a, C: Cpu>(
+    cpu: C,
     terms: &[AffineTerms<'_>],
     plan: &Plan,
     is_first_chunk: bool,
@@ -141,25 +152,24 @@ fn sum_chunk<'a>(
             append_addends(cpu, rows, table);
         }
         for (&pass, rows) in plan.passes.iter().zip(outputs) {
-            schedule.sort_terms(terms.iter().map(|terms| terms.1), pass, plan.bias);
+            schedule.sort_terms::<C>(terms.iter().map(|terms| terms.1), pass, plan.bias);
             let mut sums = sum_windows(cpu, table, schedule);
             cpu.run(
                 #[inline(always)]
                 || {
-                    let lanes = get_block_indices(0, LANE_COUNT);
                     if !is_first_chunk {
-                        sums = sums.add(&load_extended(cpu, rows, &lanes));
+                        sums = sums.add(&load_extended(cpu, rows, &LANES));
                     }
-                    store_extended(sums, rows, &lanes);
+                    store_extended(sums, rows, &LANES);
                 },
             );
         }
     });
 }
 
-/// Evaluates Σ 2^(window offset) · window sum by Horner's rule, for up to eight sums at once.
-fn combine_windows(
-    cpu: Ifma,
+/// Evaluates Σ 2^(window offset) · window sum by Horner's rule, with one sum in each lane.
+fn combine_windows<C: Cpu>(
+    cpu: C,
     passes: &[Pass],
     window_sums: &[ExtendedRow],
     output: &mut [ExtendedRow],
@@ -167,12 +177,13 @@ fn combine_windows(
     cpu.run(
         #[inline(always)]
         || {
-            for sum_indices in list_blocks(output.len()) {
+            for sum_indices in list_blocks::<C>(output.len()) {
                 let mut total = Extended::identity(cpu);
-                let pass_sums = window_sums.chunks(output.len() * LANE_COUNT);
+                let pass_sums = window_sums.chunks(output.len() * C::LANE_COUNT);
                 for (pass, rows) in passes.iter().zip(pass_sums).rev() {
-                    for window in (0..LANE_COUNT).rev() {
-                        let indices = sum_indices.map(|sum_index| sum_index * LANE_COUNT + window);
+                    for window in (0..C::LANE_COUNT).rev() {
+                        let indices =
+                            sum_indices.map(|sum_index| sum_index * C::LANE_COUNT + window);
                         let window_sum = load_extended(cpu, rows, &indices);
                         total = total.double_repeatedly(pass.width as u32).add(&window_sum);
                     }
