@@ -19,6 +19,8 @@ use crate::{Damage, Fault, Promise, Random, Scenario, SyncSide, Violation};
 
 /// The longest time from an event to the poll that handles it and those queued after it.
 const MAX_POLL_DELAY: Duration = Duration::from_millis(2);
+/// That of the production host's timers.
+pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const HEARTBEAT_INTERVAL_MS: u64 = 300;
 const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
 
@@ -252,8 +254,7 @@ impl Simulation<'_> {
             DIRECTORIES
                 .into_iter()
                 .for_each(|directory| self.start_sync(node, directory));
-            // Timers of the production host have a resolution of 1 ms.
-            self.schedule_poll(node, time + wakeup_delay.max(Duration::from_millis(1)));
+            self.schedule_poll(node, time + wakeup_delay.max(TIMER_RESOLUTION));
         }
         Ok(())
     }

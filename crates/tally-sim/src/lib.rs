@@ -22,6 +22,7 @@ mod fixture;
 mod generator;
 mod host;
 mod malicious;
+mod minimize;
 mod network;
 mod queue;
 mod report;

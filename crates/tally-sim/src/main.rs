@@ -27,6 +27,9 @@ struct Arguments {
     /// milestones, `tally=debug` for blocks and verdicts, `trace` for every message.
     #[arg(long)]
     log: Option<String>,
+    /// Remove every fault that the failure of the first seed does not need, and print the rest.
+    #[arg(long, conflicts_with = "count")]
+    minimize: bool,
 }
 
 fn main() -> ExitCode {
@@ -35,14 +38,14 @@ fn main() -> ExitCode {
         count,
         threads,
         log,
+        minimize,
     } = Arguments::parse();
     let seeds = first_seed..first_seed.saturating_add(count);
+    if minimize {
+        return print_minimal_failure(first_seed, log);
+    }
     if let Some(filter) = log {
-        let subscriber = tracing_subscriber::fmt()
-            .without_time()
-            .with_target(false)
-            .with_ansi(false);
-        subscriber.with_env_filter(EnvFilter::new(filter)).init();
+        enable_logging(&filter);
         seeds
             .clone()
             .for_each(|seed| println!("{:?}", Scenario::generate(seed)));
@@ -63,6 +66,30 @@ fn main() -> ExitCode {
     } else {
         ExitCode::FAILURE
     }
+}
+
+fn enable_logging(filter: &str) {
+    let subscriber = tracing_subscriber::fmt()
+        .without_time()
+        .with_target(false)
+        .with_ansi(false);
+    subscriber.with_env_filter(EnvFilter::new(filter)).init();
+}
+
+fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
+    let Some((mut scenario, violation)) = Scenario::generate(seed).minimize() else {
+        println!("seed {seed} violates no promise");
+        return ExitCode::SUCCESS;
+    };
+    if let Some(filter) = log {
+        enable_logging(&filter);
+        let _ = scenario.run();
+    }
+    let faults = std::mem::take(&mut scenario.faults);
+    println!("{scenario:?}");
+    faults.iter().for_each(|fault| println!("  {fault:?}"));
+    println!("{violation}");
+    ExitCode::FAILURE
 }
 
 /// Prints each failure as it happens, and returns the reports of the other seeds.

@@ -11,6 +11,7 @@ use tally_replica::{Request, RequestId};
 
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_milliseconds};
+use crate::host::TIMER_RESOLUTION;
 use crate::{Promise, Violation};
 
 /// A request that a node has received and not answered.
@@ -105,7 +106,7 @@ impl Checker<'_> {
             let was_paused = states.any(|state| state.process == ProcessState::Paused);
             require!(
                 Promise::HostContract,
-                was_paused,
+                was_paused || now <= *time + *max_wait + TIMER_RESOLUTION,
                 "node {node} does not answer {id:?} of {time:?} within {max_wait:?}"
             );
         }

@@ -196,7 +196,10 @@ impl Checker<'_> {
                     item.latency.is_some()
                         || !is_answerable
                             && !history.is_verdict_due(send.sent_at_ms, send.ended_at_ms),
-                    "{send:?} gets no verdict: {:?}",
+                    "client {index} gets no verdict on {:?} from {} to {} ms: {:?}",
+                    send.id,
+                    send.sent_at_ms,
+                    send.ended_at_ms,
                     client.delivery
                 );
                 report.unknown_count += u64::from(item.latency.is_none());
