@@ -138,10 +138,15 @@ class Cancel:
 
 
 @dataclass(frozen=True)
+class Void:
+    reason: str
+
+
+@dataclass(frozen=True)
 class Proposal:
     DOMAIN: ClassVar[str] = "tally v1 proposal"
     round: U64
-    motion: Open | Extend | Cancel
+    motion: Open | Extend | Cancel | Void
 
 
 # Round keys (protocol.md 7)
@@ -322,6 +327,28 @@ class EndorseCheckpoint:
     signature: Signature
 
 
+@dataclass(frozen=True)
+class Retry:
+    attempt: U32
+    # The tags are those of `RecordBody`. Check 3.1 refuses the three that are no steps.
+    step: TransportKey | Propose | Approve | Decline | Timeout | Dealing | Complaint | Confirm
+
+
+@dataclass(frozen=True)
+class RestartKeyGeneration:
+    attempt: U32
+
+
+@dataclass(frozen=True)
+class NoKeyShare:
+    pass
+
+
+@dataclass(frozen=True)
+class Decrypted:
+    pass
+
+
 RecordBody = (
     TransportKey
     | Propose
@@ -336,6 +363,10 @@ RecordBody = (
     | Shares
     | EndorseResult
     | EndorseCheckpoint
+    | Retry
+    | RestartKeyGeneration
+    | NoKeyShare
+    | Decrypted
 )
 
 

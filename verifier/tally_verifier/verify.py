@@ -6,8 +6,8 @@ from .checks.bids import check_bids
 from .checks.checkpoint import check_checkpoint
 from .checks.claims import check_claims
 from .checks.key_generation import check_key_generation, check_round_keys
-from .checks.proposals import check_close, check_proposals
-from .checks.records import check_setup_bodies, check_signatures
+from .checks.proposals import check_close, check_proposals, check_voiding
+from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
 from .checks.result import check_result
 from .checks.structure import group_entries, read_entries
 from .committee import Committee
@@ -29,8 +29,10 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         require(round_id >= committee.first_round, f"first_round is {committee.first_round}")
     check_signatures(committee, round_id, setup + archive.shares)
 
+    setup = unwrap_attempt(setup)
     check_setup_bodies(setup)
     terms = check_proposals(committee, round_id, setup)
+    check_voiding(committee, terms, setup, has_keys=round_ is not None)
     generation = check_key_generation(committee, round_id, terms, setup)
     key_set = check_round_keys(round_, terms, generation, setup) if round_ else None
     check_close(committee, terms, setup)

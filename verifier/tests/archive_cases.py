@@ -30,6 +30,7 @@ from tally_verifier.messages import (
     Decline,
     Extend,
     ItemKind,
+    NoKeyShare,
     Open,
     Seal,
     Shares,
@@ -166,6 +167,16 @@ def extend_past_seals(sample):
 def seal_cancelled_round(sample):
     seal = Sample("completed").find_record(Seal, 1).statement.body
     sample.archive.setup += [sign_record(node, seal) for node in (1, 2, 3)]
+
+
+@expect_failure("3.9", "only nodes .4. hold no key share", "voided")
+def remove_no_key_share_record(sample):
+    sample.archive.setup.remove(sample.find_record(NoKeyShare, 3))
+
+
+@expect_failure("3.1", "mixes attempts .0, 1.", "voided")
+def add_confirmation_of_another_attempt(sample):
+    sample.archive.setup.append(sign_record(4, Confirm(7)))
 
 
 # Key generation

@@ -32,11 +32,12 @@ def assert_failure(data, check, pattern):
     assert failure.value.check == check
 
 
-@pytest.mark.parametrize("name", ["completed", "cancelled"])
+@pytest.mark.parametrize("name", ["completed", "cancelled", "voided"])
 def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
     path = SAMPLE_DIRECTORY / f"{name}.archive"
     assert run_verifier(path, "--require-checkpoint") == 0
-    assert f"round 7 is in the state {name}." in capsys.readouterr().out
+    state = "cancelled" if name == "voided" else name
+    assert f"round 7 is in the state {state}." in capsys.readouterr().out
     assert Sample(name).encode() == path.read_bytes()
 
 

@@ -67,7 +67,7 @@ pub(crate) fn check_records(
 }
 
 fn describe_body(body: &RecordBody) -> &'static str {
-    match body {
+    match body.split_attempt().1 {
         RecordBody::TransportKey { .. } => "transport key",
         RecordBody::Propose(_) => "relayed proposal",
         RecordBody::Approve(_) => "approval",
@@ -95,6 +95,12 @@ struct RecordState<'a> {
     manifest: Option<Arc<Manifest>>,
     extensions: Vec<Timestamp>,
     cancellation: Option<(Digest, String)>,
+    /// Whether `cancellation` is a [`Motion::Void`].
+    is_voided: bool,
+    /// The nodes that state that they hold no key share.
+    shareless: NodeSet,
+    /// The one attempt of key generation that the archive holds.
+    attempt: Option<u32>,
     transport_keys: BTreeMap<NodeId, (u32, PointBytes)>,
     /// Fixed by the first dealing.
     parameters: Option<DkgParameters>,
@@ -116,6 +122,9 @@ impl<'a> RecordState<'a> {
             manifest: None,
             extensions: Vec::new(),
             cancellation: None,
+            is_voided: false,
+            shareless: NodeSet::default(),
+            attempt: None,
             transport_keys: BTreeMap::new(),
             parameters: None,
             dealings: BTreeMap::new(),
@@ -134,7 +143,17 @@ impl<'a> RecordState<'a> {
         {
             return Err("appears twice".to_owned());
         }
-        let signers = match &record.statement.body {
+        let (attempt, body) = record.statement.body.split_attempt();
+        if body.is_dkg_step()
+            && let expected = *self.attempt.get_or_insert(attempt)
+            && attempt != expected
+        {
+            return Err(format!(
+                "is for attempt {attempt} of key generation; expected attempt {expected}"
+            ));
+        }
+        let signers = match body {
+            RecordBody::NoKeyShare => &mut self.shareless,
             RecordBody::TransportKey { sequence, key } => {
                 return self.apply_transport_key(node, *sequence, key);
             }
@@ -195,7 +214,10 @@ impl<'a> RecordState<'a> {
                 self.extensions.push(*close_time);
                 "extension"
             }
-            Motion::Cancel { reason } if self.cancellation.is_none() => {
+            motion @ (Motion::Cancel { reason } | Motion::Void { reason })
+                if self.cancellation.is_none() =>
+            {
+                self.is_voided = matches!(motion, Motion::Void { .. });
                 self.cancellation = Some((digest, reason.clone()));
                 "cancellation"
             }
@@ -259,6 +281,7 @@ impl<'a> RecordState<'a> {
             return Err(report_round(cause));
         }
         self.check_approvals()?;
+        self.check_voiding(round.is_some())?;
         let keys = round.map(|round| self.check_keys(round));
         Ok(Transcript {
             keys: keys.transpose()?,
@@ -282,6 +305,21 @@ impl<'a> RecordState<'a> {
             ))),
             None => Ok(()),
         }
+    }
+
+    fn check_voiding(&self, has_keys: bool) -> Result<(), Finding> {
+        let (nodes, expected_count) = (self.shareless, self.committee.blocking_minority());
+        let cause = match self.is_voided {
+            true if !has_keys => "it is voided, but has no certified keys".to_owned(),
+            true if nodes.len() < expected_count => format!(
+                "it is voided, but only nodes {nodes:?} hold no key share; expected {expected_count} nodes"
+            ),
+            false if !nodes.is_empty() => {
+                format!("nodes {nodes:?} state that they hold no key share, but it is not voided")
+            }
+            _ => return Ok(()),
+        };
+        Err(report_round(cause))
     }
 
     fn require_quorum(&self, nodes: NodeSet, action: &str) -> Result<(), Finding> {
@@ -369,7 +407,10 @@ impl<'a> RecordState<'a> {
         let sealers = self.seals.get(&close_time).copied().unwrap_or_default();
         let sealed =
             self.require_quorum(sealers, &format!("the close at {close_time} ms is sealed"));
-        match (&self.cancellation, sealed) {
+        match (
+            self.cancellation.as_ref().filter(|_| !self.is_voided),
+            sealed,
+        ) {
             (None, Err(finding)) => Err(finding),
             (Some(_), Ok(())) => Err(report_round("it is both closed and cancelled".to_owned())),
             _ => Ok(Some(close_time)),

@@ -153,6 +153,10 @@ define_json! {
         pub time: Timestamp,
         /// Whether the node is still catching up after a start.
         pub is_recovering: bool,
+        /// Whether the node is still fetching or verifying bids that it missed. It is then a slow
+        /// entry node.
+        #[serde(default)]
+        pub is_resuming: bool,
         /// The current round.
         pub round: RoundId,
         /// Its phase.
@@ -179,6 +183,8 @@ define_json! {
         pub has_key_share: bool,
         /// The number of nodes that confirmed their key shares.
         pub confirmation_count: u32,
+        /// Present while too few live nodes hold key shares to decrypt the round.
+        pub key_share_alarm: Option<String>,
         /// The nodes caught with an invalid dealing, complaint, repair or decryption share.
         pub faulty_nodes: Vec<NodeId>,
         /// The other nodes.
@@ -187,6 +193,9 @@ define_json! {
         pub proposals: Vec<ProposalStatus>,
         /// The most recent rounds that this node knows to have ended, oldest first.
         pub ended_rounds: Vec<EndedRound>,
+        /// The ended rounds whose archive the node should serve, but does not have.
+        #[serde(default)]
+        pub missing_archives: Vec<RoundId>,
     }
 
     /// The reply to a proposal that the node has passed to the log.

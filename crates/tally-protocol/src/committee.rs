@@ -150,6 +150,11 @@ impl Committee {
         (2 * threshold - node_count).min(node_count - threshold + 1)
     }
 
+    /// The smallest number of nodes without which no quorum remains.
+    pub fn blocking_minority(&self) -> usize {
+        self.node_count() - self.threshold() + 1
+    }
+
     /// All nodes.
     pub fn nodes(&self) -> NodeSet {
         (1..=self.node_count() as u8).map(NodeId).collect()

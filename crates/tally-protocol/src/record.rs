@@ -1,7 +1,10 @@
 //! The signed records with which the exchange and the nodes move a round forward.
 
+use std::io;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::PointBytes;
 
@@ -22,6 +25,11 @@ pub enum Motion {
     },
     /// End the round without decrypting anything.
     Cancel {
+        /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
+        reason: String,
+    },
+    /// End a closed round that too few nodes can decrypt.
+    Void {
         /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
         reason: String,
     },
@@ -150,6 +158,64 @@ pub enum RecordBody {
         /// The signature on `checkpoint`.
         signature: Signature,
     },
+    /// A record of key generation in an attempt after the first.
+    Retry {
+        /// The number of restarts before this attempt.
+        attempt: NonZeroU32,
+        /// A record for which [`RecordBody::is_dkg_step`] holds.
+        #[borsh(deserialize_with = "deserialize_dkg_step")]
+        step: Box<RecordBody>,
+    },
+    /// This attempt of key generation, counted from 0, has stalled.
+    RestartKeyGeneration(u32),
+    /// The set of bids is closed, and this node holds no key share.
+    NoKeyShare,
+    /// This node has decrypted the totals, so its approval of [`Motion::Void`] no longer counts.
+    Decrypted,
+}
+
+impl RecordBody {
+    /// Returns whether this is a contribution to one attempt of key generation.
+    pub fn is_dkg_step(&self) -> bool {
+        matches!(
+            self,
+            Self::TransportKey { .. }
+                | Self::Timeout(_)
+                | Self::Dealing(_)
+                | Self::Complaint { .. }
+                | Self::Confirm(_)
+        )
+    }
+
+    /// Returns this step of key generation as a record of `attempt`, which is counted from 0.
+    #[must_use]
+    pub fn with_attempt(self, attempt: u32) -> Self {
+        match NonZeroU32::new(attempt) {
+            Some(attempt) => Self::Retry {
+                attempt,
+                step: Box::new(self),
+            },
+            None => self,
+        }
+    }
+
+    /// The inverse of [`Self::with_attempt`]. Any other record is returned with attempt 0.
+    pub fn split_attempt(&self) -> (u32, &Self) {
+        match self {
+            Self::Retry { attempt, step } => (attempt.get(), step),
+            _ => (0, self),
+        }
+    }
+}
+
+/// Checks the tag first, so that nested records cannot exhaust the stack.
+fn deserialize_dkg_step<R: io::Read>(reader: &mut R) -> io::Result<Box<RecordBody>> {
+    match u8::deserialize_reader(reader)? {
+        tag @ (0 | 4..=7) => RecordBody::deserialize_variant(reader, tag).map(Box::new),
+        tag => Err(io::Error::other(format!(
+            "record tag {tag} is not a step of key generation"
+        ))),
+    }
 }
 
 /// One node's contribution to the log of a round.

@@ -71,7 +71,7 @@ impl Approval {
                     .find_objection(motion, context.now.wall)
                 {
                     Some(objection) => (Some(decline(objection)), Review::LeftToOperator),
-                    None if context.config.policy.require_operator_approval => {
+                    None if context.config.policy.requires_operator(motion) => {
                         (None, Review::LeftToOperator)
                     }
                     None => (Some(RecordBody::Approve(digest)), Review::Answered),

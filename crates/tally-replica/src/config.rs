@@ -64,6 +64,12 @@ impl Default for Policy {
 }
 
 impl Policy {
+    /// Returns whether only the operator can approve `motion`. Voiding discards receipted bids, so no
+    /// policy approves it.
+    pub fn requires_operator(&self, motion: &Motion) -> bool {
+        self.require_operator_approval || matches!(motion, Motion::Void { .. })
+    }
+
     /// Returns the first rule that `motion` breaks at wall time `now`.
     pub fn find_objection(&self, motion: &Motion, now: Timestamp) -> Option<String> {
         let max_period_ms = u64::from(self.max_period_days) * 86_400_000;
@@ -119,6 +125,7 @@ impl Policy {
             .find_map(|objection| objection),
             Motion::Extend { close_time } if self.allow_extension => check_close(*close_time),
             Motion::Extend { .. } => Some("the policy allows no extension".to_owned()),
+            Motion::Void { .. } => None,
             Motion::Cancel { .. } if self.allow_cancellation => None,
             Motion::Cancel { .. } => Some("the policy allows no cancellation".to_owned()),
         }

@@ -154,7 +154,8 @@ pub enum Action {
     Run(Job),
     /// Answer a client.
     Respond(RequestId, Result<Answers, ApiError>),
-    /// The last action of this replica. The host syncs the certificate, erases the round's secrets
-    /// and WALs, discards outstanding events, and creates a replica for the next round.
+    /// The last action of this replica. The host syncs the certificate to both directories, so that
+    /// restoring one cannot reopen the round. It then erases the round's secrets and WALs,
+    /// discards outstanding events, and creates a replica for the next round.
     EndRound(Certificate<Checkpoint>),
 }

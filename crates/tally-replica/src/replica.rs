@@ -17,7 +17,7 @@ use crate::close::Close;
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::decryption::Decryption;
-use crate::dkg::{Participant, Repair, Secrets};
+use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::execution::Execution;
 use crate::ingress::{self, Ingress};
 use crate::job::Output;
@@ -53,6 +53,7 @@ pub struct Replica {
     pub(crate) relayed_proposals: BTreeSet<Digest>,
     participant: Participant,
     pub(crate) repair: Repair,
+    pub(crate) share_monitor: ShareMonitor,
     close: Close,
     pub(crate) decryption: Decryption,
     pub(crate) checkpointer: Checkpointer,
@@ -62,6 +63,8 @@ pub struct Replica {
     is_loading_records: bool,
     /// Whether the ledger has caught up with the committee since this start.
     pub(crate) is_ready: bool,
+    /// Whether execution has not yet caught up with the ledger since this start.
+    pub(crate) is_resuming: bool,
     /// A peer's proof that this round, or a later one, is over.
     received_end: Option<Certificate<Checkpoint>>,
     has_ended: bool,
@@ -105,12 +108,14 @@ impl Replica {
             relayed_proposals: BTreeSet::new(),
             participant: Participant::default(),
             repair: Repair::default(),
+            share_monitor: ShareMonitor::default(),
             close: Close::default(),
             decryption: Decryption::default(),
             checkpointer: Checkpointer::default(),
             unloaded_records: records,
             is_loading_records: false,
             is_ready: false,
+            is_resuming: true,
             received_end: None,
             has_ended: false,
         }
@@ -424,6 +429,7 @@ impl Replica {
             decryption,
             ..
         } = self;
+        secrets.enter_attempt(context, ledger.key_generation.attempt);
         if ledger.is_cancelled() || decryption.endorsements.certificate().is_some() {
             secrets.erase(context);
         }
@@ -442,14 +448,32 @@ impl Replica {
                 decryption
                     .partial
                     .advance(context, ledger, keys, execution, secrets);
-                decryption.advance(context, round, keys);
+                decryption.advance(
+                    context,
+                    round,
+                    keys,
+                    ledger.may_endorse_result(context.node),
+                );
+                if decryption.has_decrypted(context.node) {
+                    self.share_monitor.handle_decryption(context, ledger);
+                }
             }
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
             self.approval.advance(context, ledger);
+            self.is_resuming &= !execution.is_caught_up();
+            let keys = ledger.key_generation.keys.as_ref();
+            let has_share = keys
+                .is_some_and(|keys| secrets.get_key_share(keys.statement.dealers).is_some())
+                || self.participant.is_opening();
+            let needs_shares = ledger.round.is_some()
+                && !secrets.is_erased()
+                && !decryption.has_decrypted(context.node);
+            self.share_monitor
+                .advance(context, peers, ledger, needs_shares, has_share);
             if !secrets.is_erased() {
-                self.participant.advance(context, ledger, secrets);
+                self.participant.advance(context, peers, ledger, secrets);
                 if let Some(keys) = &ledger.key_generation.keys
                     && secrets.get_key_share(keys.statement.dealers).is_none()
                     && !self.participant.is_opening()

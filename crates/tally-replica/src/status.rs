@@ -49,6 +49,9 @@ impl Replica {
             verification_backlog: execution.backlog() as u64,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
+            key_share_alarm: self.share_monitor.get_alarm(context),
+            is_resuming: self.is_resuming,
+            missing_archives: Vec::new(),
             faulty_nodes: faulty_nodes.iter().collect(),
             peers: self.peers.get_statuses(context),
             proposals: ledger
@@ -115,6 +118,10 @@ impl Replica {
             Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
                 describe("seals", self.ledger.get_sealers().len())
             }
+            Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(
+                "{} nodes hold no key share; the exchange can void the round",
+                self.ledger.voiding.shareless.len()
+            )),
             Phase::Decrypting => match self.decryption.get_share_count() {
                 None => Some(format!(
                     "verifying the closed set: {} bids are queued",

@@ -39,6 +39,10 @@ pub(crate) enum Timer {
 
     /// A phase of key generation times out.
     DkgPhase,
+    /// An attempt of key generation has stalled.
+    DkgRestart,
+    /// A shortage of key shares has lasted long enough for the alarm.
+    ShareAlarm,
     /// An attempt to repair this node's key share starts or times out.
     ShareRepair,
 

@@ -173,7 +173,9 @@ impl Disk {
 
     /// Stores the certificate, and erases the round's secrets and vote logs.
     pub(crate) fn end_round(&mut self, certificate: Certificate<Checkpoint>) {
-        self.record_change(Directory::Data, Change::EndRound(certificate));
+        for directory in DIRECTORIES {
+            self.record_change(directory, Change::EndRound(certificate.clone()));
+        }
         let erasure = Write::Secrets(Zeroizing::default());
         for write in [Write::RotateVotes, Write::RotateVotes, erasure] {
             self.record_change(Directory::Key, Change::Write(self.round, write));
@@ -247,7 +249,16 @@ impl Disk {
     fn apply_change(&mut self, change: Change) {
         match change {
             Change::Write(round, write) => self.rounds.entry(round).or_default().apply_write(write),
-            Change::EndRound(certificate) => self.checkpoints.push(certificate),
+            Change::EndRound(certificate) => {
+                let round = certificate.statement.round;
+                if self
+                    .checkpoints
+                    .last()
+                    .is_none_or(|last| last.statement.round < round)
+                {
+                    self.checkpoints.push(certificate);
+                }
+            }
         }
     }
 }

@@ -26,7 +26,7 @@ pub(crate) struct Exchange {
     /// The close of the current round's latest manifest.
     close_time: Option<Duration>,
     proposals: Vec<SignedProposal>,
-    /// Whether it has cancelled the current round because key generation stalled.
+    /// Whether it has proposed to end the current round because it stalled.
     pub(crate) has_given_up: bool,
 }
 
@@ -51,7 +51,11 @@ impl Simulation<'_> {
         {
             for proposal in &self.exchange.proposals {
                 // A node refuses a proposal that no longer applies. Others are posted again.
-                let _ = replica.propose(proposal.clone());
+                if let (Ok(digest), Motion::Void { .. }) =
+                    (replica.propose(proposal.clone()), &proposal.proposal.motion)
+                {
+                    let _ = replica.approve(digest);
+                }
             }
             self.schedule_poll(node, self.now());
         }
@@ -119,6 +123,27 @@ impl Simulation<'_> {
             });
         }
         is_unopened
+    }
+
+    /// Proposes voiding, which the operators then approve, and returns `true`, if the current round
+    /// is sealed without a result and enough nodes report the alarm and hold no key share.
+    pub(crate) fn void_closed_round(&mut self) -> bool {
+        let honest_hosts = self.hosts.iter().filter(|host| !host.is_malicious);
+        let statuses = honest_hosts
+            .flat_map(|host| &host.replica)
+            .map(|replica| replica.get_status());
+        let shareless =
+            statuses.filter(|status| status.key_share_alarm.is_some() && !status.has_key_share);
+        let is_voidable = shareless.count() >= self.committee.blocking_minority()
+            && self.has_reached(Milestone::Seal)
+            && !self.exchange.has_given_up;
+        if is_voidable {
+            self.exchange.has_given_up = true;
+            self.add_proposal(Motion::Void {
+                reason: "Key shares are lost".to_owned(),
+            });
+        }
+        is_voidable
     }
 
     fn has_reached(&self, milestone: Milestone) -> bool {

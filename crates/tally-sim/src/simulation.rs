@@ -121,7 +121,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// Checks that a stall is one that the promises allow, and returns whether there is a remedy:
-    /// the absent nodes return, or the exchange cancels a round whose keys cannot be generated.
+    /// the absent nodes return, or the exchange ends a round that cannot get keys or a result.
     fn resolve_stall(&mut self) -> Result<bool, Violation> {
         self.checker.check_stall(
             &self.hosts,
@@ -130,7 +130,7 @@ impl<'a> Simulation<'a> {
         )?;
         self.report.stall_count += 1;
         self.progress_time = self.now();
-        Ok(self.end_all_faults() || self.cancel_unopened_round())
+        Ok(self.end_all_faults() || self.cancel_unopened_round() || self.void_closed_round())
     }
 
     fn is_finished(&self) -> bool {

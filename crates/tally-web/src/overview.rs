@@ -230,6 +230,9 @@ mod tests {
             verification_backlog: 0,
             has_key_share: true,
             confirmation_count: 7,
+            is_resuming: false,
+            key_share_alarm: None,
+            missing_archives: Vec::new(),
             faulty_nodes: Vec::new(),
             peers: (1..=7)
                 .filter(|peer| *peer != node)

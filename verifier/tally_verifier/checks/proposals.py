@@ -5,7 +5,18 @@ from dataclasses import dataclass
 from ..committee import Committee
 from ..crypto.ed25519 import is_valid_signature
 from ..errors import attribute_errors, require
-from ..messages import Approve, Cancel, Extend, Manifest, Open, Propose, Seal, SignedRecord
+from ..messages import (
+    Approve,
+    Cancel,
+    Extend,
+    Manifest,
+    NoKeyShare,
+    Open,
+    Propose,
+    Seal,
+    SignedRecord,
+    Void,
+)
 from ..round import verify_manifest
 from .records import select_records
 
@@ -18,6 +29,7 @@ class Terms:
     open_record_index: int = 0
     close_time: int = 0
     cancellation: bytes | None = None
+    is_voided: bool = False
 
 
 def check_proposals(committee: Committee, round_id: int, records: list[SignedRecord]) -> Terms:
@@ -41,9 +53,10 @@ def check_proposals(committee: Committee, round_id: int, records: list[SignedRec
                     terms.close_time = max(terms.close_time, manifest.close_time)
                 case Extend(close_time):
                     terms.close_time = max(terms.close_time, close_time)
-                case Cancel():
-                    require(terms.cancellation is None, "it is a second Cancel")
+                case Cancel() | Void():
+                    require(terms.cancellation is None, "it is a second Cancel or Void")
                     terms.cancellation = digest
+                    terms.is_voided = isinstance(body.proposal.motion, Void)
         approvers[digest] = set()
 
     for _, node, approval in select_records(records, Approve):
@@ -62,7 +75,21 @@ def check_close(committee: Committee, terms: Terms, records: list[SignedRecord])
     seals = select_records(records, Seal)
     nodes = sorted({node for _, node, seal in seals if seal.deadline == terms.close_time})
     with attribute_errors("3.8", f"close time {terms.close_time}"):
-        if terms.cancellation is None:
+        if terms.cancellation is None or terms.is_voided:
             require(len(nodes) >= committee.threshold, f"only nodes {nodes} sealed it")
         else:
             require(len(nodes) < committee.threshold, f"nodes {nodes} sealed a cancelled round")
+
+
+def check_voiding(
+    committee: Committee, terms: Terms, records: list[SignedRecord], *, has_keys: bool
+) -> None:
+    """archive.md 3.9."""
+    nodes = sorted({node for _, node, _ in select_records(records, NoKeyShare)})
+    with attribute_errors("3.9", "voiding"):
+        if terms.is_voided:
+            require(has_keys, "the round has no certified keys")
+            holder_count = len(committee.node_keys) - len(nodes)
+            require(holder_count < committee.threshold, f"only nodes {nodes} hold no key share")
+        else:
+            require(not nodes, f"nodes {nodes} have a NoKeyShare record, but there is no Void")

@@ -1,6 +1,7 @@
 """Checks and selection of records, whatever their bodies (archive.md 2.4 and 3.1)."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import TypeVar
 
 from ..borsh import encode
@@ -12,7 +13,10 @@ from ..messages import (
     Confirm,
     Dealing,
     ItemKind,
+    NoKeyShare,
     Propose,
+    Record,
+    Retry,
     Seal,
     SignedRecord,
     Timeout,
@@ -20,7 +24,8 @@ from ..messages import (
 )
 
 BodyT = TypeVar("BodyT")
-_SETUP_BODIES = (TransportKey, Propose, Approve, Timeout, Dealing, Complaint, Confirm, Seal)
+_DKG_STEPS = (TransportKey, Timeout, Dealing, Complaint, Confirm)
+_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal)
 
 
 def select_records(
@@ -42,6 +47,24 @@ def check_signatures(committee: Committee, round_id: int, records: list[SignedRe
             actual_id = record.statement.round
             require(actual_id == round_id, f"round is {actual_id}, expected {round_id}")
             committee.verify_signature(record.statement, record.signer, record.signature)
+
+
+def unwrap_attempt(records: list[SignedRecord]) -> list[SignedRecord]:
+    """Replace each `Retry` by its step, and require that all steps belong to one attempt."""
+    attempts: set[int] = set()
+    unwrapped = []
+    for record in records:
+        body, attempt = record.statement.body, 0
+        with attribute_errors("3.1", _describe_record(record)):
+            if isinstance(body, Retry):
+                attempt, body = body.attempt, body.step
+                require(attempt > 0, "attempt is 0")
+                require(isinstance(body, _DKG_STEPS), "it holds no step of key generation")
+            if isinstance(body, _DKG_STEPS):
+                attempts.add(attempt)
+                require(len(attempts) == 1, f"the archive mixes attempts {sorted(attempts)}")
+        unwrapped.append(replace(record, statement=Record(record.statement.round, body)))
+    return unwrapped
 
 
 def check_setup_bodies(records: list[SignedRecord]) -> None:

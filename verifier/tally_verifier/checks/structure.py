@@ -21,6 +21,7 @@ from ..messages import (
     Record,
     Shares,
     SignedRecord,
+    Void,
 )
 
 MAGIC = b"TALLYAR\x02"
@@ -122,6 +123,6 @@ def _add_entry(archive: Archive, entry: Entry) -> _Section:
 
 def _proposes_cancellation(record: SignedRecord) -> bool:
     match record.statement.body:
-        case Propose(Proposal(motion=Cancel())):
+        case Propose(Proposal(motion=Cancel() | Void())):
             return True
     return False

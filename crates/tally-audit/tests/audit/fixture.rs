@@ -345,9 +345,37 @@ impl Fixture {
 
     /// Adopts a cancellation and certifies it.
     pub fn cancel_round(&mut self) {
-        let (digest, records) = adopt_motion(Motion::Cancel {
+        self.end_round(Motion::Cancel {
             reason: "Wrong lanes".to_owned(),
         });
+    }
+
+    /// Returns a closed round that nodes 3 and 4 cannot decrypt, whose keys took a second attempt.
+    pub fn void_round() -> Self {
+        let mut fixture = Self::open_round(4);
+        let retry = |entry: &Entry| match entry {
+            Entry::Record(record) if record.statement.body.is_dkg_step() => sign_record(
+                record.signer.0,
+                record.statement.body.clone().with_attempt(1),
+            ),
+            _ => entry.clone(),
+        };
+        fixture.records = Self::publish_result(4, &BIDS)
+            .records
+            .iter()
+            .map(retry)
+            .collect();
+        fixture
+            .records
+            .extend([3, 4].map(|node| sign_record(node, RecordBody::NoKeyShare)));
+        fixture.end_round(Motion::Void {
+            reason: "Lost shares".to_owned(),
+        });
+        fixture
+    }
+
+    fn end_round(&mut self, motion: Motion) {
+        let (digest, records) = adopt_motion(motion);
         self.records.extend(records);
         let conclusion = Conclusion::Cancelled(digest);
         self.checkpoint = Some(certify_statement(Checkpoint {

@@ -158,3 +158,24 @@ fn archive_without_keys_must_be_cancelled() {
     fixture.certified = None;
     fixture.assert_finding(&["neither certified keys nor a cancellation"]);
 }
+
+#[test]
+fn voiding_needs_a_close_and_a_blocking_minority_without_key_shares() {
+    let mut fixture = Fixture::void_round();
+    fixture
+        .records
+        .remove(fixture.find_record(1, |body| matches!(body, RecordBody::Seal { .. })));
+    fixture.assert_finding(&["is sealed only by nodes"]);
+    fixture
+        .records
+        .remove(fixture.find_record(3, |body| *body == RecordBody::NoKeyShare));
+    fixture.assert_finding(&["only nodes {4} hold no key share; expected 2"]);
+}
+
+#[test]
+fn records_of_two_attempts_of_key_generation_fail() {
+    let mut fixture = Fixture::complete_round();
+    let body = RecordBody::Confirm(NodeId(1).into());
+    fixture.records.push(sign_record(3, body.with_attempt(1)));
+    fixture.assert_finding(&["node 3: its confirmation is for attempt 1"]);
+}

@@ -146,6 +146,10 @@ fn committed_archives_pass() {
         ArchiveState::Cancelled
     );
 
+    let archive = load_file("voided.archive", &Fixture::void_round().encode_archive());
+    let report = audit_bytes(&committee, &archive).unwrap();
+    assert_eq!(report.cancellation_reason.unwrap(), "Lost shares");
+
     let archive = load_file(
         "completed.archive",
         &Fixture::complete_round().encode_archive(),

@@ -33,7 +33,23 @@ pub struct ExtendArguments {
     after_help = "Example:\n  tally exchange cancel --round 12 --reason \"Wrong price grid on 40 lanes\""
 )]
 pub struct CancelArguments {
-    /// The round, so that a repeated command cannot cancel the next one.
+    #[command(flatten)]
+    ending: EndingArguments,
+}
+
+/// End a closed round that too few nodes hold key shares to decrypt. Operators must approve it
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  tally exchange void --round 12 --reason \"Eight nodes lost their key shares\""
+)]
+pub struct VoidArguments {
+    #[command(flatten)]
+    ending: EndingArguments,
+}
+
+#[derive(clap::Args)]
+struct EndingArguments {
+    /// The round, so that a repeated command cannot end the next one.
     #[arg(long, value_name = "NUMBER")]
     round: u64,
     /// A public explanation of at most 200 bytes.
@@ -75,6 +91,29 @@ pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Resu
 }
 
 pub fn cancel_round(arguments: CancelArguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    end_round(
+        arguments.ending,
+        |reason| Motion::Cancel { reason },
+        "cancelled. No bid is decrypted",
+        output,
+    )
+}
+
+pub fn void_round(arguments: VoidArguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    end_round(
+        arguments.ending,
+        |reason| Motion::Void { reason },
+        "void. It has no result",
+        output,
+    )
+}
+
+fn end_round(
+    arguments: EndingArguments,
+    create_motion: fn(String) -> Motion,
+    effect: &str,
+    output: &Output,
+) -> anyhow::Result<ExitStatus> {
     let (round, reason, limit) = (
         RoundId(arguments.round),
         arguments.reason,
@@ -97,13 +136,13 @@ pub fn cancel_round(arguments: CancelArguments, output: &Output) -> anyhow::Resu
             .propose(
                 Proposal {
                     round,
-                    motion: Motion::Cancel { reason },
+                    motion: create_motion(reason),
                 },
                 output,
             )
             .await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
-            let effect = format!("Round {round} is cancelled. No bid is decrypted.");
+            let effect = format!("Round {round} is {effect}.");
             report.format_text(proposer.client.committee(), &effect)
         });
         Ok(report.exit_status())

@@ -127,7 +127,8 @@ impl Proposer {
     ) -> anyhow::Result<ProposalReport> {
         let committee = self.client.committee();
         let (round, digest) = (proposal.round, proposal.get_digest(committee));
-        let is_cancellation = matches!(proposal.motion, Motion::Cancel { .. });
+        let is_cancellation =
+            matches!(proposal.motion, Motion::Cancel { .. } | Motion::Void { .. });
         let signed = SignedProposal::new(committee, &self.key, proposal);
         let (progress, start_time) = (
             output.start_progress("Waiting for approvals"),

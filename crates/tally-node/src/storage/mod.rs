@@ -35,6 +35,7 @@ pub(crate) use self::writer::{Store, Writer, run_writer};
 
 const ROUND_PREFIX: &str = "round";
 const PLAN_FILE_NAME: &str = "archive-plan";
+const LAST_ENDING_FILE_NAME: &str = "last-checkpoint";
 
 /// A round that has ended, as the checkpoint log records it.
 #[derive(Clone, Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
@@ -42,6 +43,12 @@ struct Ending {
     checkpoint: Certificate<Checkpoint>,
     /// When this node stored the checkpoint.
     time: Timestamp,
+}
+
+impl Ending {
+    fn round(&self) -> RoundId {
+        self.checkpoint.statement.round
+    }
 }
 
 /// The current round's files, and what earlier runs stored in them.
@@ -87,10 +94,11 @@ impl Storage {
 
         let (checkpoint_log, records) = Log::open(&data_directory.join("checkpoints"), codec)?;
         let endings = records.iter().map(|record| decode_versioned(record));
-        let endings = endings
+        let mut endings: Vec<Ending> = endings
             .collect::<Result<_, _>>()
             .context("cannot read a stored checkpoint")?;
-        Ok(Self {
+        endings.sort_by_key(Ending::round);
+        let storage = Self {
             committee: committee.clone(),
             codec,
             key_rounds,
@@ -98,7 +106,32 @@ impl Storage {
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
             _locks: locks,
+        };
+        storage.reconcile_endings()?;
+        Ok(storage)
+    }
+
+    /// Copies the last ending to the directory that lacks it: either one may be an old copy, or empty.
+    fn reconcile_endings(&self) -> Result<()> {
+        let bytes = self
+            .codec
+            .read_single_record(&self.get_last_ending_path())?;
+        let in_keys = bytes
+            .map(|bytes| decode_versioned::<Ending>(&bytes))
+            .transpose()
+            .context("cannot read the key directory's checkpoint")?;
+        let in_data = self.endings.read().last().cloned();
+        if in_keys.as_ref().map(Ending::round) == in_data.as_ref().map(Ending::round) {
+            return Ok(());
+        }
+        let latest = in_keys.into_iter().chain(in_data).max_by_key(Ending::round);
+        latest.map_or(Ok(()), |ending| {
+            self.end_round(ending.checkpoint, ending.time)
         })
+    }
+
+    fn get_last_ending_path(&self) -> PathBuf {
+        self.key_rounds.directory.join(LAST_ENDING_FILE_NAME)
     }
 
     /// Checks, without locking or changing them, that a node could open the directories.
@@ -166,13 +199,29 @@ impl Storage {
         })
     }
 
-    /// Durably records the end of a round at wall time `time`.
+    /// Durably records the end of a round at wall time `time`. The key directory keeps the last one.
     pub fn end_round(&self, checkpoint: Certificate<Checkpoint>, time: Timestamp) -> Result<()> {
         let ending = Ending { checkpoint, time };
+        let (round, bytes) = (ending.round(), encode_versioned(&ending));
         let mut log = self.checkpoint_log.lock();
-        log.append(&encode_versioned(&ending));
-        log.sync()?;
-        self.endings.write().push(ending);
+        if self
+            .endings
+            .read()
+            .last()
+            .is_none_or(|last| last.round() <= round)
+        {
+            self.codec
+                .replace_single_record(&self.get_last_ending_path(), &bytes)?;
+        }
+        let search = self
+            .endings
+            .read()
+            .binary_search_by_key(&round, Ending::round);
+        if let Err(index) = search {
+            log.append(&bytes);
+            log.sync()?;
+            self.endings.write().insert(index, ending);
+        }
         Ok(())
     }
 

@@ -366,7 +366,7 @@ fn secrets_are_erased_after_a_crash_that_follows_the_checkpoint() {
 }
 
 #[test]
-fn secrets_of_a_later_round_survive_an_empty_data_directory() {
+fn ended_round_stays_ended_with_an_empty_data_directory() {
     let disk = Disk::new();
     disk.open_storage()
         .end_round(create_checkpoint(4), Timestamp(0))
@@ -377,11 +377,27 @@ fn secrets_of_a_later_round_survive_an_empty_data_directory() {
     );
     fs::remove_dir_all(disk.get_path("data")).unwrap();
 
-    assert!(disk.open_round().state.secrets.is_none());
+    let state = disk.open_round().state;
+    assert_eq!(state.checkpoints, [create_checkpoint(4)]);
+    assert_eq!(**state.secrets.unwrap(), *b"round 5");
+}
+
+#[test]
+fn key_directory_without_the_last_checkpoint_gets_it_at_the_next_start() {
+    let disk = Disk::new();
     disk.open_storage()
         .end_round(create_checkpoint(4), Timestamp(0))
         .unwrap();
-    assert_eq!(**disk.open_round().state.secrets.unwrap(), *b"round 5");
+    fs::remove_file(disk.get_path("keys/last-checkpoint")).unwrap();
+    disk.open_storage()
+        .end_round(create_checkpoint(2), Timestamp(0))
+        .unwrap();
+    assert_eq!(
+        disk.open_round().state.checkpoints,
+        [2, 4].map(create_checkpoint)
+    );
+    fs::remove_dir_all(disk.get_path("data")).unwrap();
+    assert_eq!(disk.open_storage().get_current_round(), RoundId(5));
 }
 
 #[test]

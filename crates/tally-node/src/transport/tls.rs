@@ -18,8 +18,7 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     ServerConfig, SignatureScheme,
 };
-use tally_protocol::encoding::PROTOCOL_VERSION;
-use tally_protocol::{Committee, NodeId, NodeSet, PublicKey, SigningKey};
+use tally_protocol::{Committee, Format, NodeId, NodeSet, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
 use super::Channel;
@@ -59,7 +58,7 @@ impl PeerTls {
     /// The ALPN name. A peer with another protocol version or committee fails the handshake.
     fn get_protocol_name(&self, channel: Channel) -> Vec<u8> {
         let (channel, committee) = (channel.name(), self.committee.id());
-        format!("tally/{PROTOCOL_VERSION}/{channel}/{committee}").into_bytes()
+        format!("tally/{}/{channel}/{committee}", Format::CURRENT as u8).into_bytes()
     }
 
     /// Returns the channel that a completed handshake has agreed on.

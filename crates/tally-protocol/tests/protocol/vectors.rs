@@ -51,6 +51,12 @@ fn describe_statements(
                 reason: "Wrong lanes".to_owned(),
             },
         ),
+        (
+            "Void",
+            Motion::Void {
+                reason: "Lost shares".to_owned(),
+            },
+        ),
     ];
     let proposals = proposals.map(|(name, motion)| {
         (
@@ -120,6 +126,13 @@ fn describe_statements(
                 signature,
             },
         ),
+        (
+            "Retry",
+            RecordBody::Confirm(committee.nodes()).with_attempt(2),
+        ),
+        ("RestartKeyGeneration", RecordBody::RestartKeyGeneration(1)),
+        ("NoKeyShare", RecordBody::NoKeyShare),
+        ("Decrypted", RecordBody::Decrypted),
     ];
     let refusals = [
         (

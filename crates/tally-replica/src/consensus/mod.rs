@@ -72,8 +72,8 @@ impl Consensus {
         let (log, repeated_commits) = Wal::load(votes);
         let mut consensus = Self {
             chain: Chain::new(context.round),
+            recovery: Recovery::new(context, log.get_forgotten_height()),
             log,
-            recovery: Recovery::new(context),
             catch_up: CatchUp::default(),
             engine: None,
             queues: BTreeMap::new(),

@@ -34,6 +34,9 @@ pub(super) struct Recovery {
     next_request: Duration,
     /// The highest height that a peer is known to have committed.
     committed_height: u64,
+    /// See [`Wal::get_forgotten_height`]. With a restored data directory the log ends below it, and
+    /// voting there again could fork the log, so no timeout ends the wait for these blocks.
+    forgotten_height: u64,
     /// For each height, the latest view in which 7 nodes are known to have voted.
     latest_views: BTreeMap<u64, u32>,
     /// This node's height and the time at which it last changed, once a quorum has reported.
@@ -42,12 +45,13 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(context: &mut Context) -> Self {
+    pub fn new(context: &mut Context, forgotten_height: u64) -> Self {
         Self {
             nonce: context.rng.next_u64(),
             reporters: context.node.into(),
             next_request: Duration::ZERO,
             committed_height: 0,
+            forgotten_height,
             latest_views: BTreeMap::new(),
             progress: None,
             is_complete: false,
@@ -120,8 +124,9 @@ impl Recovery {
         self.progress
             .take_if(|(last_height, _)| *last_height != height);
         let (_, since) = *self.progress.get_or_insert((height, context.now.monotonic));
-        self.is_complete = height >= self.committed_height
-            || context.poll_deadline(Timer::Recovery, since + STALL_TIMEOUT);
+        self.is_complete = height >= self.forgotten_height
+            && (height >= self.committed_height
+                || context.poll_deadline(Timer::Recovery, since + STALL_TIMEOUT));
     }
 }
 

@@ -158,6 +158,15 @@ impl Wal {
         }
     }
 
+    /// Returns the height up to which this node may have cast votes that the loaded frames no longer
+    /// hold. It is at most two below the latest vote, so a quorum has stored every block up to it.
+    pub fn get_forgotten_height(&self) -> u64 {
+        let mut heights = self.records.keys();
+        let first = heights.next().copied().unwrap_or(0);
+        let last = heights.next_back().copied().unwrap_or(first);
+        first.saturating_sub(1).min(last.saturating_sub(2))
+    }
+
     pub fn forget_committed(&mut self, height: u64) {
         self.records = self.records.split_off(&(height + 1));
         self.votes = self.votes.split_off(&(height + 1, 0));
@@ -243,4 +252,34 @@ pub(super) fn verify_view(context: &Context, votes: &[Signed<Vote>]) -> Option<(
     };
     (get_signers(votes.iter()).len() == votes.len() && votes.iter().all(is_valid))
         .then_some((height, view))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn heights_before_the_first_frame_are_forgotten_except_the_last_two() {
+        for (heights, expected) in [
+            (&[][..], 0),
+            (&[1, 900], 0),
+            (&[700, 900], 699),
+            (&[900], 898),
+        ] {
+            let create_frame = |&height| {
+                let records = vec![Record::Timeout {
+                    height,
+                    view: 0,
+                    step: Step::Propose,
+                }];
+                encode_versioned(&Frame {
+                    commits: Vec::new(),
+                    records,
+                })
+                .into()
+            };
+            let frames: Vec<_> = heights.iter().map(create_frame).collect();
+            assert_eq!(Wal::load(&frames).0.get_forgotten_height(), expected);
+        }
+    }
 }

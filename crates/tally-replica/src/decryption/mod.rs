@@ -69,6 +69,7 @@ pub(crate) struct Decryption {
     pub faulty_nodes: NodeSet,
     /// What this node decrypted, until it is certified.
     own_result: Option<(ResultSummary, Vec<LaneResult>)>,
+    has_endorsed: bool,
     pub endorsements: Endorsements<ResultSummary>,
     pub result: Option<Arc<PublishedResult>>,
 }
@@ -94,6 +95,13 @@ impl Decryption {
             }
             _ => {}
         }
+    }
+
+    /// Returns whether this node, which is `node`, has decrypted the totals in this run or an earlier one.
+    pub fn has_decrypted(&self, node: NodeId) -> bool {
+        self.own_result.is_some()
+            || self.result.is_some()
+            || self.endorsements.signers().contains(node)
     }
 
     /// Returns the number of nodes whose shares of the least advanced chunk are here.
@@ -151,13 +159,31 @@ impl Decryption {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, round: &VerifiedRound, keys: &FinalKeys) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        round: &VerifiedRound,
+        keys: &FinalKeys,
+        may_endorse: bool,
+    ) {
         let Some(set) = self.partial.closed_set().cloned() else {
             return;
         };
         if self.own_result.is_none() {
             self.start_jobs(context, round, &keys.key_set, &set);
-            self.endorse_result(context, round, &set);
+            self.compute_result(context, round, &set);
+        }
+        if let Some((summary, _)) = self.own_result
+            && may_endorse
+            && !std::mem::replace(&mut self.has_endorsed, true)
+            && !self.endorsements.signers().contains(context.node)
+        {
+            let signature = context.sign(summary).signature;
+            context.publish_record(RecordBody::EndorseResult {
+                summary,
+                signature,
+                time: context.now.wall,
+            });
         }
         if let Some(certificate) = self.endorsements.certificate()
             && let Some((_, lanes)) = self
@@ -224,8 +250,8 @@ impl Decryption {
         }
     }
 
-    /// Signs the result once every chunk is decrypted from synced shares.
-    fn endorse_result(&mut self, context: &mut Context, round: &VerifiedRound, set: &ClosedSet) {
+    /// Computes the result once every chunk is decrypted from synced shares.
+    fn compute_result(&mut self, context: &Context, round: &VerifiedRound, set: &ClosedSet) {
         let decryptions = (0..set.chunks.len())
             .map(|index| Some(&self.chunks.get(&index)?.plaintext.as_ref()?.0));
         let Some(decryptions) = decryptions.collect::<Option<Vec<_>>>() else {
@@ -237,14 +263,6 @@ impl Decryption {
         let lanes = set.clear_lanes(round.manifest(), histograms);
         let summary = set.summarize(context.round, &lanes, Digest(decryptions[0].seed));
         self.own_result = Some((summary, lanes));
-        if !self.endorsements.signers().contains(context.node) {
-            let signature = context.sign(summary).signature;
-            context.publish_record(RecordBody::EndorseResult {
-                summary,
-                signature,
-                time: context.now.wall,
-            });
-        }
     }
 }
 

@@ -10,9 +10,21 @@ use super::Secrets;
 use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::Ledger;
+use crate::peers::Peers;
 use crate::timer::Timer;
 
-pub(crate) enum KeyOutput {
+/// The phase timeouts that the first attempt gets from the start of dealing. Each later attempt
+/// gets one more, so a slow committee eventually has enough time.
+const STALL_FACTOR: u32 = 3;
+/// The same while a quorum of the recipients is live, so that the attempt may only be slow.
+const LIVE_STALL_FACTOR: u32 = 15;
+
+pub(crate) struct KeyOutput {
+    attempt: u32,
+    progress: Progress,
+}
+
+enum Progress {
     Dealt(Vec<u8>),
     Opened(NodeSet, Result<KeyShare, Vec<Complaint>>),
 }
@@ -26,10 +38,13 @@ enum Task {
     Confirm(NodeSet),
     Endorse,
     TimeOut(TimeoutPhase),
+    RequestRestart,
 }
 
 #[derive(Default)]
 pub(crate) struct Participant {
+    attempt: u32,
+    dealing_start: Option<Duration>,
     started_tasks: Vec<Task>,
     phase_deadlines: BTreeMap<TimeoutPhase, Duration>,
     opening_count: usize,
@@ -50,6 +65,10 @@ impl Participant {
         is_new
     }
 
+    fn publish_step(&self, context: &mut Context, step: RecordBody) {
+        context.publish_record(step.with_attempt(self.attempt));
+    }
+
     pub fn handle_output(
         &mut self,
         context: &mut Context,
@@ -57,11 +76,14 @@ impl Participant {
         secrets: &mut Secrets,
         output: KeyOutput,
     ) {
-        let (dealers, result) = match output {
-            KeyOutput::Dealt(dealing) => {
-                return context.publish_record(RecordBody::Dealing(dealing));
+        if output.attempt != ledger.key_generation.attempt {
+            return;
+        }
+        let (dealers, result) = match output.progress {
+            Progress::Dealt(dealing) => {
+                return self.publish_step(context, RecordBody::Dealing(dealing));
             }
-            KeyOutput::Opened(dealers, result) => (dealers, result),
+            Progress::Opened(dealers, result) => (dealers, result),
         };
         self.opening_count -= 1;
         match result {
@@ -72,38 +94,76 @@ impl Participant {
             // can still be dropped.
             Err(complaints) if ledger.key_generation.keys.is_none() => {
                 for Complaint { dealer, proof } in complaints {
-                    context.publish_record(RecordBody::Complaint {
-                        dealer: NodeId(dealer),
-                        proof,
-                    });
+                    self.publish_step(
+                        context,
+                        RecordBody::Complaint {
+                            dealer: NodeId(dealer),
+                            proof,
+                        },
+                    );
                 }
             }
             _ => {}
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger, secrets: &mut Secrets) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        ledger: &Ledger,
+        secrets: &mut Secrets,
+    ) {
         let (node, state) = (context.node, &ledger.key_generation);
+        let attempt = state.attempt;
+        if attempt != secrets.attempt() {
+            // The log is older than the key directory.
+            return;
+        }
+        if attempt != self.attempt {
+            *self = Self {
+                attempt,
+                ..Self::default()
+            };
+        }
+        let timeout = Duration::from_millis(context.limits().key_generation_timeout_ms);
         if ledger.terms.is_some()
             && let Some((phase, _)) = state.get_waiting_phase()
         {
-            let timeout = Duration::from_millis(context.limits().key_generation_timeout_ms);
             let deadline = *self
                 .phase_deadlines
                 .entry(phase)
                 .or_insert(context.now.monotonic + timeout);
             if context.poll_deadline(Timer::DkgPhase, deadline) && self.start(Task::TimeOut(phase))
             {
-                context.publish_record(RecordBody::Timeout(phase));
+                self.publish_step(context, RecordBody::Timeout(phase));
             }
         }
         let Some(parameters) = &state.parameters else {
             return self.register_key(context, ledger, secrets);
         };
+        if state.keys.is_none() {
+            let absent = context.peers().difference(peers.live());
+            let can_finish =
+                state.get_recipients().difference(absent).len() >= context.committee().threshold();
+            let factor = if can_finish {
+                LIVE_STALL_FACTOR
+            } else {
+                STALL_FACTOR
+            };
+            let start = *self.dealing_start.get_or_insert(context.now.monotonic);
+            let deadline = start + timeout.saturating_mul(factor + attempt);
+            if context.poll_deadline(Timer::DkgRestart, deadline)
+                && self.start(Task::RequestRestart)
+            {
+                context.publish_record(RecordBody::RestartKeyGeneration(attempt));
+            }
+        }
         if state.keys.is_none() && !state.dealt.contains(node) && self.start(Task::Deal) {
             let parameters = parameters.clone();
             context.run_job("create_dealing", move |_, rng| {
-                Output::Keys(KeyOutput::Dealt(create_dealing(&parameters, node.0, rng)))
+                let progress = Progress::Dealt(create_dealing(&parameters, node.0, rng));
+                Output::Keys(KeyOutput { attempt, progress })
             });
         }
         let Some(dealers) = state.candidate else {
@@ -112,7 +172,7 @@ impl Participant {
         if secrets.get_key_share(dealers).is_some() {
             let is_awaited = state.keys.is_none() && !state.confirmations.contains(node);
             if is_awaited && secrets.is_synced(context) && self.start(Task::Confirm(dealers)) {
-                context.publish_record(RecordBody::Confirm(dealers));
+                self.publish_step(context, RecordBody::Confirm(dealers));
             }
         } else if let Some(secret) = secrets.transport_secret()
             && self.start(Task::Open(dealers))
@@ -124,10 +184,9 @@ impl Participant {
             );
             self.opening_count += 1;
             context.run_job("open_dealings", move |_, rng| {
-                Output::Keys(KeyOutput::Opened(
-                    dealers,
-                    open_dealings(&parameters, &dealings, node.0, &secret, rng),
-                ))
+                let share = open_dealings(&parameters, &dealings, node.0, &secret, rng);
+                let progress = Progress::Opened(dealers, share);
+                Output::Keys(KeyOutput { attempt, progress })
             });
         }
         if let (Some(keys), None) = (&state.keys, &ledger.round)
@@ -150,7 +209,7 @@ impl Participant {
             None => 0,
         };
         if secrets.is_synced(context) && self.start(Task::RegisterKey(sequence)) {
-            context.publish_record(RecordBody::TransportKey { sequence, key });
+            self.publish_step(context, RecordBody::TransportKey { sequence, key });
         }
     }
 }

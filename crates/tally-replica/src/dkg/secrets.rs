@@ -16,6 +16,8 @@ const WIPED_STACK_SIZE: usize = 64 << 10;
 /// The secrets are on the heap, since each move of the replica would leave a copy of an inline one.
 #[derive(Default)]
 pub(crate) struct Secrets {
+    /// The attempt of key generation that the secrets belong to.
+    attempt: u32,
     transport_secret: Option<Arc<TransportSecret>>,
     /// The share, and the dealers whose key it is a share of.
     key_share: Option<(NodeSet, Arc<KeyShare>)>,
@@ -39,9 +41,17 @@ impl Secrets {
     }
 
     fn decode(bytes: Option<Zeroizing<Vec<u8>>>) -> Self {
-        let stored = bytes.and_then(|bytes| decode_versioned::<Stored>(&bytes).ok());
-        let (transport_secret, key_share, released_set, is_erased) = stored.unwrap_or_default();
+        // Erased secrets, and those of version 1, end before the attempt.
+        let stored = bytes.and_then(|bytes| {
+            let decode_version_1 = |_| decode_versioned(&bytes).map(|stored| (stored, 0));
+            decode_versioned::<(Stored, u32)>(&bytes)
+                .or_else(decode_version_1)
+                .ok()
+        });
+        let ((transport_secret, key_share, released_set, is_erased), attempt) =
+            stored.unwrap_or_default();
         Self {
+            attempt,
             transport_secret: Zeroizing::new(transport_secret)
                 .as_ref()
                 .and_then(|bytes| TransportSecret::from_bytes(bytes).ok())
@@ -86,6 +96,9 @@ impl Secrets {
         );
         borsh::to_writer(&mut *bytes, &(PROTOCOL_VERSION, stored))
             .expect("writing to memory cannot fail");
+        if !self.is_erased {
+            bytes.extend(self.attempt.to_le_bytes());
+        }
         bytes
     }
 
@@ -95,6 +108,18 @@ impl Secrets {
 
     pub fn is_erased(&self) -> bool {
         self.is_erased
+    }
+
+    pub fn attempt(&self) -> u32 {
+        self.attempt
+    }
+
+    /// Discards the secrets of an attempt before `attempt`.
+    pub fn enter_attempt(&mut self, context: &mut Context, attempt: u32) {
+        if attempt > self.attempt && !self.is_erased {
+            (self.attempt, self.transport_secret, self.key_share) = (attempt, None, None);
+            self.save(context);
+        }
     }
 
     pub fn transport_secret(&self) -> Option<&Arc<TransportSecret>> {

@@ -109,6 +109,11 @@ impl Execution {
                 .is_none_or(|block| block.batches[0].kind > Some(kind))
     }
 
+    /// Returns whether no block waits for execution.
+    pub fn is_caught_up(&self) -> bool {
+        self.blocks.is_empty()
+    }
+
     /// Returns whether no block waits for execution, and no batch for a verification job.
     pub fn is_idle(&self) -> bool {
         self.blocks.is_empty() && self.backlog() == 0

@@ -10,6 +10,10 @@
 //!    out, the keys are final.
 //!
 //! A wait has timed out when 7 nodes have said so, so no malicious node can cut it short.
+//!
+//! The recipients are fixed in step 2, so an attempt stalls if too many of them fail. When 7 nodes say
+//! that it has, the next attempt starts at step 1. Keys are endorsed only once they are final in the
+//! log, and from then on nothing restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +26,7 @@ use tally_protocol::{
     Committee, Digest, NodeId, NodeSet, RoundId, RoundKeys, TimeoutPhase, get_dkg_parameters,
 };
 
-use super::Terms;
+use super::{Position, Terms};
 
 /// The output of key generation.
 pub(crate) struct FinalKeys {
@@ -32,6 +36,11 @@ pub(crate) struct FinalKeys {
 
 #[derive(Default)]
 pub(crate) struct KeyGeneration {
+    /// The number of restarts.
+    pub attempt: u32,
+    restart_requests: NodeSet,
+    /// The records of this attempt that took effect.
+    pub(super) records: Vec<Position>,
     /// Each node's latest key, with its sequence number.
     pub transport_keys: BTreeMap<NodeId, (u32, PointBytes)>,
     timeouts: BTreeMap<TimeoutPhase, NodeSet>,
@@ -48,7 +57,7 @@ pub(crate) struct KeyGeneration {
     pub faulty_nodes: NodeSet,
 }
 
-/// Each `add_` method returns whether the record took effect.
+/// An `add_` method that returns a `bool` says whether the record took effect.
 impl KeyGeneration {
     pub(super) fn add_transport_key(
         &mut self,
@@ -66,6 +75,26 @@ impl KeyGeneration {
             self.transport_keys.insert(node, (sequence, key));
         }
         is_effective
+    }
+
+    pub(super) fn add_restart_request(
+        &mut self,
+        committee: &Committee,
+        node: NodeId,
+        attempt: u32,
+    ) {
+        if self.keys.is_none()
+            && attempt == self.attempt
+            && self.restart_requests.insert(node)
+            && self.restart_requests.len() >= committee.weak_quorum()
+        {
+            tracing::warn!(attempt, "key generation has stalled; restarting it");
+            *self = Self {
+                attempt: attempt + 1,
+                faulty_nodes: self.faulty_nodes,
+                ..Self::default()
+            };
+        }
     }
 
     pub(super) fn add_timeout(&mut self, node: NodeId, phase: TimeoutPhase) -> bool {

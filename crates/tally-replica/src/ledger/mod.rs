@@ -6,6 +6,7 @@
 mod endorsements;
 mod key_generation;
 mod proposals;
+mod voiding;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use tally_protocol::{
 
 pub(crate) use self::endorsements::Endorsements;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
-pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, Proposals};
+pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
+use self::voiding::Voiding;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::job::Output;
@@ -75,6 +77,7 @@ pub(crate) struct Ledger {
     pub proposals: Proposals,
     pub terms: Option<Terms>,
     pub key_generation: KeyGeneration,
+    pub voiding: Voiding,
     pub key_endorsements: Endorsements<RoundKeys>,
     pub round: Option<Arc<VerifiedRound>>,
     /// The seals of the open deadline.
@@ -124,7 +127,16 @@ impl Ledger {
     }
 
     pub fn get_transcript(&self) -> Vec<BatchId> {
-        self.transcript.iter().map(|(_, id)| *id).collect()
+        let mut positions = self.transcript.clone();
+        positions.extend(&self.key_generation.records);
+        positions.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Returns whether no approval of voiding by `node` can take effect any more. Any two quorums share
+    /// an honest node, so a round never gets both a certified result and a voiding.
+    pub fn may_endorse_result(&self, node: NodeId) -> bool {
+        self.voiding.decrypters.contains(node)
+            || !self.proposals.iter().any(ProposalState::is_voiding)
     }
 
     /// Returns why `motion` cannot take effect now.
@@ -132,6 +144,17 @@ impl Ledger {
         let is_too_long = |text: &str| text.len() > Manifest::MAX_TEXT_LENGTH;
         match (motion, &self.terms) {
             _ if self.is_cancelled() => Err("the round is cancelled"),
+            (Motion::Cancel { reason } | Motion::Void { reason }, _) if is_too_long(reason) => {
+                Err("the reason is longer than 200 bytes")
+            }
+            (Motion::Void { .. }, _) => match self.stage {
+                _ if !self.is_closed(ItemKind::Bid) => {
+                    Err("the round's set of bids is not closed; cancel the round instead")
+                }
+                Stage::BidsClosed if self.voiding.is_allowed => Ok(()),
+                Stage::BidsClosed => Err("too few nodes have stated that they hold no key share"),
+                _ => Err("the round has a result"),
+            },
             _ if self.is_closed(ItemKind::Bid) => Err("the round's set of bids is already closed"),
             (Motion::Open(_), Some(_)) => Err("the round already has a manifest"),
             (Motion::Open(manifest), _) if is_too_long(&manifest.title) => {
@@ -141,9 +164,7 @@ impl Ledger {
             (Motion::Extend { close_time }, Some(terms)) if *close_time <= terms.close_time => {
                 Err("the new close_time is not after the current one")
             }
-            (Motion::Cancel { reason }, _) if is_too_long(reason) => {
-                Err("the reason is longer than 200 bytes")
-            }
+
             _ => Ok(()),
         }
     }
@@ -210,7 +231,9 @@ impl Ledger {
         let (node, position) = (record.signer, (self.record_count, id));
         let keys = &mut self.key_generation;
         let mut is_archived = false;
-        match &record.statement.body {
+        let (attempt, body) = record.statement.body.split_attempt();
+        match body {
+            _ if body.is_dkg_step() && attempt != keys.attempt => return true,
             _ if matches!(self.stage, Stage::Cancelled(_)) => return true,
             RecordBody::TransportKey { sequence, key } => {
                 is_archived = keys.add_transport_key(node, *sequence, *key)
@@ -241,6 +264,17 @@ impl Ledger {
                 }
                 self.dealing_check = DealingCheck::NotStarted;
             }
+            RecordBody::RestartKeyGeneration(attempt) => {
+                keys.add_restart_request(context.committee(), node, *attempt)
+            }
+            RecordBody::NoKeyShare if self.stage == Stage::BidsClosed => self
+                .voiding
+                .add_shareless(context.committee(), node, position),
+            RecordBody::Decrypted => {
+                self.voiding.decrypters.insert(node);
+                self.proposals.withdraw_from_voiding(node);
+            }
+            RecordBody::NoKeyShare | RecordBody::Retry { .. } => {}
             RecordBody::EndorseKeys(signature) => {
                 if let Some(keys) = &keys.keys {
                     self.key_endorsements.add(
@@ -291,7 +325,7 @@ impl Ledger {
             RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. } => {}
         }
         if is_archived {
-            self.transcript.insert(position);
+            self.key_generation.records.push(position);
         }
         if let (Stage::Preparing, Some(terms)) = (self.stage, &self.terms) {
             self.key_generation
@@ -314,7 +348,9 @@ impl Ledger {
         let Some(proposal) = self.proposals.get_mut(digest).filter(|_| is_applicable) else {
             return;
         };
-        if !proposal.approvals.insert(node) {
+        if proposal.is_voiding() && self.voiding.decrypters.contains(node)
+            || !proposal.approvals.insert(node)
+        {
             return;
         }
         proposal.records.push(position);
@@ -345,6 +381,10 @@ impl Ledger {
                 self.seals.clear();
             }
             Motion::Cancel { .. } => self.stage = Stage::Cancelled(*digest),
+            Motion::Void { .. } => {
+                self.stage = Stage::Cancelled(*digest);
+                self.transcript.extend(&self.voiding.records);
+            }
         }
         proposal.is_adopted = true;
         self.transcript.extend(&proposal.records);

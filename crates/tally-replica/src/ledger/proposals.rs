@@ -62,6 +62,12 @@ impl Proposals {
         }
     }
 
+    pub(super) fn withdraw_from_voiding(&mut self, node: NodeId) {
+        for proposal in self.0.iter_mut().filter(|proposal| proposal.is_voiding()) {
+            proposal.approvals.remove(node);
+        }
+    }
+
     pub(super) fn add_objection(&mut self, digest: &Digest, node: NodeId, reason: &str) {
         if let Some(proposal) = self
             .get_mut(digest)
@@ -73,6 +79,10 @@ impl Proposals {
 }
 
 impl ProposalState {
+    pub fn is_voiding(&self) -> bool {
+        matches!(self.motion, Motion::Void { .. })
+    }
+
     pub fn get_status(&self) -> ProposalStatus {
         let (summary, close_time) = match &self.motion {
             Motion::Open(manifest) => {
@@ -83,6 +93,7 @@ impl ProposalState {
                 (summary, Some(manifest.close_time))
             }
             Motion::Extend { close_time } => ("extend the round".to_owned(), Some(*close_time)),
+            Motion::Void { reason } => (format!("void: {reason:?}"), None),
             Motion::Cancel { reason } => (format!("cancel: {reason:?}"), None),
         };
         let objections = self

@@ -205,9 +205,13 @@ impl Checker<'_> {
             Message::GetRepair { .. } => self.repair_request_count += 1,
             Message::Batch(batch) => {
                 if let Some(record) = batch.record().filter(|record| record.signer == node) {
-                    self.observe_record(observed, round, &record.statement.body)?;
+                    self.observe_record(observed, round, record.statement.body.split_attempt().1)?;
                     if !self.batches.contains_key(&batch.id()) {
-                        self.check_record_is_backed(observed, round, &record.statement.body)?;
+                        self.check_record_is_backed(
+                            observed,
+                            round,
+                            record.statement.body.split_attempt().1,
+                        )?;
                     }
                 }
             }
@@ -295,11 +299,9 @@ impl Checker<'_> {
         round: RoundId,
     ) -> Result<(), Violation> {
         let secrets = host.disk.get_latest_secrets();
-        let closed_set = self
-            .get_round(round)
-            .result
-            .as_ref()
-            .map(|result| result.certificate.statement.closed_set.0);
+        let record = self.get_round(round);
+        let closed_round = record.round.as_ref().filter(|_| record.model.is_closed);
+        let closed_set = closed_round.map(|round| record.build_closed_set(round).digest.0);
         let has_closed_set = secrets
             .array_windows()
             .any(|bytes| Some(*bytes) == closed_set);

@@ -32,8 +32,12 @@ pub(crate) struct LogModel {
     /// The height of the last block whose bids count.
     pub(crate) last_open_height: u64,
     pub(crate) is_cancelled: bool,
-    /// Every transport key in the log, with its node and sequence number.
-    transport_keys: Vec<(NodeId, u32, PointBytes)>,
+    /// The nodes that stated after the close that they hold no key share.
+    shareless: NodeSet,
+    /// The nodes that stated that they have decrypted the totals.
+    decrypters: NodeSet,
+    /// Every transport key in the log, with its attempt, node and sequence number.
+    transport_keys: Vec<((u32, NodeId), u32, PointBytes)>,
     /// Every dealing in the log.
     pub(crate) dealings: Vec<(NodeId, Vec<u8>)>,
     /// The accepted bids, in log order.
@@ -55,8 +59,14 @@ impl LogModel {
         items: &BTreeMap<ItemId, ItemFacts>,
         batch: &Batch,
     ) {
-        if self.is_closed || self.is_cancelled {
+        if self.is_cancelled {
             return;
+        }
+        if self.is_closed {
+            return batch
+                .record()
+                .into_iter()
+                .for_each(|record| self.execute_voiding(committee, record));
         }
         if let Some(record) = batch.record() {
             self.execute_record(committee, record);
@@ -92,9 +102,10 @@ impl LogModel {
 
     fn execute_record(&mut self, committee: &Committee, record: &Signed<Record>) {
         let node = record.signer;
-        match &record.statement.body {
+        let (attempt, body) = record.statement.body.split_attempt();
+        match body {
             RecordBody::TransportKey { sequence, key } if is_valid_transport_key(key) => {
-                self.transport_keys.push((node, *sequence, *key))
+                self.transport_keys.push(((attempt, node), *sequence, *key))
             }
             RecordBody::Dealing(dealing) => self.dealings.push((node, dealing.clone())),
             RecordBody::Propose(signed) => {
@@ -122,6 +133,25 @@ impl LogModel {
         }
     }
 
+    /// Executes a record after the close, when only voiding has an effect.
+    fn execute_voiding(&mut self, committee: &Committee, record: &Signed<Record>) {
+        match &record.statement.body {
+            RecordBody::NoKeyShare => _ = self.shareless.insert(record.signer),
+            RecordBody::Decrypted => _ = self.decrypters.insert(record.signer),
+            RecordBody::Propose(_) => self.execute_record(committee, record),
+            RecordBody::Approve(digest)
+                if matches!(self.motions.get(digest), Some(Motion::Void { .. })) =>
+            {
+                let approvals = self.approvals.entry(*digest).or_default();
+                approvals.insert(record.signer);
+                self.is_cancelled = approvals.difference(self.decrypters).len()
+                    >= committee.threshold()
+                    && committee.node_count() - self.shareless.len() < committee.threshold();
+            }
+            _ => {}
+        }
+    }
+
     fn adopt_motion(&mut self, motion: Motion) {
         match motion {
             Motion::Open(manifest) if self.manifest.is_none() => {
@@ -134,7 +164,7 @@ impl LogModel {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
             }
             Motion::Cancel { .. } => self.is_cancelled = true,
-            Motion::Open(_) | Motion::Extend { .. } => {}
+            Motion::Open(_) | Motion::Void { .. } | Motion::Extend { .. } => {}
         }
     }
 
@@ -149,10 +179,11 @@ impl LogModel {
         let manifest = self.manifest.as_ref()?;
         let (digest, layout) = (manifest.get_digest(), manifest.get_layout().ok()?);
         (1..=self.transport_keys.len()).rev().find_map(|key_count| {
+            let ((attempt, _), ..) = self.transport_keys[key_count - 1];
             let get_key = |node| {
                 let keys = self.transport_keys[..key_count]
                     .iter()
-                    .filter(|(owner, ..)| *owner == node);
+                    .filter(|(owner, ..)| *owner == (attempt, node));
                 keys.rev()
                     .max_by_key(|(_, sequence, _)| *sequence)
                     .map(|(.., key)| *key)

@@ -22,7 +22,7 @@ impl Behaviour for BadDealing {
 }
 
 fn forge_dealing(context: &mut Context, body: &RecordBody) -> Option<RecordBody> {
-    let RecordBody::Dealing(dealing) = body else {
+    let (attempt, RecordBody::Dealing(dealing)) = body.split_attempt() else {
         return None;
     };
     let parameters = context.record.model.find_dkg_parameters(
@@ -50,7 +50,5 @@ fn forge_dealing(context: &mut Context, body: &RecordBody) -> Option<RecordBody>
                 .collect();
         }
     }
-    Some(RecordBody::Dealing(
-        dealer.encode_dealing(&parameters).bytes,
-    ))
+    Some(RecordBody::Dealing(dealer.encode_dealing(&parameters).bytes).with_attempt(attempt))
 }

@@ -4,6 +4,7 @@
 mod close;
 mod crashes;
 mod faults;
+mod key_shares;
 mod malicious;
 mod overload;
 mod quorum;

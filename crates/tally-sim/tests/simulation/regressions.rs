@@ -56,7 +56,6 @@ fn thirteen_nodes_restart_before_the_close_and_the_rest_after_it() {
 }
 
 #[test]
-#[ignore = "the replica is not fixed yet"]
 fn seven_restored_nodes_meet_seven_stale_ones_after_the_round() {
     let backup = Close.offset_by(-3_000);
     let restore = Fault::Crash {

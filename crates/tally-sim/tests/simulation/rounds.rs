@@ -3,9 +3,7 @@
 use tally_protocol::Reason;
 use tally_sim::{Fault, FaultEnd, Milestone, RoundPlan, Scenario, Trigger, select_nodes};
 
-use crate::{
-    create_full_committee, end_at, lose_both_directories, run_scenario, run_to_end, run_to_result,
-};
+use crate::{create_full_committee, end_at, lose_both_directories, run_to_end, run_to_result};
 
 #[test]
 fn the_choice_of_backend_changes_nothing() {
@@ -96,7 +94,7 @@ fn cancellation_races_key_generation_and_the_seals() {
 
 /// Node 4 is left out, and node 1 loses its transport secret, so only two nodes can confirm.
 #[test]
-fn exchange_cancels_a_round_whose_keys_cannot_be_confirmed() {
+fn key_generation_restarts_when_too_few_recipients_can_confirm() {
     let mut scenario = Scenario::new(4, 4, 3)
         .with_fault(
             Milestone::Proposal.offset_by(0),
@@ -108,17 +106,8 @@ fn exchange_cancels_a_round_whose_keys_cannot_be_confirmed() {
             FaultEnd::After(300),
             lose_both_directories(select_nodes([1])),
         );
-    scenario.rounds.push(RoundPlan::default());
-    let report = run_scenario(&scenario);
-    assert_eq!(report.get_time(Milestone::Open), None);
-    assert_eq!(
-        (
-            report.stall_count,
-            report.cancellation_count,
-            report.result_count
-        ),
-        (1, 1, 1)
-    );
+    scenario.rounds[0].bidding_period_ms = 40_000;
+    run_to_result(&scenario);
 }
 
 #[test]

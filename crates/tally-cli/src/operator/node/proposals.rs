@@ -113,6 +113,7 @@ pub async fn inspect_proposal(
                 Term::from_time("close_time", *close_time),
             ]
         }
+        Motion::Void { reason } => vec![Term::new("motion", "void"), Term::new("reason", reason)],
         Motion::Cancel { reason } => {
             vec![Term::new("motion", "cancel"), Term::new("reason", reason)]
         }

@@ -1,0 +1,52 @@
+//! No loss of nodes or key shares blocks the committee for ever.
+
+use tally_sim::{Damage, Fault, FaultEnd, Milestone, RoundPlan, select_nodes};
+
+use crate::{create_full_committee, end_at, run_scenario, run_to_result};
+
+#[test]
+fn key_generation_restarts_when_one_of_fourteen_recipients_dies() {
+    let dealing = Milestone::Dealing.offset_by(0);
+    let mut scenario = create_full_committee(1)
+        .with_fault(
+            Milestone::Proposal.offset_by(0),
+            FaultEnd::At(dealing),
+            Fault::crash(select_nodes(15..=21)),
+        )
+        .with_fault(
+            dealing,
+            end_at(Milestone::Checkpoint),
+            Fault::crash(select_nodes([1])),
+        );
+    scenario.rounds[0].bidding_period_ms = 25_000;
+    run_to_result(&scenario);
+}
+
+#[test]
+fn round_with_thirteen_key_shares_is_voided_and_the_next_one_completes() {
+    let (loss, restart) = (
+        Milestone::Open.offset_by(2_000),
+        Milestone::Open.offset_by(2_500),
+    );
+    let lose_key_directory = Fault::Crash {
+        nodes: select_nodes([1]),
+        data: Damage::Intact,
+        key: Damage::Empty,
+    };
+    let mut scenario = create_full_committee(1)
+        .with_outage(
+            Milestone::Proposal.offset_by(0),
+            [(select_nodes(15..=21), restart)],
+        )
+        .with_fault(loss, FaultEnd::At(restart), lose_key_directory);
+    scenario.rounds[0].bidding_period_ms = 20_000;
+    scenario.rounds.push(RoundPlan::default());
+    let report = run_scenario(&scenario);
+    assert_eq!(
+        (report.cancellation_count, report.result_count),
+        (1, 1),
+        "{report:?}"
+    );
+    assert!(report.get_time(Milestone::Seal).is_some());
+    assert_eq!(report.get_time(Milestone::Result), None);
+}
