@@ -87,3 +87,23 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: A node sent invalid key or decryption material. `tally status` names it.
+
+      - alert: TallyConnectionsNearLimit
+        expr: tally_api_connections > 0.8 * tally_api_max_connections
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: Clients hold {{ $value }} connections. At the limit, idle ones are closed.
+
+      - alert: TallyApiAtLimit
+        expr: increase(tally_api_refusals_total[5m]) + increase(tally_api_evictions_total[5m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Clients were refused or disconnected at api.{{ $labels.limit }}. The log names the address.
+
+      - alert: TallyHandshakesFailing
+        expr: rate(tally_api_failed_handshakes_total[5m]) > 1 + rate(tally_api_handshakes_total[5m])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Most TLS handshakes with clients fail. Check the API's certificate.

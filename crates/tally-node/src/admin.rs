@@ -30,7 +30,7 @@ use tally_protocol::{Digest, NodeId, RecordBody, RoundId, Signed, SignedProposal
 use tally_replica::BatchSource;
 
 use crate::api::Api;
-use crate::http::{Budget, HttpError, HttpResult, refuse_unknown_route};
+use crate::http::{Connection, HttpError, HttpResult, refuse_unknown_route};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
 use crate::storage::{BatchIndex, StoredRound, get_available_bytes};
@@ -81,7 +81,6 @@ pub(crate) struct Admin {
     pub node: NodeId,
     pub key_directory: PathBuf,
     pub data_directory: PathBuf,
-    pub request_budget: Budget,
 }
 
 impl Admin {
@@ -187,11 +186,12 @@ async fn get_proposal(
     })
 }
 
-async fn post_command(State(admin): State<Arc<Admin>>, body: Body) -> HttpResult<()> {
-    let (bytes, _permit) = admin
-        .request_budget
-        .read_body(body, MAX_COMMAND_SIZE, TIMEOUT)
-        .await?;
+async fn post_command(
+    State(admin): State<Arc<Admin>>,
+    axum::Extension(connection): axum::Extension<Arc<Connection>>,
+    body: Body,
+) -> HttpResult<()> {
+    let (bytes, _reservation) = connection.read_body(body, MAX_COMMAND_SIZE).await?;
     let command: Signed<Command> = decode_versioned(&bytes).map_err(HttpError::malformed)?;
     if command.signer != admin.node || command.verify(&admin.api.committee).is_err() {
         let message = format!(

@@ -67,11 +67,11 @@ pub struct ApiConfig {
     pub is_behind_proxy: bool,
     /// The number of open connections.
     pub max_connections: usize,
-    /// The number of open connections from one address, unless it is loopback or a proxy.
+    /// The number of open connections from one address, unless it is this machine or a proxy.
     pub max_connections_per_address: usize,
-    /// The bytes of request bodies held in memory at once. Responses get half as much again.
+    /// The bytes that the requests and responses of open connections hold at once.
     pub max_buffered_bytes: usize,
-    /// The number of archives that are streamed at once.
+    /// The number of disk reads for clients at once. Any number of downloads take turns.
     pub max_archive_streams: usize,
     /// How long a client may take for a handshake or for request headers, and how long it may
     /// stall while it sends a body or reads a response.
@@ -84,8 +84,8 @@ impl Default for ApiConfig {
             tls_certificate: None,
             tls_key: None,
             is_behind_proxy: false,
-            max_connections: 16_384,
-            max_connections_per_address: 256,
+            max_connections: 32_768,
+            max_connections_per_address: 4096,
             max_buffered_bytes: 256 << 20,
             max_archive_streams: 4,
             client_timeout_ms: 20_000,

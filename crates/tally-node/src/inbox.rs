@@ -13,7 +13,7 @@ use tally_replica::{Event, Request};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::host::CurrentRound;
-use crate::http::REQUEST_OVERHEAD;
+use crate::http::Reservation;
 
 /// The number of low-priority inputs between two polls of the replica.
 const MAX_LOW_PRIORITY_INPUTS: usize = 512;
@@ -30,7 +30,7 @@ pub(crate) enum Priority {
 pub(crate) struct Responder {
     pub sender: oneshot::Sender<Result<Answers, ApiError>>,
     /// The request's share of the API's memory budget.
-    pub permit: OwnedSemaphorePermit,
+    pub reservation: Reservation,
 }
 
 impl Responder {
@@ -41,9 +41,7 @@ impl Responder {
             Request::Submit(submission) => submission.items().len(),
             Request::Query { ids, .. } => ids.len(),
         };
-        let kept_size = REQUEST_OVERHEAD + item_count * size_of::<ItemId>();
-        let body_size = self.permit.num_permits().saturating_sub(kept_size);
-        drop(self.permit.split(body_size));
+        self.reservation.shrink_to(item_count * size_of::<ItemId>());
     }
 }
 
@@ -125,20 +123,20 @@ impl Inbox {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::Budget;
+    use crate::http::Connection;
     use crate::test_support::create_batch;
 
     #[test]
-    fn waiting_request_holds_only_its_overhead_and_ids() {
+    fn waiting_request_holds_only_its_ids() {
         let budget_size = 1 << 20;
-        let budget = Budget::new(budget_size);
+        let budget = Connection::with_budget(budget_size);
         let mut responder = Responder {
             sender: oneshot::channel().0,
-            permit: budget.reserve(budget_size).ok().unwrap(),
+            reservation: budget.reserve(budget_size).ok().unwrap(),
         };
         let submission = create_batch(&[0; 100_000]).submissions()[0].clone();
         responder.release_body(&Request::Submit(submission));
-        let free_size = budget_size - REQUEST_OVERHEAD - 32;
+        let free_size = budget_size - 32;
         assert!(budget.reserve(free_size).is_ok());
         assert!(budget.reserve(free_size + 1).is_err());
     }

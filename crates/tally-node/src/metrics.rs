@@ -15,6 +15,7 @@ use tally_protocol::api::{NodeStatus, PeerStatus};
 use tally_replica::Directory;
 
 use crate::admin::DiskStatus;
+use crate::http::HttpMetrics;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -29,6 +30,7 @@ pub(crate) struct LinkMetrics {
 /// What the node counts as it runs. Clones share the values.
 #[derive(Clone)]
 pub(crate) struct Metrics {
+    pub http: HttpMetrics,
     pub step_seconds: Histogram,
     pub failed_handshakes: Counter,
     sync_seconds: Family<Labels, Histogram>,
@@ -66,6 +68,7 @@ impl Metrics {
             };
         }
         Self {
+            http: HttpMetrics::register(&mut registry),
             step_seconds: add!(
                 "replica_step_seconds",
                 "Time of one step of the replica thread",

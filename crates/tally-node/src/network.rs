@@ -51,10 +51,12 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
 pub(crate) async fn run_blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    match tokio::task::spawn_blocking(work)
-        .await
-        .map_err(|error| error.try_into_panic())
-    {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+/// Returns the output of `task`, and propagates its panic.
+pub(crate) async fn join_task<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await.map_err(|error| error.try_into_panic()) {
         Ok(value) => value,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         // The runtime is shutting down, and drops the caller.

@@ -18,7 +18,7 @@ use crate::api::Api;
 use crate::clock::get_wall_time;
 use crate::config::{ApiConfig, NodeConfig};
 use crate::host::Host;
-use crate::http::{Budget, Server, load_tls_acceptor};
+use crate::http::{HttpMetrics, Server, load_tls_acceptor};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
@@ -138,20 +138,29 @@ impl Node {
                 node,
                 key_directory: config.key_directory,
                 data_directory: config.data_directory,
-                request_budget: Budget::new(1 << 20),
             };
             let limits = ApiConfig {
                 max_connections: 64,
+                max_buffered_bytes: 64 << 20,
                 ..ApiConfig::default()
             };
             let listener = bind_listener("admin_listen", address)?;
-            tokio::spawn(Server::new(admin.into_router(), None, limits).run(listener));
+            tokio::spawn(
+                Server::new(admin.into_router(), None, limits, HttpMetrics::default())
+                    .run(listener),
+            );
         }
-        tokio::spawn(Server::new(api.create_router(), api_tls, config.api).run(api_listener));
-        tokio::spawn(enforce_retention(
-            storage.clone(),
-            config.retention.period_days,
-        ));
+        tokio::spawn(
+            Server::new(
+                api.create_router(),
+                api_tls,
+                config.api,
+                metrics.http.clone(),
+            )
+            .run(api_listener),
+        );
+        tokio::spawn(api.clone().watch_state());
+        tokio::spawn(enforce_retention(api, config.retention.period_days));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
             &peer_thread,
@@ -268,13 +277,17 @@ fn raise_descriptor_limit() -> usize {
     usize::try_from(limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)).unwrap_or(usize::MAX)
 }
 
-async fn enforce_retention(storage: Arc<Storage>, period_days: u32) {
+async fn enforce_retention(api: Arc<Api>, period_days: u32) {
     let period = Duration::from_secs(u64::from(period_days) * 86_400);
     loop {
-        let storage = storage.clone();
+        let storage = api.storage.clone();
         let result = run_blocking(move || storage.delete_expired_rounds(period, get_wall_time()));
-        if let Err(error) = result.await {
-            tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds");
+        match result.await {
+            Ok(false) => {}
+            Ok(true) => api.release_archives(),
+            Err(error) => {
+                tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds")
+            }
         }
         tokio::time::sleep(RETENTION_INTERVAL).await;
     }

@@ -1,17 +1,6 @@
 //! The JSON bodies of the public HTTP API. Binary bodies use [`encode_versioned`].
 //!
-//! | Request | Body | Response |
-//! |---|---|---|
-//! | `GET /v1/status` | | [`NodeStatus`] |
-//! | `POST /v1/proposals` | binary [`SignedProposal`](crate::SignedProposal) | [`ProposalResponse`] |
-//! | `POST /v1/submissions?wait_ms=` | [`Submission::bytes`](crate::Submission::bytes) | [`AnswersResponse`] |
-//! | `POST /v1/rounds/{round}/outcomes?wait_ms=` | [`OutcomesRequest`] | [`AnswersResponse`] |
-//! | `GET /v1/rounds/{round}` | | binary [`CertifiedRound`](crate::CertifiedRound) |
-//! | `GET /v1/rounds/{round}/result` | | binary [`PublishedResult`](crate::PublishedResult) |
-//! | `GET /v1/rounds/{round}/claims` | | binary [`PublishedClaims`](crate::PublishedClaims) |
-//! | `GET /v1/rounds/{round}/archive` | | the [archive](crate::archive) |
-//!
-//! Every response with a status other than 200 is an [`ApiError`].
+//! `docs/api.md` lists the requests. Every response with a status other than 200 is an [`ApiError`].
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
@@ -243,6 +232,25 @@ define_json! {
         pub items: Vec<ItemResponse>,
         /// The node's signed refusal of the refused items that have no receipt, in base64.
         pub refusal: Option<String>,
+    }
+}
+
+impl NodeStatus {
+    /// Returns the `since` parameter of a status request that waits for the round to move on.
+    pub fn get_state_tag(&self) -> String {
+        let phase = match self.phase {
+            Phase::AwaitingManifest => "awaiting_manifest",
+            Phase::KeyGeneration => "key_generation",
+            Phase::Bidding => "bidding",
+            Phase::Closing => "closing",
+            Phase::Decrypting => "decrypting",
+            Phase::Claiming => "claiming",
+            Phase::Concluding => "concluding",
+            Phase::Cancelled => "cancelled",
+        };
+        let [close_time, claim_deadline] =
+            [self.close_time, self.claim_deadline].map(|time| time.map_or(0, |time| time.0));
+        format!("{}.{phase}.{close_time}.{claim_deadline}", self.round)
     }
 }
 

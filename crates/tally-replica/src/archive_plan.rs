@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
-use tally_protocol::{Certificate, CertifiedRound, Checkpoint, Claim, PublishedResult};
+use tally_protocol::{Certificate, CertifiedRound, Checkpoint, Claim, Format, PublishedResult};
 
 use crate::{BatchId, BatchSource};
 
@@ -33,60 +33,98 @@ pub struct ArchivePlan {
 }
 
 impl ArchivePlan {
-    /// Streams the archive. `checkpoint` is the round's certificate once it has ended.
+    /// Returns the archive's pieces in order. `checkpoint` is the round's certificate once it has
+    /// ended.
+    pub fn list_pieces(&self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {
+        use ArchivePiece::{Inline, Items, Magic, Record};
+
+        let format = self.round.as_ref().map(|round| round.manifest.format);
+        std::iter::once(Magic(format.unwrap_or(Format::CURRENT)))
+            .chain(
+                self.round
+                    .clone()
+                    .map(|round| Inline(Entry::Round(round).into())),
+            )
+            .chain(self.records.iter().copied().map(Record))
+            .chain(self.bids.iter().cloned().map(Items))
+            .chain(self.shares.iter().copied().map(Record))
+            .chain(
+                self.result
+                    .clone()
+                    .map(|result| Inline(Entry::Result(result).into())),
+            )
+            .chain(self.claim_batches.iter().cloned().map(Items))
+            .chain(checkpoint.map(|end| Inline(Entry::Checkpoint(end.clone()).into())))
+            .collect()
+    }
+
+    /// Streams the pieces of [`Self::list_pieces`].
     pub fn write_archive(
         &self,
         checkpoint: Option<&Certificate<Checkpoint>>,
         source: &dyn BatchSource,
         output: &mut dyn Write,
     ) -> io::Result<()> {
-        let format = self.round.as_ref().map(|round| round.manifest.format);
-        output.write_all(&get_magic(
-            format.unwrap_or(tally_protocol::Format::CURRENT),
-        ))?;
-        let mut writer = EntryWriter { source, output };
-        writer.write_entry(self.round.clone().map(Entry::Round))?;
-        writer.write_records(&self.records)?;
-        writer.write_submissions(&self.bids)?;
-        writer.write_records(&self.shares)?;
-        writer.write_entry(self.result.clone().map(Entry::Result))?;
-        writer.write_submissions(&self.claim_batches)?;
-        writer.write_entry(checkpoint.cloned().map(Entry::Checkpoint))
+        let pieces = self.list_pieces(checkpoint);
+        (pieces.iter()).try_for_each(|piece| output.write_all(&piece.encode(source)?))
     }
 }
 
-struct EntryWriter<'a> {
-    source: &'a dyn BatchSource,
-    output: &'a mut dyn Write,
+/// A part of an archive that needs at most one batch.
+#[derive(Clone, Debug)]
+pub enum ArchivePiece {
+    /// The first bytes.
+    Magic(Format),
+    /// An entry that is not in a batch.
+    Inline(Box<Entry>),
+    /// The record in this batch.
+    Record(BatchId),
+    /// The submissions with accepted items in this batch.
+    Items(AcceptedItems),
 }
 
-impl EntryWriter<'_> {
-    fn read_batch(&self, id: &BatchId) -> io::Result<Arc<crate::Batch>> {
-        let message = || format!("batch {} is missing or corrupt", id.digest);
-        self.source
-            .read_batch(id)
-            .ok_or_else(|| io::Error::other(message()))
-    }
-
-    fn write_entry(&mut self, entry: Option<Entry>) -> io::Result<()> {
-        entry.map_or(Ok(()), |entry| self.output.write_all(&entry.to_frame()))
-    }
-
-    fn write_records(&mut self, ids: &[BatchId]) -> io::Result<()> {
-        for id in ids {
-            self.write_entry(self.read_batch(id)?.record().cloned().map(Entry::Record))?;
+impl ArchivePiece {
+    /// The batch that [`Self::encode`] reads.
+    pub fn batch(&self) -> Option<&BatchId> {
+        match self {
+            Self::Magic(_) | Self::Inline(_) => None,
+            Self::Record(id) | Self::Items((id, _)) => Some(id),
         }
-        Ok(())
     }
 
-    fn write_submissions(&mut self, batches: &[AcceptedItems]) -> io::Result<()> {
-        for (id, flags) in batches {
-            let mut flags = flags.iter().copied();
-            for submission in self.read_batch(id)?.submissions() {
-                let archived = ArchivedSubmission::new(submission, &mut flags);
-                self.write_entry(archived.map(Entry::Submission))?;
+    /// Returns the piece's bytes in the archive.
+    pub fn encode(&self, source: &dyn BatchSource) -> io::Result<Vec<u8>> {
+        let entries = match self {
+            Self::Magic(format) => return Ok(get_magic(*format).into()),
+            Self::Inline(entry) => return Ok(entry.to_frame()),
+            Self::Record(id) => {
+                Vec::from_iter(read_batch(id, source)?.record().cloned().map(Entry::Record))
             }
-        }
-        Ok(())
+            Self::Items(items) => Vec::from_iter(
+                read_accepted_items(items, source)?
+                    .into_iter()
+                    .map(Entry::Submission),
+            ),
+        };
+        Ok(Vec::from_iter(entries.iter().map(Entry::to_frame)).concat())
     }
+}
+
+fn read_batch(id: &BatchId, source: &dyn BatchSource) -> io::Result<Arc<crate::Batch>> {
+    let message = || format!("batch {} is missing or corrupt", id.digest);
+    source
+        .read_batch(id)
+        .ok_or_else(|| io::Error::other(message()))
+}
+
+/// Reads a batch, and returns its submissions with their accepted items only.
+pub fn read_accepted_items(
+    (id, flags): &AcceptedItems,
+    source: &dyn BatchSource,
+) -> io::Result<Vec<ArchivedSubmission>> {
+    let (batch, mut flags) = (read_batch(id, source)?, flags.iter().copied());
+    let submissions = batch.submissions().iter();
+    Ok(submissions
+        .filter_map(|submission| ArchivedSubmission::new(submission, &mut flags))
+        .collect())
 }

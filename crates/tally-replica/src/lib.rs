@@ -43,7 +43,7 @@ mod replica;
 mod status;
 mod timer;
 
-pub use archive_plan::{AcceptedItems, ArchivePlan};
+pub use archive_plan::{AcceptedItems, ArchivePiece, ArchivePlan, read_accepted_items};
 pub use batch::{Batch, BatchContent, BatchId};
 pub use config::{Config, Limits, Policy};
 pub use consensus::{

@@ -146,6 +146,19 @@ impl Replica {
         self.checkpointer.plan.clone()
     }
 
+    /// Returns the batches with an accepted item of `carrier`, once this node has caught up.
+    pub fn list_carrier_batches(
+        &self,
+        carrier: tally_protocol::CarrierIndex,
+    ) -> Option<Vec<crate::AcceptedItems>> {
+        let outcomes = &self.execution.outcomes;
+        let batches =
+            [&outcomes.bids, &outcomes.claims].map(|accepted| accepted.list_batches(carrier));
+        let is_behind =
+            self.ledger.is_closed(ItemKind::Bid) && !self.execution.is_complete(ItemKind::Bid);
+        (self.is_ready && !is_behind).then(|| batches.into_iter().flatten().cloned().collect())
+    }
+
     /// The monotonic time at which to poll if no event comes first.
     pub fn next_wakeup(&self) -> Duration {
         self.context.next_wakeup()

@@ -1,175 +1,197 @@
 //! Streams a round's archive from its plan and the batch store.
+//!
+//! A piece is read only when the client has taken the previous one, so a slow reader holds neither
+//! a thread nor a turn at the disk.
 
-use std::io::{self, BufWriter, Write};
-use std::sync::Arc;
-use std::time::Duration;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::header;
-use axum::response::{IntoResponse, Response};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use bytes::Bytes;
-use tally_protocol::api::ErrorCode;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use headers::ETag;
+use tally_protocol::encoding::encode;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{ArchivePlan, BatchSource};
-use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tally_replica::{ArchivePiece, ArchivePlan, BatchSource};
 
-use super::documents::{create_unavailable_error, is_final_plan};
 use super::openapi::Binary;
-use super::{Api, RoundPath};
-use crate::http::{HttpError, HttpResult};
+use super::representation::{Selection, create_etag};
+use super::sources::create_unavailable_error;
+use super::{Api, ApiPath};
+use crate::http::HttpResult;
 use crate::inbox::Priority;
 use crate::network::run_blocking;
-use crate::storage::Storage;
 
-const CHUNK_SIZE: usize = 256 << 10;
-const MAX_QUEUED_CHUNKS: usize = 4;
+/// One turn at the disk reads pieces until it has this many bytes.
+const MIN_CHUNK_SIZE: usize = 256 << 10;
+/// The number of pieces that one turn at the disk measures, and the turns taken at once.
+const PIECES_PER_MEASUREMENT: usize = 32;
+const CONCURRENT_MEASUREMENTS: usize = 2;
 
-struct Archive {
-    plan: Arc<ArchivePlan>,
-    checkpoint: Option<Certificate<Checkpoint>>,
-    batches: Arc<dyn BatchSource + Send + Sync>,
+pub(super) type Batches = Arc<dyn BatchSource + Send + Sync>;
+
+pub(super) struct Archive {
+    /// Each piece, and its size once it has been read.
+    pieces: Vec<(ArchivePiece, OnceLock<u64>)>,
+    batches: Batches,
+    etag: ETag,
 }
 
-fn load_ended_archive(storage: &Storage, round: RoundId) -> anyhow::Result<Option<Archive>> {
-    let Some(checkpoint) = storage.get_checkpoint(round) else {
-        return Ok(None);
-    };
-    let plan = storage.read_archive_plan(round)?;
-    let Some(plan) = plan.filter(|plan| is_final_plan(plan, &checkpoint)) else {
-        return Ok(None);
-    };
-    let batches = storage.load_batches(round)?;
-    let item_batches = plan
-        .bids
-        .iter()
-        .chain(&plan.claim_batches)
-        .map(|(id, _)| id);
-    let is_complete = item_batches
-        .chain(&plan.records)
-        .chain(&plan.shares)
-        .all(|id| batches.contains(id));
-    let (plan, checkpoint, batches) = (Arc::new(plan), Some(checkpoint), Arc::new(batches));
-    Ok(is_complete.then_some(Archive {
-        plan,
-        checkpoint,
-        batches,
-    }))
+/// A piece's index, and the offset in the archive at which it starts.
+#[derive(Clone, Copy, Default)]
+struct Cursor {
+    index: usize,
+    offset: u64,
 }
 
-/// Passes chunks to the response body. It fails if the client has gone or stalls.
-struct ChunkSender {
-    /// `None` marks the end of a complete archive.
-    sender: mpsc::Sender<Option<Bytes>>,
-    runtime: Handle,
-    stall_timeout: Duration,
-}
+impl Archive {
+    fn new(
+        plan: &ArchivePlan,
+        checkpoint: Option<&Certificate<Checkpoint>>,
+        batches: Batches,
+    ) -> Self {
+        let pieces = plan.list_pieces(checkpoint).into_iter();
+        Self {
+            pieces: pieces.map(|piece| (piece, OnceLock::new())).collect(),
+            batches,
+            etag: create_etag(&encode(&(plan, checkpoint))),
+        }
+    }
 
-impl ChunkSender {
-    fn send_chunk(&self, chunk: Option<Bytes>) -> io::Result<()> {
-        let result = self
-            .runtime
-            .block_on(self.sender.send_timeout(chunk, self.stall_timeout));
-        result.map_err(|_| io::ErrorKind::BrokenPipe.into())
+    /// Returns the archive's length if every piece has been read.
+    fn get_known_length(&self) -> Option<u64> {
+        self.pieces.iter().map(|(_, size)| size.get()).sum()
+    }
+
+    fn read_piece(&self, index: usize) -> io::Result<Vec<u8>> {
+        let (piece, size) = &self.pieces[index];
+        let bytes = piece.encode(&*self.batches)?;
+        size.get_or_init(|| bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Returns the next bytes of `range` from `cursor` on, or `None` at its end.
+    fn read_chunk(
+        &self,
+        mut cursor: Cursor,
+        range: &Range<u64>,
+    ) -> io::Result<Option<(Bytes, Cursor)>> {
+        let mut chunk = Vec::new();
+        while chunk.len() < MIN_CHUNK_SIZE
+            && cursor.offset < range.end
+            && let Some((_, size)) = self.pieces.get(cursor.index)
+        {
+            cursor.offset += match size.get() {
+                Some(size) if cursor.offset + size <= range.start => *size,
+                _ => {
+                    let bytes = self.read_piece(cursor.index)?;
+                    let locate = |offset: u64| {
+                        offset.saturating_sub(cursor.offset).min(bytes.len() as u64) as usize
+                    };
+                    let part = &bytes[locate(range.start)..locate(range.end)];
+                    chunk.reserve_exact(part.len());
+                    chunk.extend_from_slice(part);
+                    bytes.len() as u64
+                }
+            };
+            cursor.index += 1;
+        }
+        Ok((!chunk.is_empty()).then(|| (chunk.into(), cursor)))
     }
 }
 
-impl Write for ChunkSender {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let chunk = &bytes[..bytes.len().min(CHUNK_SIZE)];
-        self.send_chunk(Some(Bytes::copy_from_slice(chunk)))
-            .map(|()| chunk.len())
+impl Api {
+    async fn load_ended_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
+        let Some((plan, checkpoint)) = self.read_final_plan(round).await? else {
+            return Ok(None);
+        };
+        let storage = self.storage.clone();
+        self.read_disk(move || {
+            let batches = Arc::new(storage.load_batches(round)?);
+            let archive = Archive::new(&plan, Some(&checkpoint), batches.clone());
+            let mut ids = archive.pieces.iter().filter_map(|(piece, _)| piece.batch());
+            Ok(ids.all(|id| batches.contains(id)).then_some(archive))
+        })
+        .await
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    async fn load_current_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
+        let call = self.inbox.call(Priority::High, move |current| {
+            let plan = current.replica.get_archive_plan();
+            plan.filter(|_| current.batches.round == round)
+                .zip(Some(current.batches.clone()))
+        });
+        let found = call.await?;
+        Ok(run_blocking(|| found.map(|(plan, batches)| Archive::new(&plan, None, batches))).await)
     }
-}
 
-fn stream_archive(archive: &Archive, sender: ChunkSender) -> io::Result<()> {
-    let mut output = BufWriter::with_capacity(CHUNK_SIZE, sender);
-    let result =
-        archive
-            .plan
-            .write_archive(archive.checkpoint.as_ref(), &*archive.batches, &mut output);
-    let result = result.and_then(|()| output.flush());
-    let (sender, _) = output.into_parts();
-    result.and_then(|()| sender.send_chunk(None))
+    async fn get_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
+        let (api, cache) = (self.clone(), &self.get_caches(round).archives);
+        let load = async move {
+            let archive = if api.has_ended(round) {
+                api.load_ended_archive(round).await?
+            } else {
+                api.load_current_archive(round).await?
+            };
+            archive.ok_or_else(|| create_unavailable_error("archive", round))
+        };
+        cache.get_or_load(round, load).await
+    }
+
+    /// Reads the pieces whose sizes are not known yet.
+    async fn measure_archive(&self, archive: &Arc<Archive>) -> io::Result<()> {
+        let measure_pieces = |start: usize| {
+            let archive = archive.clone();
+            self.read_disk(move || {
+                (start..archive.pieces.len().min(start + PIECES_PER_MEASUREMENT))
+                    .filter(|index| archive.pieces[*index].1.get().is_none())
+                    .try_for_each(|index| archive.read_piece(index).map(drop))
+            })
+        };
+        let starts = stream::iter((0..archive.pieces.len()).step_by(PIECES_PER_MEASUREMENT));
+        starts
+            .map(measure_pieces)
+            .buffer_unordered(CONCURRENT_MEASUREMENTS)
+            .try_collect()
+            .await
+    }
 }
 
 /// Download a round's archive, once its result is certified.
 ///
 /// The archive gains the claims and the checkpoint when the round ends. If the node cannot read a
-/// part of it, the response is aborted, never ended early.
+/// part of it, the response is aborted, never ended early. `Range` with `If-Range` resumes a
+/// download from the same node.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/archive", params(("round" = u64, Path, description = "The round")),
     responses((status = 200, description = "The archive", body = Binary, content_type = "application/octet-stream")),
 )]
 pub(super) async fn get_archive(
     State(api): State<Arc<Api>>,
-    RoundPath(round): RoundPath,
+    ApiPath(round): ApiPath<RoundId>,
+    headers: HeaderMap,
 ) -> HttpResult<Response> {
-    let permit = api
-        .archive_streams
-        .clone()
-        .try_acquire_owned()
-        .map_err(|_| {
-            HttpError::new(
-                ErrorCode::Overloaded,
-                "this node is at its limit of archive downloads",
-            )
-        })?;
-    // The permit moves with the work, which goes on if the client disconnects.
-    let (archive, permit) = if round < api.storage.get_current_round() {
-        let storage = api.storage.clone();
-        run_blocking(move || load_ended_archive(&storage, round).map(|archive| (archive, permit)))
-            .await?
-    } else {
-        let call = api.inbox.call(Priority::High, move |current| {
-            let plan = current
-                .replica
-                .get_archive_plan()
-                .filter(|_| current.batches.round == round);
-            let batches = current.batches.clone();
-            (
-                plan.map(|plan| Archive {
-                    plan,
-                    checkpoint: None,
-                    batches,
-                }),
-                permit,
-            )
+    let archive = api.get_archive(round).await?;
+    let selection = Selection::new(&headers, &archive.etag);
+    if matches!(selection, Selection::Part(_)) && archive.get_known_length().is_none() {
+        let result = api.measure_archive(&archive).await;
+        result.map_err(|_| create_unavailable_error("archive", round))?;
+    }
+    let (etag, length) = (archive.etag.clone(), archive.get_known_length());
+    Ok(selection.respond(etag, length, |range| {
+        let chunks = stream::try_unfold(Cursor::default(), move |cursor| {
+            let (api, archive, range) = (api.clone(), archive.clone(), range.clone());
+            async move {
+                api.read_disk(move || archive.read_chunk(cursor, &range))
+                    .await
+            }
         });
-        call.await?
-    };
-    let archive = archive.ok_or_else(|| create_unavailable_error("archive", round))?;
-
-    let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
-    let sender = ChunkSender {
-        sender,
-        runtime: Handle::current(),
-        stall_timeout: api.client_timeout,
-    };
-    // The body holds the permit too, since a stalled one still holds its queued chunks.
-    let permit = Arc::new(permit);
-    let body_permit = permit.clone();
-    tokio::task::spawn_blocking(move || {
-        if let Err(error) = stream_archive(&archive, sender) {
+        Body::from_stream(chunks.inspect_err(move |error| {
             tracing::info!(%round, %error, "aborted an archive download");
-        }
-        drop(permit);
-    });
-    let chunks = futures_util::stream::poll_fn(move |context| {
-        let _permit = &body_permit;
-        receiver.poll_recv(context).map(|message| match message {
-            Some(chunk) => chunk.map(Ok),
-            None => Some(Err(io::Error::other("the archive is incomplete"))),
-        })
-    });
-    Ok((
-        [(header::CONTENT_TYPE, "application/octet-stream")],
-        Body::from_stream(chunks),
-    )
-        .into_response())
+        }))
+    }))
 }

@@ -1,213 +1,160 @@
-//! A round's manifest and keys, result and claims. They never change, so each is encoded once.
+//! A round's certified documents. They never change, so each is encoded and compressed once.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::extract::State;
-use bytes::Bytes;
-use parking_lot::Mutex;
+use axum::extract::{FromRequestParts, Query, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, header};
+use axum::response::Response;
+use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Certificate, Checkpoint, Conclusion, PublishedClaims, RoundId};
-use tally_replica::ArchivePlan;
+use tally_protocol::{Digest, Format, LaneCurve, LaneIndex, PublishedClaims, RoundId};
 
 use super::openapi::Binary;
-use super::{Api, RoundPath};
-use crate::http::{Budget, HttpError, HttpResult};
-use crate::inbox::Priority;
+use super::representation::Representations;
+use super::sources::create_unavailable_error;
+use super::{Api, ApiPath};
+use crate::http::{HttpError, HttpResult};
 use crate::network::run_blocking;
-use crate::storage::Storage;
-
-/// The bytes of documents in the cache, or evicted but still being sent.
-const MAX_DOCUMENT_BYTES: usize = 192 << 20;
-const MAX_CACHED_DOCUMENTS: usize = 9;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Document {
+pub(super) enum Document {
     Round,
+    Terms,
     Result,
+    Overview,
     Claims,
 }
 
-pub(super) struct DocumentCache {
-    encodings: Mutex<HashMap<(RoundId, Document), Bytes>>,
-    budget: Budget,
-    /// Held while the current round's document is encoded, so that concurrent requests share one encoding.
-    current_loader: tokio::sync::Mutex<()>,
-    /// The same for ended rounds, whose disk reads must not delay the current round.
-    ended_loader: Arc<tokio::sync::Mutex<()>>,
-}
+type Encoder = Box<dyn FnOnce() -> Vec<u8> + Send>;
 
-impl Default for DocumentCache {
-    fn default() -> Self {
-        Self {
-            encodings: Mutex::default(),
-            budget: Budget::new(MAX_DOCUMENT_BYTES),
-            current_loader: tokio::sync::Mutex::default(),
-            ended_loader: Arc::default(),
-        }
-    }
-}
-
-impl DocumentCache {
-    fn get(&self, round: RoundId, document: Document) -> Option<Bytes> {
-        self.encodings.lock().get(&(round, document)).cloned()
-    }
-
-    /// Caches `encoding`, evicting the oldest rounds as needed.
-    fn insert(&self, round: RoundId, document: Document, encoding: Vec<u8>) -> HttpResult<Bytes> {
-        let mut encodings = self.encodings.lock();
-        while (encodings.len() >= MAX_CACHED_DOCUMENTS
-            || self.budget.reserve(encoding.len()).is_err())
-            && let Some(oldest) = encodings.keys().min_by_key(|(round, _)| *round).copied()
-        {
-            encodings.remove(&oldest);
-        }
-        let bytes = self.budget.track_bytes(encoding)?;
-        encodings.insert((round, document), bytes.clone());
-        Ok(bytes)
-    }
-}
-
-pub(super) fn create_unavailable_error(name: &str, round: RoundId) -> HttpError {
-    HttpError::new(
-        ErrorCode::NotAvailable,
-        format!("this node does not have the {name} of round {round}"),
-    )
-}
-
-/// Returns whether `plan` is the final one. A node that skipped to `checkpoint` has an earlier one.
-pub(super) fn is_final_plan(plan: &ArchivePlan, checkpoint: &Certificate<Checkpoint>) -> bool {
-    match (&plan.result, checkpoint.statement.conclusion) {
-        (Some(result), conclusion) => {
-            conclusion == Conclusion::completed(result.certificate.statement, &plan.claims)
-        }
-        (None, conclusion) => matches!(conclusion, Conclusion::Cancelled(_)),
-    }
-}
-
-fn encode_ended_document(
-    storage: &Storage,
-    round: RoundId,
-    document: Document,
-) -> HttpResult<Option<Vec<u8>>> {
-    let checkpoint = storage.get_checkpoint(round);
-    let conclusion = checkpoint
-        .as_ref()
-        .map(|checkpoint| checkpoint.statement.conclusion);
-    if document != Document::Round && matches!(conclusion, Some(Conclusion::Cancelled(_))) {
-        return Err(HttpError::new(
-            ErrorCode::RoundEnded,
-            format!("round {round} was cancelled"),
-        ));
-    }
-    let Some(plan) = storage.read_archive_plan(round)? else {
-        return Ok(None);
-    };
+async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResult<Encoder> {
     Ok(match document {
-        Document::Round => plan.round.as_ref().map(encode_versioned),
-        Document::Result => plan.result.as_ref().map(encode_versioned),
-        Document::Claims => checkpoint
-            .filter(|checkpoint| is_final_plan(&plan, checkpoint))
-            .map(|checkpoint| {
-                encode_versioned(&PublishedClaims {
-                    claims: plan.claims,
-                    checkpoint,
-                })
-            }),
+        Document::Round => {
+            let round = api.get_round(id).await?;
+            Box::new(move || encode_versioned(round.0.certified()))
+        }
+        Document::Terms => {
+            let round = api.get_round(id).await?;
+            Box::new(move || encode_versioned(&round.0.certified().get_terms()))
+        }
+        Document::Result => {
+            let result = api.get_result(id).await?;
+            Box::new(move || encode_versioned(&result.0))
+        }
+        Document::Overview => {
+            let result = api.get_result(id).await?;
+            if api.get_round(id).await?.0.manifest().format == Format::V1 {
+                let message = format!("round {id} has format version 1, which has no overview");
+                return Err(HttpError::new(ErrorCode::NotFound, message));
+            }
+            Box::new(move || encode_versioned(&result.0.get_overview()))
+        }
+        Document::Claims => {
+            api.check_not_cancelled(id)?;
+            let ending = api.read_final_plan(id).await?;
+            let (plan, checkpoint) =
+                ending.ok_or_else(|| create_unavailable_error("claims", id))?;
+            let claims = plan.claims;
+            Box::new(move || encode_versioned(&PublishedClaims { claims, checkpoint }))
+        }
     })
 }
 
-impl Api {
-    async fn encode_current_document(
-        &self,
-        round: RoundId,
-        document: Document,
-    ) -> HttpResult<Option<Vec<u8>>> {
-        let call = self.inbox.call(Priority::High, move |current| {
-            let replica = &current.replica;
-            (replica.round() == round).then(|| (replica.get_round(), replica.get_result()))
-        });
-        Ok(match (document, call.await?) {
-            (Document::Round, Some((Some(round), _))) => {
-                Some(run_blocking(move || encode_versioned(round.certified())).await)
-            }
-            (Document::Result, Some((_, Some(result)))) => {
-                Some(run_blocking(move || encode_versioned(&result)).await)
-            }
-            _ => None,
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+struct CacheParameters {
+    /// The committee's fingerprint. It makes the URL name one document for ever, so that caches
+    /// need not revalidate it.
+    committee: Option<Digest>,
+}
+
+pub(super) struct DocumentRequest {
+    api: Arc<Api>,
+    round: RoundId,
+    headers: HeaderMap,
+    is_immutable: bool,
+}
+
+impl FromRequestParts<Arc<Api>> for DocumentRequest {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> HttpResult<Self> {
+        let ApiPath(round) = ApiPath::from_request_parts(parts, api).await?;
+        let query = Query::<CacheParameters>::try_from_uri(&parts.uri);
+        Ok(Self {
+            api: api.clone(),
+            round,
+            headers: std::mem::take(&mut parts.headers),
+            is_immutable: query.is_ok_and(|query| query.committee == Some(*api.committee.id())),
         })
     }
+}
 
-    async fn get_document(
-        self: Arc<Self>,
-        round: RoundId,
-        document: Document,
-        name: &str,
-    ) -> HttpResult<Bytes> {
-        if let Some(bytes) = self.documents.get(round, document) {
-            return Ok(bytes);
-        }
-        let bytes = if round < self.storage.get_current_round() {
-            let loader = self.documents.ended_loader.clone().lock_owned().await;
-            run_blocking(move || {
-                let (_loader, cache) = (loader, &self.documents);
-                if let Some(bytes) = cache.get(round, document) {
-                    return Ok(Some(bytes));
-                }
-                let encoding = encode_ended_document(&self.storage, round, document)?;
-                encoding
-                    .map(|encoding| cache.insert(round, document, encoding))
-                    .transpose()
-            })
-            .await?
-        } else {
-            let (_loader, cache) = (self.documents.current_loader.lock().await, &self.documents);
-            if let Some(bytes) = cache.get(round, document) {
-                return Ok(bytes);
-            }
-            let encoding = self.encode_current_document(round, document).await?;
-            encoding
-                .map(|encoding| cache.insert(round, document, encoding))
-                .transpose()?
+impl DocumentRequest {
+    async fn respond(self, document: Document) -> HttpResult<Response> {
+        let encoder = get_encoder(self.api.clone(), self.round, document);
+        let load = async move {
+            let encode = encoder.await?;
+            Ok(run_blocking(move || Representations::new(encode())).await)
         };
-        bytes.ok_or_else(|| create_unavailable_error(name, round))
+        let cache = &self.api.get_caches(self.round).documents;
+        let representations = cache.get_or_load((self.round, document), load).await?;
+        let mut response = representations.respond(&self.headers);
+        let policy = if self.is_immutable {
+            "public, max-age=31536000, immutable"
+        } else {
+            "public, no-cache"
+        };
+        (response.headers_mut()).insert(header::CACHE_CONTROL, HeaderValue::from_static(policy));
+        Ok(response)
     }
 }
 
-/// Get a round's manifest and keys, once the committee has certified them.
-#[utoipa::path(
-    get, path = "/v1/rounds/{round}", params(("round" = u64, Path, description = "The round")),
-    responses((status = 200, description = "A `CertifiedRound`", body = Binary, content_type = "application/octet-stream")),
-)]
-pub(super) async fn get_round(
-    State(api): State<Arc<Api>>,
-    RoundPath(round): RoundPath,
-) -> HttpResult<Bytes> {
-    api.get_document(round, Document::Round, "manifest and keys")
-        .await
+macro_rules! define_handlers {
+    ($($(#[doc = $summary:tt])+ $name:ident: $path:tt, $document:ident, $description:tt;)+) => {$(
+        $(#[doc = $summary])+
+        #[utoipa::path(
+            get, path = $path, params(("round" = u64, Path, description = "The round"), CacheParameters),
+            responses((status = 200, description = $description, body = Binary, content_type = "application/octet-stream")),
+        )]
+        pub(super) async fn $name(request: DocumentRequest) -> HttpResult<Response> {
+            request.respond(Document::$document).await
+        }
+    )+};
 }
 
-/// Get a round's certified curves and clearing prices.
-#[utoipa::path(
-    get, path = "/v1/rounds/{round}/result", params(("round" = u64, Path, description = "The round")),
-    responses((status = 200, description = "A `PublishedResult`", body = Binary, content_type = "application/octet-stream")),
-)]
-pub(super) async fn get_result(
-    State(api): State<Arc<Api>>,
-    RoundPath(round): RoundPath,
-) -> HttpResult<Bytes> {
-    api.get_document(round, Document::Result, "result").await
+define_handlers! {
+    /// Get a round's manifest and keys, once the committee has certified them.
+    get_round: "/v1/rounds/{round}", Round, "A `CertifiedRound`";
+    /// Get a round's manifest and keys without the roster.
+    get_terms: "/v1/rounds/{round}/terms", Terms, "A `CertifiedRound` whose roster is omitted";
+    /// Get a round's certified curves and clearing prices.
+    get_result: "/v1/rounds/{round}/result", Result, "A `PublishedResult`";
+    /// Get a round's certified clearing prices without the curves.
+    get_overview: "/v1/rounds/{round}/result/overview", Overview, "A `ResultOverview`";
+    /// Get the accepted award claims of a round that has ended.
+    get_claims: "/v1/rounds/{round}/claims", Claims, "A `PublishedClaims`";
 }
 
-/// Get the accepted award claims of a round that has ended.
+/// Get one lane's curve, with the proof that it belongs to the result's overview.
 #[utoipa::path(
-    get, path = "/v1/rounds/{round}/claims", params(("round" = u64, Path, description = "The round")),
-    responses((status = 200, description = "A `PublishedClaims`", body = Binary, content_type = "application/octet-stream")),
+    get, path = "/v1/rounds/{round}/result/lanes/{lane}",
+    params(("round" = u64, Path, description = "The round"), ("lane" = u32, Path, description = "The lane's index in the manifest")),
+    responses((status = 200, description = "A `LaneCurve`", body = Binary, content_type = "application/octet-stream")),
 )]
-pub(super) async fn get_claims(
+pub(super) async fn get_curve(
     State(api): State<Arc<Api>>,
-    RoundPath(round): RoundPath,
-) -> HttpResult<Bytes> {
-    api.get_document(round, Document::Claims, "claims").await
+    ApiPath((round, lane)): ApiPath<(RoundId, LaneIndex)>,
+) -> HttpResult<Vec<u8>> {
+    let (result, tree) = &*api.get_result(round).await?;
+    let result = result.lanes.get(lane.0 as usize).cloned().ok_or_else(|| {
+        HttpError::new(
+            ErrorCode::NotFound,
+            format!("round {round} has no lane with index {lane}"),
+        )
+    })?;
+    let path = tree.get_path(lane.0);
+    Ok(encode_versioned(&LaneCurve { lane, result, path }))
 }

@@ -1,9 +1,13 @@
 //! The public HTTP API, whose types are in [`tally_protocol::api`].
 
 mod archive;
+mod cache;
+mod carriers;
 mod documents;
 mod openapi;
+mod representation;
 mod requests;
+mod sources;
 mod status;
 
 use std::sync::Arc;
@@ -15,15 +19,16 @@ use axum::http::request::Parts;
 use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
-use tally_protocol::{Committee, RoundId};
+use serde::de::DeserializeOwned;
+use tally_protocol::Committee;
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
-use self::documents::DocumentCache;
 pub use self::openapi::get_openapi_document;
+use self::sources::Caches;
 use self::status::StatusCache;
 use crate::config::ApiConfig;
-use crate::http::{Budget, HttpError, refuse_unknown_route};
+use crate::http::{HttpError, refuse_unknown_route};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::storage::Storage;
@@ -34,12 +39,10 @@ pub(crate) struct Api {
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
     pub metrics: Metrics,
-    client_timeout: Duration,
-    request_budget: Budget,
-    response_budget: Budget,
-    archive_streams: Arc<Semaphore>,
+    disk_readers: Arc<Semaphore>,
     status: StatusCache,
-    documents: DocumentCache,
+    /// For the current round, and for those that have ended.
+    caches: [Caches; 2],
 }
 
 impl Api {
@@ -55,13 +58,17 @@ impl Api {
             inbox,
             storage,
             metrics,
-            client_timeout: config.client_timeout(),
-            request_budget: Budget::new(config.max_buffered_bytes),
-            response_budget: Budget::new(config.max_buffered_bytes / 2),
-            archive_streams: Arc::new(Semaphore::new(config.max_archive_streams)),
+            disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             status: StatusCache::default(),
-            documents: DocumentCache::default(),
+            caches: Default::default(),
         })
+    }
+
+    /// Closes the files of archives that nobody is downloading, so that deleting them frees space.
+    pub fn release_archives(&self) {
+        self.caches
+            .iter()
+            .for_each(|caches| caches.archives.clear());
     }
 
     pub fn create_router(self: &Arc<Self>) -> Router {
@@ -75,6 +82,23 @@ impl Api {
             )
             .route("/v1/rounds/{round}", get(documents::get_round))
             .route("/v1/rounds/{round}/result", get(documents::get_result))
+            .route("/v1/rounds/{round}/terms", get(documents::get_terms))
+            .route(
+                "/v1/rounds/{round}/result/overview",
+                get(documents::get_overview),
+            )
+            .route(
+                "/v1/rounds/{round}/result/lanes/{lane}",
+                get(documents::get_curve),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}",
+                get(carriers::get_roster_entry),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}/submissions",
+                get(carriers::get_submissions),
+            )
             .route("/v1/rounds/{round}/claims", get(documents::get_claims))
             .route("/v1/rounds/{round}/archive", get(archive::get_archive))
             .route("/v1/openapi.json", get(openapi::get_openapi))
@@ -106,15 +130,18 @@ async fn record_response(State(api): State<Arc<Api>>, request: Request, next: Ne
     response
 }
 
-/// The `{round}` of a path.
-struct RoundPath(RoundId);
+/// The parameters of a path.
+struct ApiPath<T>(T);
 
-impl<S: Send + Sync> FromRequestParts<S> for RoundPath {
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for ApiPath<T> {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
-        let path = Path::<u64>::from_request_parts(parts, state).await;
-        let Path(round) = path.map_err(|_| HttpError::malformed("round must be a whole number"))?;
-        Ok(Self(RoundId(round)))
+        let path = Path::from_request_parts(parts, state).await;
+        path.map(|Path(value)| Self(value)).map_err(|_| {
+            HttpError::malformed(
+                "round and lane must be whole numbers, and key 64 hexadecimal digits",
+            )
+        })
     }
 }

@@ -8,7 +8,7 @@ use tally_protocol::api::ApiError;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, ToSchema};
 
-use super::{archive, documents, requests, status};
+use super::{archive, carriers, documents, requests, status};
 
 /// Bytes in the format that the specification defines for the type named in the description.
 #[derive(ToSchema)]
@@ -29,7 +29,12 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         requests::query_outcomes,
         requests::post_proposal,
         documents::get_round,
+        documents::get_terms,
+        carriers::get_roster_entry,
+        carriers::get_submissions,
         documents::get_result,
+        documents::get_overview,
+        documents::get_curve,
         documents::get_claims,
         archive::get_archive,
     ),

@@ -6,18 +6,18 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::header;
 use axum::response::{IntoResponse, Response};
-use serde::{Deserialize, Serialize};
+use axum::{Extension, Json};
+use serde::Deserialize;
 use tally_protocol::api::{AnswersResponse, ErrorCode, OutcomesRequest, ProposalResponse};
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{SignedProposal, Submission, SubmissionError};
+use tally_protocol::{RoundId, SignedProposal, Submission, SubmissionError};
 use tally_replica::Request;
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::oneshot;
 
 use super::openapi::Binary;
-use super::{Api, RoundPath};
-use crate::http::{HttpError, HttpResult};
+use super::{Api, ApiPath};
+use crate::http::{Connection, HttpError, HttpResult, Reservation};
 use crate::inbox::{Input, Priority, Responder};
 use crate::network::run_sized_work;
 
@@ -28,14 +28,14 @@ const MAX_QUERY_SIZE: usize = 64 << 10;
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct WaitParameters {
-    /// How long to wait for outcomes that are not yet known. The default is 5000, and a value above
+    /// How long the node may wait before it answers. The default is 5000, and a value above
     /// 30000 counts as 30000.
     wait_ms: Option<u64>,
 }
 
-type WaitQuery = Result<Query<WaitParameters>, QueryRejection>;
+pub(super) type WaitQuery = Result<Query<WaitParameters>, QueryRejection>;
 
-fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
+pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
     let query = query.map_err(|_| HttpError::malformed("wait_ms must be one whole number"))?;
     Ok(Duration::from_millis(
         query.wait_ms.unwrap_or(DEFAULT_WAIT_MS).min(MAX_WAIT_MS),
@@ -43,20 +43,17 @@ fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
 }
 
 impl Api {
-    pub(super) fn create_json_response(&self, value: &impl Serialize) -> HttpResult<Response> {
-        let json = serde_json::to_vec(value).expect("every API type has a JSON representation");
-        let body = self.response_budget.track_bytes(json)?;
-        Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
-    }
-
     async fn answer_request(
         &self,
         request: Request,
         max_wait: Duration,
-        permit: OwnedSemaphorePermit,
+        reservation: Reservation,
     ) -> HttpResult<Response> {
         let (sender, receiver) = oneshot::channel();
-        let responder = Responder { sender, permit };
+        let responder = Responder {
+            sender,
+            reservation,
+        };
         self.inbox
             .push(Priority::Low, Input::Request(request, max_wait, responder));
         let answers = receiver.await.map_err(|_| {
@@ -65,7 +62,7 @@ impl Api {
                 "the round ended, or the node is stopping",
             )
         })??;
-        self.create_json_response(&AnswersResponse::from(&answers))
+        Ok(Json(AnswersResponse::from(&answers)).into_response())
     }
 }
 
@@ -79,20 +76,18 @@ impl Api {
 )]
 pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
     query: WaitQuery,
     body: Body,
 ) -> HttpResult<Response> {
     let max_wait = get_max_wait(query)?;
-    let (bytes, permit) = api
-        .request_budget
-        .read_body(body, Submission::MAX_SIZE, api.client_timeout)
-        .await?;
+    let (bytes, reservation) = connection.read_body(body, Submission::MAX_SIZE).await?;
     let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
     let submission = submission.map_err(|error| match error {
         SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
         SubmissionError::Malformed(_) => HttpError::malformed(error),
     })?;
-    api.answer_request(Request::Submit(submission), max_wait, permit)
+    api.answer_request(Request::Submit(submission), max_wait, reservation)
         .await
 }
 
@@ -105,15 +100,13 @@ pub(super) async fn post_submission(
 )]
 pub(super) async fn query_outcomes(
     State(api): State<Arc<Api>>,
-    RoundPath(round): RoundPath,
+    Extension(connection): Extension<Arc<Connection>>,
+    ApiPath(round): ApiPath<RoundId>,
     query: WaitQuery,
     body: Body,
 ) -> HttpResult<Response> {
     let max_wait = get_max_wait(query)?;
-    let (bytes, permit) = api
-        .request_budget
-        .read_body(body, MAX_QUERY_SIZE, api.client_timeout)
-        .await?;
+    let (bytes, reservation) = connection.read_body(body, MAX_QUERY_SIZE).await?;
     let OutcomesRequest { kind, ids } = serde_json::from_slice(&bytes)
         .map_err(|error| HttpError::malformed(format!("invalid outcomes request: {error}")))?;
     if ids.len() > Submission::MAX_ITEMS {
@@ -124,7 +117,7 @@ pub(super) async fn query_outcomes(
         );
         return Err(HttpError::new(ErrorCode::TooLarge, message));
     }
-    api.answer_request(Request::Query { round, kind, ids }, max_wait, permit)
+    api.answer_request(Request::Query { round, kind, ids }, max_wait, reservation)
         .await
 }
 
@@ -134,27 +127,27 @@ pub(super) async fn query_outcomes(
     request_body(content = Binary, content_type = "application/octet-stream", description = "A `SignedProposal`"),
     responses((status = 200, description = "The proposal is passed to the log", body = ProposalResponse)),
 )]
-pub(super) async fn post_proposal(State(api): State<Arc<Api>>, body: Body) -> HttpResult<Response> {
-    let (bytes, permit) = api
-        .request_budget
-        .read_body(body, SignedProposal::MAX_SIZE, api.client_timeout)
-        .await?;
+pub(super) async fn post_proposal(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    body: Body,
+) -> HttpResult<Response> {
+    let (bytes, reservation) = connection.read_body(body, SignedProposal::MAX_SIZE).await?;
     let committee = api.committee.clone();
     // Only what the exchange signed reaches the replica's thread, where hashing it would delay votes.
-    let (proposal, permit) = run_sized_work(bytes.len(), move || {
+    let (proposal, reservation) = run_sized_work(bytes.len(), move || {
         let proposal: SignedProposal = decode_versioned(&bytes).map_err(HttpError::malformed)?;
         let message = "the proposal is not signed by this committee's exchange_key";
         proposal
             .verify(&committee)
             .ok_or_else(|| HttpError::new(ErrorCode::BadSignature, message))?;
-        HttpResult::Ok((proposal, permit))
+        HttpResult::Ok((proposal, reservation))
     })
     .await?;
     let call = api.inbox.call(Priority::Low, move |current| {
-        let _permit = permit;
+        let _reservation = reservation;
         current.replica.propose(proposal)
     });
-    api.create_json_response(&ProposalResponse {
-        digest: call.await??,
-    })
+    let digest = call.await??;
+    Ok(Json(ProposalResponse { digest }).into_response())
 }

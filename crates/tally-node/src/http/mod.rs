@@ -1,15 +1,24 @@
 //! What the public API and the admin API share: the server, memory budgets and error responses.
 
-mod budget;
+mod body;
+mod connection;
+mod metrics;
 mod server;
+mod socket;
+mod table;
+mod tls;
 
 use axum::Json;
 use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use tally_protocol::api::{ApiError, ErrorCode};
 
-pub(crate) use self::budget::{Budget, REQUEST_OVERHEAD};
-pub(crate) use self::server::{Server, load_tls_acceptor};
+use self::body::REQUEST_OVERHEAD;
+pub(crate) use self::body::attach_guard;
+pub(crate) use self::connection::{Connection, Reservation};
+pub(crate) use self::metrics::HttpMetrics;
+pub(crate) use self::server::Server;
+pub(crate) use self::tls::load_tls_acceptor;
 
 /// An [`ApiError`] as a response.
 pub(crate) struct HttpError(pub ApiError);

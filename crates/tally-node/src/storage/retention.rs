@@ -78,7 +78,9 @@ impl Storage {
 
     /// Deletes the batches and blocks of the exported rounds that ended more than `period` before
     /// `now`. The archive plan stays, so the manifest, result and claims are still served.
-    pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<()> {
+    /// It returns whether anything was deleted.
+    pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
+        let mut has_deleted = false;
         for stored in self.list_ended_rounds()? {
             if !stored.is_exported || stored.batch_bytes == 0 || now < stored.end_time + period {
                 continue;
@@ -91,8 +93,9 @@ impl Storage {
                 allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
             }
             tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids");
+            has_deleted = true;
         }
-        Ok(())
+        Ok(has_deleted)
     }
 }
 

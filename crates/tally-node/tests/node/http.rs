@@ -10,16 +10,16 @@ use tally_protocol::{
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::committee::{TIMEOUT, TestCommittee, create_http_client, create_key, wait_until};
+use crate::committee::{TIMEOUT, TestCommittee, create_http_client, create_key};
 
-fn start_first_node(configure: impl FnOnce(&mut tally_node::ApiConfig)) -> TestCommittee {
+pub fn start_first_node(configure: impl FnOnce(&mut tally_node::ApiConfig)) -> TestCommittee {
     let mut nodes = TestCommittee::new();
     configure(&mut nodes.configs[0].api);
     nodes.start_node(0);
     nodes
 }
 
-async fn get_error_code(request: RequestBuilder) -> ErrorCode {
+pub async fn get_error_code(request: RequestBuilder) -> ErrorCode {
     let response = request.send().await.unwrap();
     let status = response.status();
     let error: ApiError = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
@@ -30,7 +30,7 @@ async fn get_error_code(request: RequestBuilder) -> ErrorCode {
     error.code
 }
 
-async fn send_raw(nodes: &TestCommittee, bytes: &[u8]) -> TcpStream {
+pub async fn send_raw(nodes: &TestCommittee, bytes: &[u8]) -> TcpStream {
     let mut stream = TcpStream::connect(nodes.configs[0].api_listen)
         .await
         .unwrap();
@@ -39,7 +39,7 @@ async fn send_raw(nodes: &TestCommittee, bytes: &[u8]) -> TcpStream {
 }
 
 /// Returns what the node sends before it closes or resets the connection.
-async fn read_until_closed(mut stream: TcpStream) -> String {
+pub async fn read_until_closed(mut stream: TcpStream) -> String {
     let mut bytes = Vec::new();
     let _ = tokio::time::timeout(TIMEOUT, stream.read_to_end(&mut bytes))
         .await
@@ -47,7 +47,7 @@ async fn read_until_closed(mut stream: TcpStream) -> String {
     String::from_utf8_lossy(&bytes).into_owned()
 }
 
-fn create_post_header(length: usize) -> Vec<u8> {
+pub fn create_post_header(length: usize) -> Vec<u8> {
     format!("POST /v1/submissions HTTP/1.1\r\nhost: node\r\ncontent-length: {length}\r\n\r\n")
         .into()
 }
@@ -142,6 +142,8 @@ async fn invalid_requests_get_their_error_codes() {
         (get("/metrics"), ErrorCode::NotFound),
         (get("/v1/rounds/-1"), ErrorCode::Malformed),
         (get("/v1/rounds/%ff/result"), ErrorCode::Malformed),
+        (get("/v1/rounds/1/carriers/00"), ErrorCode::Malformed),
+        (get("/v1/rounds/1/result/lanes/0"), ErrorCode::NotAvailable),
         (get("/v1/rounds/0/archive"), ErrorCode::NotAvailable),
         (get("/v1/rounds/1/archive"), ErrorCode::NotAvailable),
         (
@@ -207,88 +209,8 @@ async fn silent_stalled_and_garbled_connections_are_closed() {
         assert!(!response.contains("200 OK"), "{response}");
     }
 
-    let mut stream = send_raw(&nodes, &create_post_header(1 << 20)).await;
-    let (mut reader, mut writer) = stream.split();
-    let send_slowly = async {
-        while writer.write_all(b"x").await.is_ok() {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-        }
-    };
-    let mut response = [0; 12];
-    let exchange = async { tokio::join!(send_slowly, reader.read_exact(&mut response)) };
-    tokio::time::timeout(TIMEOUT, exchange)
-        .await
-        .unwrap()
-        .1
-        .unwrap();
-    assert_eq!(&response, b"HTTP/1.1 503");
-}
-
-#[tokio::test]
-async fn full_budget_answers_overloaded_until_it_is_released() {
-    let nodes = start_first_node(|api| api.max_buffered_bytes = 8 << 20);
-    let http = create_http_client().build().unwrap();
-    let post = || {
-        get_error_code(
-            http.post(nodes.get_api_url(0, "/v1/submissions"))
-                .body(vec![0; 30_000]),
-        )
-    };
-    // Announcing a length holds nothing.
-    let mut streams = Vec::new();
-    for _ in 0..3 {
-        streams.push(send_raw(&nodes, &create_post_header(Submission::MAX_SIZE)).await);
-    }
-    assert_eq!(post().await, ErrorCode::Malformed);
-    // No body is complete, and only two fit.
-    let responses = streams.iter_mut().map(|stream| {
-        Box::pin(async {
-            let mut response = [0; 1000];
-            let _ = stream.write_all(&vec![0; 3 << 20]).await;
-            let length = stream.read(&mut response).await.unwrap();
-            String::from_utf8_lossy(&response[..length]).into_owned()
-        })
-    });
-    let response = futures_util::future::select_all(responses).await.0;
-    assert!(
-        response.contains("503") && response.contains("limit of buffered bytes"),
-        "{response}"
-    );
-    assert_eq!(
-        http.get(nodes.get_api_url(0, "/v1/status"))
-            .send()
-            .await
-            .unwrap()
-            .status(),
-        200
-    );
-    drop(streams);
-    let post_large = || {
-        http.post(nodes.get_api_url(0, "/v1/submissions"))
-            .body(vec![0; Submission::MAX_SIZE])
-    };
-    wait_until(async || {
-        post_large()
-            .send()
-            .await
-            .is_ok_and(|response| response.status() == 400)
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn connections_beyond_the_limit_are_closed() {
-    let nodes = start_first_node(|api| api.max_connections = 2);
-    let request = b"GET /v1/status HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\r\n";
-    let held = [send_raw(&nodes, b"").await, send_raw(&nodes, b"").await];
-    assert_eq!(read_until_closed(send_raw(&nodes, request).await).await, "");
-    drop(held);
-    wait_until(async || {
-        read_until_closed(send_raw(&nodes, request).await)
-            .await
-            .contains("200 OK")
-    })
-    .await;
+    let stalled = send_raw(&nodes, &create_post_header(1 << 20)).await;
+    assert!(read_until_closed(stalled).await.starts_with("HTTP/1.1 503"));
 }
 
 #[tokio::test]

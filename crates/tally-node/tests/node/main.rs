@@ -4,5 +4,7 @@
 
 mod committee;
 mod config;
+mod documents;
 mod http;
+mod limits;
 mod rounds;

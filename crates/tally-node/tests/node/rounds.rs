@@ -20,9 +20,9 @@ use crate::committee::{
     EXCHANGE, TIMEOUT, TestCommittee, create_http_client, create_key, wait_until,
 };
 
-const CARRIERS: std::ops::Range<u8> = 100..106;
+pub const CARRIERS: std::ops::Range<u8> = 100..106;
 
-async fn start_committee() -> (TestCommittee, Client) {
+pub async fn start_committee() -> (TestCommittee, Client) {
     let mut nodes = TestCommittee::new();
     (0..4).for_each(|index| nodes.start_node(index));
     for index in 0..4 {
@@ -48,7 +48,7 @@ async fn propose_motion(client: &Client, motion: Motion) {
 }
 
 /// Opens round 1, and has each carrier bid on its one lane.
-async fn open_round_with_bids(
+pub async fn open_round_with_bids(
     client: &Client,
     close_after: Duration,
     claim_period_ms: u64,
@@ -108,7 +108,7 @@ async fn open_round_with_bids(
 }
 
 /// Returns the archive of round 1, or `None` if the node refuses or aborts it.
-async fn download_archive(nodes: &TestCommittee, index: usize) -> Option<Vec<u8>> {
+pub async fn download_archive(nodes: &TestCommittee, index: usize) -> Option<Vec<u8>> {
     let request = create_http_client()
         .build()
         .unwrap()

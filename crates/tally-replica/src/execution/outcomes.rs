@@ -3,7 +3,7 @@
 //! The indices are B-trees. A hash table of all bids would stop every node for 100 ms when it grows,
 //! and all of them at the same block.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, Outcome, Reason,
@@ -19,11 +19,26 @@ pub(crate) struct Accepted {
     /// The index in [`Outcomes::list`] of the item of each carrier on each lane.
     indices: BTreeMap<(CarrierIndex, LaneIndex), u32>,
     pub batches: Vec<AcceptedItems>,
+    /// For each of `batches`, the length of [`Outcomes::list`] after it.
+    batch_ends: Vec<u32>,
 }
 
 impl Accepted {
     pub fn count(&self) -> usize {
         self.indices.len()
+    }
+
+    /// Returns the batches with an accepted item of `carrier`, in log order.
+    pub fn list_batches(&self, carrier: CarrierIndex) -> impl Iterator<Item = &AcceptedItems> {
+        let own = self
+            .indices
+            .range((carrier, LaneIndex(0))..=(carrier, LaneIndex(u32::MAX)));
+        let find_batch =
+            |(_, index): (_, &u32)| self.batch_ends.partition_point(|end| end <= index);
+        let positions = BTreeSet::from_iter(own.map(find_batch));
+        positions
+            .into_iter()
+            .map(|position| &self.batches[position])
     }
 }
 
@@ -148,6 +163,7 @@ impl Outcomes {
                 &mut self.claims
             };
             accepted.batches.push((*batch.id, accepted_flags));
+            accepted.batch_ends.push(self.list.len() as u32);
         }
     }
 }

@@ -1,0 +1,162 @@
+//! Finds a round's certified values: in the replica while it runs, and on disk once it has ended.
+
+use std::sync::Arc;
+
+use tally_protocol::api::ErrorCode;
+use tally_protocol::merkle::MerkleTree;
+use tally_protocol::{
+    Certificate, Checkpoint, Conclusion, PublishedResult, RoundId, VerifiedRound, build_curve_tree,
+};
+use tally_replica::{ArchivePlan, Replica};
+
+use super::Api;
+use super::archive::Archive;
+use super::cache::Cache;
+use super::documents::Document;
+use super::representation::Representations;
+use crate::http::{HttpError, HttpResult};
+use crate::inbox::Priority;
+use crate::network::run_blocking;
+
+/// A certified value, and the tree that proves its parts.
+pub(super) type WithTree<T> = (Arc<T>, MerkleTree);
+
+pub(super) struct Caches {
+    rounds: Cache<RoundId, WithTree<VerifiedRound>>,
+    results: Cache<RoundId, WithTree<PublishedResult>>,
+    pub documents: Cache<(RoundId, Document), Representations>,
+    pub archives: Cache<RoundId, Archive>,
+}
+
+impl Default for Caches {
+    fn default() -> Self {
+        Self {
+            rounds: Cache::new(2),
+            results: Cache::new(2),
+            documents: Cache::new(8),
+            archives: Cache::new(1),
+        }
+    }
+}
+
+pub(super) fn create_unavailable_error(name: &str, round: RoundId) -> HttpError {
+    HttpError::new(
+        ErrorCode::NotAvailable,
+        format!("this node does not have the {name} of round {round}"),
+    )
+}
+
+/// Returns whether `plan` is the final one. A node that skipped to `checkpoint` has an earlier one.
+fn is_final_plan(plan: &ArchivePlan, checkpoint: &Certificate<Checkpoint>) -> bool {
+    match (&plan.result, checkpoint.statement.conclusion) {
+        (Some(result), conclusion) => {
+            conclusion == Conclusion::completed(result.certificate.statement, &plan.claims)
+        }
+        (None, conclusion) => matches!(conclusion, Conclusion::Cancelled(_)),
+    }
+}
+
+impl Api {
+    pub(super) fn has_ended(&self, round: RoundId) -> bool {
+        round < self.storage.get_current_round()
+    }
+
+    /// Ended rounds have their own caches, so that requests for them cannot evict the current one.
+    pub(super) fn get_caches(&self, round: RoundId) -> &Caches {
+        &self.caches[usize::from(self.has_ended(round))]
+    }
+
+    /// Runs `read` off the network threads, after the disk reads that were requested before it.
+    pub(super) async fn read_disk<T: Send + 'static>(
+        &self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        // The permit moves with the work, which goes on if the client disconnects.
+        let permit = self.disk_readers.clone().acquire_owned().await;
+        run_blocking(move || (read(), permit).0).await
+    }
+
+    async fn read_plan(&self, round: RoundId) -> HttpResult<Option<ArchivePlan>> {
+        let storage = self.storage.clone();
+        Ok(self
+            .read_disk(move || storage.read_archive_plan(round))
+            .await?)
+    }
+
+    /// Returns the whole plan and the checkpoint of a round that has ended.
+    pub(super) async fn read_final_plan(
+        &self,
+        round: RoundId,
+    ) -> HttpResult<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
+        let Some(checkpoint) = self.storage.get_checkpoint(round) else {
+            return Ok(None);
+        };
+        let plan = self.read_plan(round).await?;
+        Ok(plan
+            .filter(|plan| is_final_plan(plan, &checkpoint))
+            .zip(Some(checkpoint)))
+    }
+
+    async fn ask_replica<T: Send + 'static>(
+        &self,
+        round: RoundId,
+        get_value: fn(&Replica) -> Option<T>,
+    ) -> HttpResult<Option<T>> {
+        let call = self.inbox.call(Priority::High, move |current| {
+            get_value(&current.replica).filter(|_| current.replica.round() == round)
+        });
+        Ok(call.await?)
+    }
+
+    pub(super) async fn get_round(
+        self: &Arc<Self>,
+        id: RoundId,
+    ) -> HttpResult<Arc<WithTree<VerifiedRound>>> {
+        let api = self.clone();
+        let load = async move {
+            let round = if api.has_ended(id) {
+                let certified = api.read_plan(id).await?.and_then(|plan| plan.round);
+                run_blocking(move || {
+                    VerifiedRound::new(&api.committee, certified?)
+                        .ok()
+                        .map(Arc::new)
+                })
+                .await
+            } else {
+                api.ask_replica(id, Replica::get_round).await?
+            };
+            let round = round.ok_or_else(|| create_unavailable_error("manifest and keys", id))?;
+            Ok(run_blocking(move || (round.clone(), round.manifest().carriers.build_tree())).await)
+        };
+        self.get_caches(id).rounds.get_or_load(id, load).await
+    }
+
+    pub(super) async fn get_result(
+        self: &Arc<Self>,
+        id: RoundId,
+    ) -> HttpResult<Arc<WithTree<PublishedResult>>> {
+        let api = self.clone();
+        let load = async move {
+            let result = if api.has_ended(id) {
+                api.check_not_cancelled(id)?;
+                api.read_plan(id).await?.and_then(|plan| plan.result)
+            } else {
+                api.ask_replica(id, Replica::get_result).await?
+            };
+            let result = result.ok_or_else(|| create_unavailable_error("result", id))?;
+            Ok(run_blocking(move || (result.clone(), build_curve_tree(&result.lanes))).await)
+        };
+        self.get_caches(id).results.get_or_load(id, load).await
+    }
+
+    pub(super) fn check_not_cancelled(&self, round: RoundId) -> HttpResult<()> {
+        let checkpoint = self.storage.get_checkpoint(round);
+        match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
+            Some(Conclusion::Cancelled(_)) => Err(HttpError::new(
+                ErrorCode::RoundEnded,
+                format!("round {round} was cancelled"),
+            )),
+            _ => Ok(()),
+        }
+    }
+}
