@@ -5,7 +5,7 @@ use divan::Bencher;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
 use tally_kernel::{
-    Backend, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, PublicScalar, Terms,
+    Backend, BaseTable, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, PublicScalar, Terms,
 };
 
 const POINT_COUNT: usize = 2048;
@@ -111,4 +111,14 @@ fn combine_columns(bencher: Bencher, backend: Backend) {
     bencher
         .counter(points.len())
         .bench(|| backend.combine_columns(&columns));
+}
+
+/// 128 bases and 64 secrets, as in a chunk of decryption shares. It includes building the table.
+#[divan::bench(args = Backend::list_supported(), max_time = 1)]
+fn multiply_secrets(bencher: Bencher, backend: Backend) {
+    let bases = generate_points(backend, 128);
+    let secrets: Vec<_> = generate_scalars(64).into_iter().map(Scalar::from).collect();
+    bencher
+        .counter(bases.len() * secrets.len())
+        .bench(|| BaseTable::new(&bases).encode_doubled_products(&secrets));
 }

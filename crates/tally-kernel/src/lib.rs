@@ -1,6 +1,7 @@
 //! Batched ristretto255 arithmetic, with one point in each 64-bit lane of a vector.
 //!
-//! The operations are for **public** data: branches and memory addresses depend on their inputs.
+//! Only [`BaseTable`] is constant-time. Every other operation is for **public** data: its branches
+//! and memory addresses depend on its inputs.
 //!
 //! A [`Backend`] value chooses the instruction set: AVX-512 IFMA with eight lanes, AVX2 with four,
 //! or ordinary integers with one. Only the vector type and the field's multiplication differ between
@@ -35,6 +36,7 @@ mod points;
 mod power;
 mod rows;
 mod scalar;
+mod secret;
 #[cfg(test)]
 mod tests;
 
@@ -47,6 +49,7 @@ pub use backend::{Backend, BackendError, InvalidPoint, Terms};
 pub use hints::{HINT_GROUP_SIZE, Hint, MISSING_HINT};
 pub use points::{PointBatch, Points};
 pub use scalar::{ProductSum, PublicScalar};
+pub use secret::{BaseTable, SecretAddend};
 
 /// The canonical encoding of a ristretto255 point.
 pub type PointBytes = [u8; 32];

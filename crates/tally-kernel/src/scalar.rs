@@ -60,6 +60,21 @@ impl PublicScalar {
         })
     }
 
+    /// Replaces each nonzero one of `scalars` by its inverse, with one inversion for all.
+    pub fn invert_each(scalars: &mut [Self]) {
+        let mut product = Self::ONE;
+        let mut factors = Vec::with_capacity(scalars.len());
+        for scalar in scalars.iter_mut().filter(|scalar| **scalar != Self::ZERO) {
+            let prefix = product;
+            product = product * *scalar;
+            factors.push((prefix, scalar));
+        }
+        let mut inverse = Self::from(Scalar::from(product).invert());
+        for (prefix, scalar) in factors.into_iter().rev() {
+            (*scalar, inverse) = (inverse * prefix, inverse * *scalar);
+        }
+    }
+
     /// Returns the number of significant bits.
     pub fn get_bit_length(self) -> u32 {
         let top_index = self.0.iter().rposition(|&word| word != 0);
@@ -127,7 +142,7 @@ fn split_words(value: u128) -> [u64; 2] {
 
 /// Returns `left + right`, discarding the carry out of the top word.
 #[inline]
-fn add_words<const N: usize>(mut left: [u64; N], right: [u64; N]) -> [u64; N] {
+pub(crate) fn add_words<const N: usize>(mut left: [u64; N], right: [u64; N]) -> [u64; N] {
     let mut carry = false;
     for (word, addend) in left.iter_mut().zip(right) {
         (*word, carry) = word.carrying_add(addend, carry);

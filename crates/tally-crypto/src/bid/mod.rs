@@ -32,7 +32,9 @@ pub use key::{EncryptionKey, KeyError};
 pub use layout::{BidLayout, LayoutError};
 pub use randomness::recover_bid_secret;
 pub use total::LaneTotal;
-pub use verify::{BidError, BidInput, VerifiedBids, verify_bids};
+pub use verify::{
+    BidError, BidInput, VerifiedBids, WeightSize, verify_bids, verify_bids_with_weights,
+};
 
 /// The size in bytes of an encoded point or scalar.
 const FIELD_SIZE: usize = 32;

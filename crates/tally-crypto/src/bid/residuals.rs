@@ -25,13 +25,38 @@ impl Residuals<'_> {
         }
     }
 
+    /// Like [`Self::sum_all`], but faster if the first part of every residual has short scalars.
+    pub(super) fn sum_parts_separately(&self) -> PointBatch {
+        let range = 0..self.points.len();
+        let shared_sums = (self.sum_shared_scalars)(range.clone());
+        let (first_parts, mut others): (Vec<_>, Vec<_>) =
+            self.list_terms(range).map(<(_, _)>::from).unzip();
+        others.push(Terms::new(self.shared_points.as_slice(), &shared_sums));
+        let backend = self.shared_points.get_backend();
+        let mut sum = backend.sum_products(&[first_parts]);
+        sum.add_each(&backend.sum_products(&[others]));
+        sum
+    }
+
+    /// Lists both parts of each residual in `range`.
+    fn list_terms(&self, range: Range<usize>) -> impl Iterator<Item = [Terms<'_>; 2]> {
+        range.map(|index| {
+            let [first, second] = &self.points[index];
+            let width = first.len() + second.len();
+            let scalars = self.scalars[index * width..][..width].split_at(first.len());
+            [
+                Terms::new(first.as_slice(), scalars.0),
+                Terms::new(second.as_slice(), scalars.1),
+            ]
+        })
+    }
+
     /// Returns the ascending indices of the residuals that are not the identity, given their `total`.
     pub(super) fn find_invalid(&self, total: PointBatch) -> Vec<usize> {
         bisect_ranges(self.points.len(), total, |ranges| self.sum_ranges(ranges))
     }
 
     fn sum_ranges(&self, ranges: &[Range<usize>]) -> PointBatch {
-        let width = self.scalars.len() / self.points.len();
         let shared_sums: Vec<_> = ranges
             .iter()
             .cloned()
@@ -40,14 +65,7 @@ impl Residuals<'_> {
         let sums: Vec<_> = (ranges.iter().zip(&shared_sums))
             .map(|(range, shared_sums)| {
                 let mut terms = vec![Terms::new(self.shared_points.as_slice(), shared_sums)];
-                let mut start = range.start * width;
-                for points in self.points[range.clone()].as_flattened() {
-                    terms.push(Terms::new(
-                        points.as_slice(),
-                        &self.scalars[start..start + points.len()],
-                    ));
-                    start += points.len();
-                }
+                terms.extend(self.list_terms(range.clone()).flatten());
                 terms
             })
             .collect();

@@ -83,10 +83,31 @@ impl VerifiedBids {
     }
 }
 
+/// The size of the weights of the element equation, which bounds the probability that a batch of
+/// `n` bids accepts an invalid one. No computation by the submitter raises that probability.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WeightSize {
+    /// `n / 2^128`, for a verifier that nobody checks, such as an auditor.
+    Full,
+    /// `n / 2^62`, and faster. For a node, whose verdict counts only with a quorum's
+    /// (journal/short-weights.md).
+    Short,
+}
+
 /// Verifies `inputs` as one batch. The submitters must be unable to predict `rng`.
 pub fn verify_bids(
     key: &EncryptionKey,
     inputs: &[BidInput<'_>],
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> VerifiedBids {
+    verify_bids_with_weights(key, inputs, WeightSize::Full, rng)
+}
+
+/// Like [`verify_bids`], which uses [`WeightSize::Full`].
+pub fn verify_bids_with_weights(
+    key: &EncryptionKey,
+    inputs: &[BidInput<'_>],
+    weight_size: WeightSize,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> VerifiedBids {
     let layout = key.layout();
@@ -146,10 +167,13 @@ pub fn verify_bids(
     let verifier = Verifier {
         key,
         points: &points,
+        weight_size,
     };
     for mut bids in batches {
         verifier.check_commitment_equations(&mut bids);
-        verifier.check_element_equations(&mut bids);
+        if !bids.is_empty() {
+            verifier.check_element_equations(&mut bids);
+        }
         for bid in bids {
             ciphertexts[bid.input_index] = Ok(bid.start..bid.start + layout.element_count() + 1);
         }
@@ -178,6 +202,7 @@ struct Verifier<'a> {
     key: &'a EncryptionKey,
     /// The points of all bids.
     points: &'a PointBatch,
+    weight_size: WeightSize,
 }
 
 impl Verifier<'_> {
@@ -212,6 +237,9 @@ impl Verifier<'_> {
 
     /// Removes the bids whose element equation does not hold.
     fn check_element_equations(&self, bids: &mut Vec<ParsedBid>) {
+        if self.weight_size == WeightSize::Short {
+            shorten_element_weights(bids);
+        }
         let [elements, _, commitments] = self.list_offsets();
         let mut scalars = Vec::with_capacity(bids.len() * (elements.len() + commitments.len()));
         let mut equations = Vec::with_capacity(bids.len());
@@ -242,7 +270,10 @@ impl Verifier<'_> {
             points: self.slice_points(bids, [elements, commitments]),
             scalars,
         };
-        let total = residuals.sum_all();
+        let total = match self.weight_size {
+            WeightSize::Full => residuals.sum_all(),
+            WeightSize::Short => residuals.sum_parts_separately(),
+        };
         if bids.len() > 1 && !total.get_identity_flags()[0] {
             // The search visits a bid several times, so first reduce its elements to one point.
             let folded = self.fold_elements(bids, &residuals.points);
@@ -300,6 +331,23 @@ fn sample_weight(rng: &mut (impl CryptoRng + ?Sized)) -> PublicScalar {
     let mut bytes = [0; 16];
     rng.fill_bytes(&mut bytes);
     u128::from_le_bytes(bytes).into()
+}
+
+/// Sets each element equation's weight to `w / x^d`, with `w` uniform in `1..=2^62`. The coefficient
+/// of `C_j` is then `w·ρ_j`, which is below 2^190.
+fn shorten_element_weights(bids: &mut [ParsedBid]) {
+    let mut inverses: Vec<_> = bids
+        .iter()
+        .map(|bid| bid.responses.get_top_power())
+        .collect();
+    PublicScalar::invert_each(&mut inverses);
+    for (bid, inverse) in bids.iter_mut().zip(inverses) {
+        // With `x = 0`, the coefficient of `C_j` is zero under the full weight.
+        if inverse != PublicScalar::ZERO {
+            let random_word = u64::from_le_bytes(bid.weights[2].to_bytes().as_chunks().0[0]);
+            bid.weights[2] = inverse * u128::from((random_word >> 2) + 1).into();
+        }
+    }
 }
 
 /// Removes the bids at `indices`, which are in ascending order.

@@ -178,9 +178,10 @@ implement_operators!(Vector256:
 );
 
 impl NarrowMultiplier for Vector256 {
+    /// Without the fence, the compiler emulates 64-bit multiplications by a doubled product.
     #[inline(always)]
     fn multiply_narrow(self, other: Self) -> Self {
-        Self(intrinsic!(_mm256_mul_epu32(self.0, other.0)))
+        Self(intrinsic!(_mm256_mul_epu32(self.0, other.0))).fence()
     }
 
     /// Without the fence, the compiler computes all products before any sum, and spills them.

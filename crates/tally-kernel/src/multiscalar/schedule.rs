@@ -10,7 +10,7 @@ use crate::cpu::{Cpu, Indices, MAX_LANE_COUNT, Mask};
 /// The most terms in one schedule, so that indices and counts fit in 16 bits.
 pub(super) const MAX_TERM_COUNT: usize = 1 << 14;
 /// The widest window, in bits.
-pub(super) const MAX_WIDTH: usize = 11;
+pub(super) const MAX_WIDTH: usize = 12;
 /// The number of steps past the last one for which [`Schedule::get_indices`] may be called.
 pub(super) const LOOKAHEAD: usize = 4;
 

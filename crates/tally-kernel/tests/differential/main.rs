@@ -62,7 +62,7 @@ fn multiscalar_multiplication_is_correct_at_every_window_width(backend: Backend)
     let mut rng = ChaCha20Rng::seed_from_u64(1);
     let points = list_multiples(backend, 12_000);
     for count in [0, 1, 9, 30, 90, 250, 700, 2_000, 12_000] {
-        for bit_length in [1, 14, 15, 86, 126, 127, 128, 150, 254] {
+        for bit_length in [1, 14, 15, 86, 126, 127, 128, 150, 190, 254] {
             let mut generate_scalar = |index: usize| {
                 let mut bytes = match index % 16 {
                     0 => [0xff; 32],

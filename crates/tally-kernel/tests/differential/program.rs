@@ -6,7 +6,8 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use tally_kernel::{
-    Backend, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, ProductSum, PublicScalar, Terms,
+    Backend, BaseTable, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, PointBytes, ProductSum,
+    PublicScalar, SecretAddend, Terms,
 };
 
 const MAX_POINT_COUNT: usize = 70;
@@ -75,12 +76,13 @@ pub fn run_program(backend: Backend, program: &[u8]) {
         expected,
     };
     while !input.0.is_empty() {
-        match input.read_below(7) {
+        match input.read_below(8) {
             0 | 1 => state.decompress(input),
             2 => state.add_points(input),
             3 => state.sum_products(input),
             4 => state.combine_columns(input),
             5 => state.compare_fingerprints(input),
+            6 => state.multiply_secrets(input),
             _ => compare_scalars(input),
         }
         state.compare_points();
@@ -216,6 +218,39 @@ impl State {
         self.expected.extend(expected);
     }
 
+    fn multiply_secrets(&self, input: &mut Input<'_>) {
+        let base_count = input.read_below(11);
+        let indices = input.read_indices(base_count, self.expected.len());
+        let table = BaseTable::new(&self.actual.select(indices.iter().copied()));
+        let bases = indices.iter().map(|&index| self.expected[index]);
+        let encode_double = |point: RistrettoPoint| (point + point).compress().0;
+        let byte_count = input.read_below(64).min(32);
+        let secrets: Vec<_> = (0..input.read_below(3))
+            .map(|_| input.read_scalar(byte_count))
+            .collect();
+        let expected: Vec<_> = (bases.clone())
+            .flat_map(|base| {
+                secrets
+                    .iter()
+                    .map(move |secret| encode_double(secret * base))
+            })
+            .collect();
+        assert_eq!(table.encode_doubled_products(&secrets), expected);
+
+        let secret = input.read_scalar(byte_count);
+        let addend = SecretAddend {
+            candidates: self.actual.as_slice(),
+            candidate_index: input.read_below(self.expected.len()) as u16,
+            base_index: input.read_below(base_count + 2) as u16,
+        };
+        let mut sums: Vec<_> = bases.map(|base| secret * base).collect();
+        if let Some(sum) = sums.get_mut(usize::from(addend.base_index)) {
+            *sum += self.expected[usize::from(addend.candidate_index)];
+        }
+        let expected: Vec<_> = sums.into_iter().map(encode_double).collect();
+        assert_eq!(table.encode_doubled_sums(&secret, &addend), expected);
+    }
+
     fn compare_fingerprints(&mut self, input: &mut Input<'_>) {
         let index = input.read_below(self.expected.len());
         let sums: Vec<_> = self
@@ -243,6 +278,12 @@ fn compare_scalars(input: &mut Input<'_>) {
     assert_same(a - b, left - right);
     assert_same(a * b, left * right);
     assert_same(-a, -left);
+    let mut inverses = [a, PublicScalar::ZERO, b];
+    PublicScalar::invert_each(&mut inverses);
+    assert_eq!(
+        inverses.map(Scalar::from),
+        [left.invert(), Scalar::ZERO, right.invert()]
+    );
 
     let factors = [u128::from_le_bytes(input.read_bytes()), u128::MAX, 0];
     let mut sum = ProductSum::default();

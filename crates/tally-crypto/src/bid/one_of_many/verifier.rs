@@ -115,6 +115,11 @@ impl Responses {
         }
     }
 
+    /// Returns `x^d`, the coefficient of `C` in the element equation.
+    pub(in crate::bid) fn get_top_power(&self) -> PublicScalar {
+        (1..self.shape.digit_count()).fold(self.challenge, |power, _| power * self.challenge)
+    }
+
     /// Returns `weight·x^i` for every `i` below the digit count `d`, and `weight·x^d`.
     fn list_challenge_powers(&self, mut weight: PublicScalar) -> (Vec<PublicScalar>, PublicScalar) {
         let mut powers = Vec::with_capacity(self.shape.digit_count());

@@ -69,7 +69,7 @@ impl TestRound {
     }
 
     /// Verifies `inputs`, and checks that every backend gives the same verdicts and points, without
-    /// hints, with right ones, with those of another bid, and with too few.
+    /// hints, with right ones, with those of another bid, and with too few. Those use short weights.
     fn verify_inputs(&mut self, inputs: &[BidInput<'_>]) -> VerifiedBids {
         let verified = verify_bids(&self.key, inputs, &mut self.rng);
         let get_hints = |index| verified.get_hints(index % inputs.len()).unwrap_or_default();
@@ -80,7 +80,8 @@ impl TestRound {
                     [get_hints(index), get_hints(index + 1), &[], &[1; 32]][(index + offset) % 4];
             }
             let key = self.key.clone().with_backend(backend);
-            let other = verify_bids(&key, &inputs, &mut self.rng.clone());
+            let other =
+                verify_bids_with_weights(&key, &inputs, WeightSize::Short, &mut self.rng.clone());
             for index in 0..inputs.len() {
                 assert_eq!(other.get_ciphertext(index), verified.get_ciphertext(index));
                 assert_eq!(other.get_hints(index), verified.get_hints(index));
