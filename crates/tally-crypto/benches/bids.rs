@@ -1,7 +1,8 @@
 //! Proving, verifying and decoding bids of 256 steps on one core, with `elastic-elgamal` at 256
 //! options for comparison. Run with `cargo bench -p tally-crypto --bench bids`. The environment
 //! variable `TALLY_BENCH_BACKEND` selects the backend: `auto` (the default), `ifma`, `avx2` or
-//! `portable`. Valid bids have decompression hints unless `TALLY_BENCH_NO_HINTS` is set.
+//! `portable`. Verification is that of a node, with decompression hints and short weights, unless
+//! `TALLY_BENCH_NO_HINTS` or `TALLY_BENCH_FULL_WEIGHTS` is set.
 
 mod backend;
 
@@ -131,6 +132,10 @@ mod verify {
                 is_suspect: is_invalid && fault == Fault::Suspected,
             });
         }
+        let weight_size = match std::env::var_os("TALLY_BENCH_FULL_WEIGHTS") {
+            Some(_) => bid::WeightSize::Full,
+            None => bid::WeightSize::Short,
+        };
         let screened = bid::verify_bids(key, &inputs, &mut rng);
         if std::env::var_os("TALLY_BENCH_NO_HINTS").is_none() {
             for (index, input) in inputs.iter_mut().enumerate() {
@@ -138,7 +143,7 @@ mod verify {
             }
         }
         bencher.counter(ItemsCount::new(size)).bench_local(|| {
-            let verified = bid::verify_bids(key, &inputs, &mut rng);
+            let verified = bid::verify_bids_with_weights(key, &inputs, weight_size, &mut rng);
             assert!(
                 (0..size).all(|index| verified.get_verdict(index).is_err() == is_invalid[index])
             );

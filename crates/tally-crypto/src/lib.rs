@@ -3,9 +3,9 @@
 //! [`bid`] encrypts, proves, verifies, adds and decodes bids. [`threshold`] generates the round's
 //! keys among the nodes and decrypts lane totals with them.
 //!
-//! Secrets are handled only by the constant-time routines of curve25519-dalek. Bulk arithmetic on
-//! public points runs on a [`Backend`], by default the fastest of the processor. The backend
-//! changes no output and no verdict.
+//! Secrets are handled only by the constant-time routines of curve25519-dalek and of the kernel's
+//! `BaseTable`. Bulk arithmetic runs on a [`Backend`], by default the fastest of the processor. The
+//! backend changes no output and no verdict.
 
 pub mod bid;
 mod encoding;

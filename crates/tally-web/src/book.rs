@@ -20,10 +20,6 @@ use crate::round::Round;
 /// Small enough to spread 20 bids over several workers, and to report progress often.
 const ITEMS_PER_JOB: usize = 8;
 
-/// From this many bids on, each of 8 workers encrypts enough to repay its own fixed-base tables
-/// (journal/browser-page.md).
-const TABLE_THRESHOLD: usize = 160;
-
 define_views! {
     /// Why an item is refused.
     pub struct RefusalView {
@@ -209,11 +205,9 @@ impl Book {
         offers: Vec<Ts<OfferView>>,
     ) -> Result<Vec<JsValue>, JsError> {
         let steps = self.book.list_missing_bids(&convert_offers(offers)?)?;
-        let should_build_tables = steps.len() >= TABLE_THRESHOLD;
         Ok(split_jobs(&steps, |steps| Job::EncryptBids {
             seed: *identity.0.as_seed(),
             steps,
-            should_build_tables,
         }))
     }
 

@@ -81,7 +81,6 @@ pub(crate) enum Job {
     EncryptBids {
         seed: [u8; 32],
         steps: Vec<(LaneIndex, Option<u16>)>,
-        should_build_tables: bool,
     },
     ProveClaims(PublicKey, Vec<EncodedBid>),
     Export(ExportKind, SheetFormat),
@@ -110,14 +109,7 @@ impl Round {
     pub fn run_job(&self, job: &[u8]) -> Result<Vec<u8>, JsError> {
         let (round, mut rng) = (&self.verified, create_rng());
         let output = match decode(job)? {
-            Job::EncryptBids {
-                seed,
-                steps,
-                should_build_tables,
-            } => {
-                if should_build_tables {
-                    round.encryption_key().build_tables();
-                }
+            Job::EncryptBids { seed, steps } => {
                 let carrier = SigningKey::from_seed(&seed);
                 let encrypt = |(lane, step)| {
                     Ok(EncodedBid::new(&prepare_bid(

@@ -1,12 +1,11 @@
 //! Encrypts a step and proves the ciphertext valid (sections 3 and 6), in constant time.
 
 use std::fmt;
-use std::sync::LazyLock;
 
-use curve25519_dalek::traits::Identity;
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::Scalar;
 use rand_core::CryptoRng;
 use subtle::{ConditionallySelectable, ConstantTimeEq};
+use tally_kernel::SecretAddend;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::one_of_many::{self, Witness};
@@ -122,38 +121,33 @@ pub fn encrypt_bid(
 
 /// Returns the ciphertext of the plaintext in which only `slot` is set.
 pub(super) fn encrypt_slot(key: &EncryptionKey, slot: u16, randomness: &Scalar) -> Vec<u8> {
-    // Every point is computed at half its value: doubling and compressing a batch takes one
-    // inversion, whereas compressing takes a square root per point.
-    static HALF: LazyLock<Scalar> = LazyLock::new(|| Scalar::from(2u8).invert());
-    let layout = key.layout();
-
-    let mut plaintext = Zeroizing::new(0u64);
-    let mut element_index = Zeroizing::new(u16::MAX);
-    let slots = (0..layout.element_count() as u16)
-        .flat_map(|element| layout.digit_weights().map(move |weight| (element, weight)));
-    for (candidate, (element, weight)) in (0u16..).zip(slots) {
+    let (layout, tables) = (key.layout(), key.get_prover_tables());
+    let mut message = SecretAddend {
+        candidates: tables.halved_messages.as_slice(),
+        candidate_index: 0,
+        base_index: u16::MAX,
+    };
+    // Division is not constant-time, so every slot is compared. Base 0 is `G`, which gives `R`.
+    let slots = (1..=layout.element_count() as u16).flat_map(|base_index| {
+        (0..layout.steps_per_element()).map(move |digit| (base_index, digit))
+    });
+    for (candidate, (base_index, digit)) in (0u16..).zip(slots) {
         let is_selected = slot.ct_eq(&candidate);
-        plaintext.conditional_assign(&weight, is_selected);
-        element_index.conditional_assign(&element, is_selected);
+        message
+            .candidate_index
+            .conditional_assign(&digit.into(), is_selected);
+        message
+            .base_index
+            .conditional_assign(&base_index, is_selected);
     }
-    let message = Zeroizing::new(RistrettoPoint::mul_base(
-        &(Scalar::from(*plaintext) * *HALF),
-    ));
-
-    let half_randomness = Zeroizing::new(randomness * *HALF);
-    let mut elements = key.multiply_keys(&half_randomness);
-    for (index, element) in (0u16..).zip(&mut elements) {
-        let is_selected = element_index.ct_eq(&index);
-        *element +=
-            RistrettoPoint::conditional_select(&RistrettoPoint::identity(), &message, is_selected);
-    }
-    let ephemeral = RistrettoPoint::mul_base(&half_randomness);
-    let halves = [&ephemeral].into_iter().chain(&elements);
-
-    let mut ciphertext = Vec::with_capacity(layout.bid_size());
-    for encoding in RistrettoPoint::double_and_compress_batch(halves) {
-        ciphertext.extend(encoding.as_bytes());
-    }
+    let half_randomness = Zeroizing::new(randomness.div_by_2());
+    let mut ciphertext = tables
+        .bases
+        .encode_doubled_sums(&half_randomness, &message)
+        .into_flattened();
+    message.candidate_index.zeroize();
+    message.base_index.zeroize();
+    ciphertext.reserve_exact(layout.bid_shape().proof_size());
     ciphertext
 }
 

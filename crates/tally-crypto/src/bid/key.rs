@@ -2,22 +2,17 @@
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use curve25519_dalek::ristretto::{CompressedRistretto, RistrettoBasepointTable};
+use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
 
-use tally_kernel::{Backend, PointBatch, Points};
+use tally_kernel::{Backend, BaseTable, PointBatch, Points};
 
 use super::BidLayout;
 use crate::PointBytes;
 use crate::transcript::Transcript;
-
-/// The number of bids after which fixed-base tables repay the time to build them. A carrier with a
-/// few lanes never builds them (journal/bid-proof.md).
-const TABLE_THRESHOLD: usize = 200;
 
 /// Public keys that [`EncryptionKey::new`] refuses.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,16 +38,17 @@ pub enum KeyError {
 pub struct EncryptionKey {
     layout: BidLayout,
     digest: [u8; 32],
-    points: Arc<[RistrettoPoint]>,
     /// [`Self::get_generators`], then [`Self::get_bases`].
     verifier_points: Arc<PointBatch>,
-    prover_cache: Arc<ProverCache>,
+    prover_tables: Arc<OnceLock<ProverTables>>,
 }
 
-#[derive(Default)]
-struct ProverCache {
-    use_count: AtomicUsize,
-    tables: OnceLock<Vec<RistrettoBasepointTable>>,
+/// What encryption precomputes. It repays its time from the second bid.
+pub(super) struct ProverTables {
+    /// Of `G`, then every `H_j`.
+    pub(super) bases: BaseTable,
+    /// `B^digit·G / 2` for each digit of an element.
+    pub(super) halved_messages: PointBatch,
 }
 
 impl EncryptionKey {
@@ -75,7 +71,7 @@ impl EncryptionKey {
             }
             Ok(point)
         };
-        let points: Arc<[_]> = keys
+        let points: Vec<_> = keys
             .iter()
             .enumerate()
             .map(parse_key)
@@ -94,16 +90,16 @@ impl EncryptionKey {
         Ok(Self {
             layout,
             digest,
-            points,
             verifier_points: Arc::new(Backend::detect().import_points(&verifier_points)),
-            prover_cache: Arc::default(),
+            prover_tables: Arc::default(),
         })
     }
 
-    /// Selects the backend of [`verify_bids`](super::verify_bids), which is detected by default.
+    /// Selects the backend of encryption and verification, which is detected by default.
     #[must_use]
     pub fn with_backend(mut self, backend: Backend) -> Self {
         self.verifier_points = Arc::new(self.verifier_points.to_backend(backend).into_owned());
+        self.prover_tables = Arc::default();
         self
     }
 
@@ -123,8 +119,8 @@ impl EncryptionKey {
     }
 
     #[cfg(test)]
-    pub(super) fn points(&self) -> &[RistrettoPoint] {
-        &self.points
+    pub(super) fn points(&self) -> Vec<RistrettoPoint> {
+        self.get_bases().export_points().split_off(1)
     }
 
     /// Returns the generators of the validity proof.
@@ -139,28 +135,16 @@ impl EncryptionKey {
             .slice(self.get_generators().len()..self.verifier_points.len())
     }
 
-    /// Builds the prover's fixed-base tables now, for a caller that is about to encrypt many bids.
-    pub fn build_tables(&self) {
-        let create_tables = || {
-            self.points
-                .iter()
-                .map(RistrettoBasepointTable::create)
-                .collect()
-        };
-        self.prover_cache.tables.get_or_init(create_tables);
-    }
-
-    /// Returns `scalar·H_j` for every `j`, in constant time with respect to `scalar`.
-    pub(super) fn multiply_keys(&self, scalar: &Scalar) -> Vec<RistrettoPoint> {
-        let cache = &self.prover_cache;
-        // Exactly one call builds the tables; concurrent calls continue without them.
-        if cache.use_count.fetch_add(1, Ordering::Relaxed) == TABLE_THRESHOLD {
-            self.build_tables();
-        }
-        match cache.tables.get() {
-            Some(tables) => tables.iter().map(|table| table * scalar).collect(),
-            None => self.points.iter().map(|point| point * scalar).collect(),
-        }
+    /// Builds the tables on the first call.
+    pub(super) fn get_prover_tables(&self) -> &ProverTables {
+        self.prover_tables.get_or_init(|| {
+            let halve_message = |weight| RistrettoPoint::mul_base(&Scalar::from(weight).div_by_2());
+            let messages: Vec<_> = self.layout.digit_weights().map(halve_message).collect();
+            ProverTables {
+                bases: BaseTable::new(&self.get_bases()),
+                halved_messages: self.get_backend().import_points(&messages),
+            }
+        })
     }
 }
 

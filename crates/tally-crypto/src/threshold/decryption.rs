@@ -10,13 +10,12 @@ use std::ops::Range;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_core::CryptoRng;
-use tally_kernel::PointBatch;
+use tally_kernel::{BaseTable, PointBatch};
 use zeroize::Zeroizing;
 
 use super::combination::vartime_unblind;
 use super::dleq::{DLEQ_FIELD_COUNT, DleqStatement, append_dleq_proof};
-use super::fields::{FIELD_SIZE, Field, append_doubled_points, parse_points, split_fields};
-use super::multiplication::MultiplicationMethod;
+use super::fields::{FIELD_SIZE, Field, parse_points, split_fields};
 use super::sampling::{compute_inner_product, derive_coefficients, vartime_sum_products};
 use super::{KeyShare, MessageFault, PublicKeySet, ThresholdError};
 use crate::Context;
@@ -210,10 +209,11 @@ impl<'a> Chunk<'a> {
         let bid_secrets = &key_share.secrets[..dimensions.element_count];
         let halved_secrets: Zeroizing<Vec<_>> =
             Zeroizing::new(bid_secrets.iter().map(Scalar::div_by_2).collect());
-        let method = MultiplicationMethod::choose(halved_secrets.len());
-        for base in self.lane_bases.export_points().iter() {
-            append_doubled_points(&method.multiply_base(base, &halved_secrets), &mut bytes);
-        }
+        // The shares are secret until their set is the closed one.
+        let shares = Zeroizing::new(
+            BaseTable::new(&self.lane_bases).encode_doubled_products(&halved_secrets),
+        );
+        bytes.extend_from_slice(shares.as_flattened());
         let seed_share = key_share.secrets[dimensions.get_seed_index()] * self.seed_base;
         bytes.extend_from_slice(seed_share.compress().as_bytes());
         bytes

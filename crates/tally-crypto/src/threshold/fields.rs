@@ -36,7 +36,7 @@ pub(super) fn parse_scalars(fields: &[Field]) -> Result<Vec<Scalar>, MessageFaul
 
 /// Appends the encoding of `2·P` for each `P` of `halves`. Unlike the encoding of `P` itself, this
 /// needs no square root, and the whole batch shares one inversion.
-pub(super) fn append_doubled_points(halves: &[RistrettoPoint], output: &mut Vec<u8>) {
+fn append_doubled_points(halves: &[RistrettoPoint], output: &mut Vec<u8>) {
     for encoding in RistrettoPoint::double_and_compress_batch(halves) {
         output.extend_from_slice(encoding.as_bytes());
     }

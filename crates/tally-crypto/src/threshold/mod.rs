@@ -24,7 +24,6 @@ mod error;
 mod fields;
 mod helper_selection;
 mod keys;
-mod multiplication;
 mod parameters;
 mod polynomial;
 mod repair;

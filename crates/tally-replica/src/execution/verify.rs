@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidError, BidInput, verify_bids, verify_claim};
+use tally_crypto::bid::{BidError, BidInput, WeightSize, verify_bids_with_weights, verify_claim};
 use tally_protocol::{
     Item, ItemId, ItemKind, Outcome, PublicKey, PublishedResult, Reason, VerifiedRound,
 };
@@ -112,7 +112,8 @@ impl Verifier {
             ));
         }
 
-        let verified = verify_bids(self.round.encryption_key(), &bids, rng);
+        let verified =
+            verify_bids_with_weights(self.round.encryption_key(), &bids, WeightSize::Short, rng);
         for (index, (output_index, position)) in origins.into_iter().enumerate() {
             let (_, Some(batch)) = &mut outputs[output_index] else {
                 continue;
