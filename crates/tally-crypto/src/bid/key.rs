@@ -118,11 +118,6 @@ impl EncryptionKey {
         &self.digest
     }
 
-    #[cfg(test)]
-    pub(super) fn points(&self) -> Vec<RistrettoPoint> {
-        self.get_bases().export_points().split_off(1)
-    }
-
     /// Returns the generators of the validity proof.
     pub(super) fn get_generators(&self) -> Points<'_> {
         self.verifier_points

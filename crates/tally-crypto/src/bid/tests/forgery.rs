@@ -70,7 +70,7 @@ fn a_copied_or_rerandomized_bid_is_refused() {
     let offset = Scalar::random(&mut round.rng);
     let last_field = bid.len() / FIELD_SIZE - 1;
     let mut copy = shift_scalar(&bid, last_field, offset * challenge * challenge * challenge);
-    for (index, base) in [G].iter().chain(round.key.points()).enumerate() {
+    for (index, base) in [G].iter().chain(&round.key_points).enumerate() {
         copy = shift_point(&copy, index, offset * base);
     }
     assert_eq!(round.verify_one(CONTEXT, &copy), INVALID);

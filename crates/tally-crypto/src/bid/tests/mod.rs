@@ -24,6 +24,7 @@ const CONTEXT: Context = [7; 32];
 struct TestRound {
     layout: BidLayout,
     secret_keys: Vec<Scalar>,
+    key_points: Vec<RistrettoPoint>,
     public_keys: Vec<PointBytes>,
     key: EncryptionKey,
     rng: ChaCha20Rng,
@@ -43,6 +44,7 @@ impl TestRound {
         let key = EncryptionKey::new(layout, &public_keys).unwrap();
         Self {
             layout,
+            key_points: secret_keys.iter().map(RistrettoPoint::mul_base).collect(),
             secret_keys,
             public_keys,
             key,
@@ -110,7 +112,7 @@ impl TestRound {
     fn forge_bid(&mut self, plaintext: &[Scalar], index: u16) -> Vec<u8> {
         let randomness = Scalar::random(&mut self.rng);
         let mut bid = RistrettoPoint::mul_base(&randomness).compress().0.to_vec();
-        for (key, element) in self.key.points().iter().zip(plaintext) {
+        for (key, element) in self.key_points.iter().zip(plaintext) {
             bid.extend(
                 (key * randomness + RistrettoPoint::mul_base(element))
                     .compress()

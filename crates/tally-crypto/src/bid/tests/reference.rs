@@ -161,7 +161,7 @@ fn verify_proof(
     };
     let ciphertext = parse_points(ciphertext)?;
     let (key, element) = (
-        fold_points(round.key.points()),
+        fold_points(&round.key_points),
         fold_points(&ciphertext[1..]),
     );
 

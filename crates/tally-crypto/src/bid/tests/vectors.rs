@@ -53,7 +53,7 @@ fn describe_round(mut round: TestRound) -> Value {
         "radices": layout.bid_shape().radices().collect::<Vec<_>>(),
         "bid_size": layout.bid_size(),
         "secret_keys": encode_scalars(&round.secret_keys),
-        "public_keys": encode_points(round.key.points()),
+        "public_keys": encode_points(&round.key_points),
         "key_digest": hex::encode(round.key.digest()),
         "context": hex::encode(CONTEXT),
         "valid_bids": valid_bids,
