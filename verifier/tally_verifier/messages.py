@@ -106,7 +106,7 @@ class Terms:
     step_count: U16
     steps_per_element: U8
     award_rule: AwardRule
-    award_key: PointBytes
+    award_key: Annotated[bytes, 64]
     detail_names: list[str]
     lanes: list[LaneV2]
 

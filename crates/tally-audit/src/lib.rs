@@ -90,7 +90,7 @@ pub fn audit_archive(
         {
             let content = match conclusion {
                 Conclusion::Cancelled(_) => "cancellation".to_owned(),
-                Conclusion::Completed { .. } => {
+                Conclusion::Completed { .. } | Conclusion::Declared { .. } => {
                     format!("result and {} claims", report.claims.len())
                 }
             };

@@ -7,6 +7,7 @@ pub mod api;
 pub mod archive;
 mod award;
 mod certificate;
+mod checkpoint;
 mod committee;
 pub mod encoding;
 mod enrolment;
@@ -25,8 +26,14 @@ pub mod rows;
 mod signature;
 mod submission;
 
-pub use award::{Checkpoint, Claim, Conclusion, LaneAward, PublishedClaims, draw_awards};
+pub use award::{
+    AwardError, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned, LaneAward,
+    LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
+    PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, count_awards,
+    derive_award_secret, draw_awards,
+};
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
+pub use checkpoint::{Checkpoint, Conclusion};
 pub use committee::{Committee, CommitteeError, CommitteeFile, Member};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};

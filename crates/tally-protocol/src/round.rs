@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::AwardKey;
 use tally_crypto::bid::{BidLayout, EncryptionKey};
 use tally_crypto::threshold::DkgParameters;
 use tally_crypto::{Backend, Context, PointBytes};
@@ -101,6 +102,7 @@ pub struct VerifiedRound {
     certified: CertifiedRound,
     digest: Digest,
     encryption_key: EncryptionKey,
+    award_key: AwardKey,
     carrier_indices: HashMap<PublicKey, CarrierIndex>,
 }
 
@@ -115,6 +117,9 @@ impl VerifiedRound {
         let encryption_key =
             EncryptionKey::new(manifest.get_layout()?, &keys.statement.encryption_keys)
                 .map_err(|error| RoundError::Keys(error.to_string()))?;
+        let scheme = manifest.award_rule.answer_scheme();
+        let award_key = AwardKey::new(&encryption_key, scheme, &manifest.award_key)
+            .map_err(|error| RoundError::Keys(error.to_string()))?;
         let carrier_keys = manifest
             .carriers
             .listed()
@@ -124,6 +129,7 @@ impl VerifiedRound {
             committee: committee.clone(),
             digest: keys.statement.get_digest(committee),
             encryption_key,
+            award_key,
             carrier_indices: carrier_keys.zip((0..).map(CarrierIndex)).collect(),
             certified,
         })
@@ -133,6 +139,7 @@ impl VerifiedRound {
     #[must_use]
     pub fn with_backend(mut self, backend: Backend) -> Self {
         self.encryption_key = self.encryption_key.with_backend(backend);
+        self.award_key = self.award_key.with_backend(backend);
         self
     }
 
@@ -166,6 +173,11 @@ impl VerifiedRound {
         &self.encryption_key
     }
 
+    /// The key that declarations are encrypted to. That of a version 1 round is a placeholder.
+    pub fn award_key(&self) -> &AwardKey {
+        &self.award_key
+    }
+
     /// How bids are packed.
     pub fn layout(&self) -> BidLayout {
         self.encryption_key.layout()
@@ -182,9 +194,14 @@ impl VerifiedRound {
         hash("tally v1 bid context", &(self.digest, carrier, lane)).0
     }
 
-    /// Returns the context of the proof of an award claim by `carrier` on `lane`.
+    /// Returns the context of a declaration, or a version 1 claim, by `carrier` on `lane`.
     pub fn get_claim_context(&self, carrier: &PublicKey, lane: LaneIndex) -> Context {
         hash("tally v1 claim context", &(self.digest, carrier, lane)).0
+    }
+
+    /// Returns the context of the exchange's opening of the declared total of `lane`.
+    pub fn get_lane_context(&self, lane: LaneIndex) -> Context {
+        hash("tally v2 lane context", &(self.digest, lane)).0
     }
 
     /// Checks that a carrier on the roster signed `submission` for this round.

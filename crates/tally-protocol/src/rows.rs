@@ -2,7 +2,9 @@
 
 use serde::Serialize;
 
-use crate::{CarrierIndex, LaneAward, LaneResult, LaneStatus, Manifest, Price};
+use crate::{
+    CarrierIndex, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, Manifest, Price,
+};
 
 /// The result of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -98,6 +100,8 @@ pub enum AwardStatus {
     Unsuccessful,
     /// Too few carriers claimed.
     Shortfall,
+    /// The demand is awarded or short, and only the exchange knows which.
+    Undisclosed,
 }
 
 impl AwardStatus {
@@ -107,6 +111,7 @@ impl AwardStatus {
             Self::Awarded => "awarded",
             Self::Unsuccessful => "unsuccessful",
             Self::Shortfall => "shortfall",
+            Self::Undisclosed => "undisclosed",
         }
     }
 }
@@ -120,16 +125,33 @@ pub struct AwardRow<'a> {
     pub clearing_price: Price,
     /// What this row is.
     pub status: AwardStatus,
-    /// The claimant's identifier, or `None` for a shortfall.
+    /// The claimant's identifier, or `None` for a row that names nobody.
     pub carrier_id: Option<&'a str>,
-    /// The number of carriers that this row stands for: 1, or the size of the shortfall.
+    /// The number of carriers that this row stands for.
     pub count: u32,
 }
 
 /// The fields of [`AwardRow`], in order.
 pub const AWARD_COLUMNS: [&str; 5] = ["lane_id", "clearing_price", "status", "carrier_id", "count"];
 
-/// Returns the rows of `awards`, the output of [`draw_awards`](crate::draw_awards), in draw order.
+/// Returns a row of a cleared lane, unless `count` is 0.
+fn create_award_row<'a>(
+    manifest: &'a Manifest,
+    results: &[LaneResult],
+    lane: LaneIndex,
+    (status, carrier, count): (AwardStatus, Option<CarrierIndex>, u32),
+) -> Option<AwardRow<'a>> {
+    let terms = manifest.get_lane(lane).filter(|_| count > 0)?;
+    Some(AwardRow {
+        lane_id: &terms.id,
+        clearing_price: terms.get_price(results.get(lane.0 as usize)?.clearing_step?),
+        status,
+        carrier_id: carrier.and_then(|index| Some(&*manifest.get_carrier(index)?.id)),
+        count,
+    })
+}
+
+/// Returns the rows of `awards`, which name the carriers, in draw order.
 pub fn list_awards<'a>(
     manifest: &'a Manifest,
     results: &[LaneResult],
@@ -137,32 +159,35 @@ pub fn list_awards<'a>(
 ) -> Vec<AwardRow<'a>> {
     let mut rows = Vec::new();
     for award in awards {
-        let step = results
-            .get(award.lane.0 as usize)
-            .and_then(|result| result.clearing_step);
-        let Some((lane, step)) = manifest.get_lane(award.lane).zip(step) else {
-            continue;
-        };
-        let create_row = |status, carrier: Option<&CarrierIndex>, count| AwardRow {
-            lane_id: &lane.id,
-            clearing_price: lane.get_price(step),
-            status,
-            carrier_id: carrier.and_then(|index| Some(&*manifest.get_carrier(*index)?.id)),
-            count,
-        };
+        let create_row = |fields| create_award_row(manifest, results, award.lane, fields);
         for (status, carriers) in [
             (AwardStatus::Awarded, &award.winners),
             (AwardStatus::Unsuccessful, &award.unsuccessful),
         ] {
-            rows.extend(
-                carriers
-                    .iter()
-                    .map(|carrier| create_row(status, Some(carrier), 1)),
-            );
+            let fields = carriers.iter().map(|carrier| (status, Some(*carrier), 1));
+            rows.extend(fields.filter_map(create_row));
         }
-        if award.shortfall > 0 {
-            rows.push(create_row(AwardStatus::Shortfall, None, award.shortfall));
-        }
+        rows.extend(create_row((AwardStatus::Shortfall, None, award.shortfall)));
+    }
+    rows
+}
+
+/// Returns the rows of `counts`, which name no carrier.
+pub fn list_award_counts<'a>(
+    manifest: &'a Manifest,
+    results: &[LaneResult],
+    counts: &[LaneCount],
+) -> Vec<AwardRow<'a>> {
+    let mut rows = Vec::new();
+    for count in counts {
+        let fields = [
+            (AwardStatus::Awarded, None, count.awarded),
+            (AwardStatus::Unsuccessful, None, count.unsuccessful),
+            (AwardStatus::Undisclosed, None, count.undisclosed),
+            (AwardStatus::Shortfall, None, count.shortfall),
+        ];
+        let create_row = |fields| create_award_row(manifest, results, count.lane, fields);
+        rows.extend(fields.into_iter().filter_map(create_row));
     }
     rows
 }

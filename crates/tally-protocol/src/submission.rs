@@ -35,7 +35,8 @@ use crate::{
 pub enum ItemKind {
     /// An encrypted bid with its proof.
     Bid,
-    /// The bytes of an accepted bid, followed by a proof that it says yes at the clearing price.
+    /// A declaration: a bid's answer at the clearing price, encrypted to the exchange, with a proof.
+    /// In a version 1 round, the bid followed by a public proof that it says yes.
     Claim,
 }
 

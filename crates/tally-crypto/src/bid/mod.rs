@@ -12,6 +12,7 @@
 //! Code that touches a step or an encryption secret is constant-time. Bulk arithmetic on public
 //! points is variable-time and goes through `tally_kernel`.
 
+pub mod award;
 mod claim;
 mod decode;
 mod encrypt;

@@ -1,12 +1,19 @@
 //! A bid's `r`, derived from the carrier's secret so that the step can be recovered (section 3.2).
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq, ConstantTimeGreater};
 use zeroize::Zeroizing;
 
 use super::{BidSecret, EncryptionKey};
 use crate::encoding::parse_point;
 use crate::{Context, RootSecret};
+
+impl BidSecret {
+    /// Returns the slot that the bid selects, in constant time.
+    pub(super) fn get_slot(&self, step_count: u16) -> u16 {
+        u16::conditional_select(&self.step, &step_count, self.step.ct_gt(&step_count))
+    }
+}
 
 /// Returns the `r` of the bid that selects `slot`. The slot is an input because two ciphertexts
 /// with one `r` and different slots expose both.

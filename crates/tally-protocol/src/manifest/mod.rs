@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tally_crypto::PointBytes;
 use tally_crypto::bid::BidLayout;
+use tally_crypto::bid::award::{AnswerScheme, AwardKey};
 
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
@@ -81,6 +82,39 @@ pub enum AwardRule {
     CheapestFirst,
 }
 
+impl AwardRule {
+    /// The code in JSON and on the command line.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Draw => "draw",
+            Self::CheapestFirst => "cheapest-first",
+        }
+    }
+
+    /// The rule and what it reveals, for a carrier that is about to bid.
+    pub fn description(self) -> &'static str {
+        match self {
+            Self::Draw => {
+                "Winners are drawn among the bids at or below the clearing price. If you claim, the \
+                 exchange learns whether your bid is one of those."
+            }
+            Self::CheapestFirst => {
+                "Bids below the clearing price win, and the remaining winners are drawn among the \
+                 bids at that price. If you claim, the exchange learns whether your bid is below, \
+                 exactly at or above the clearing price."
+            }
+        }
+    }
+
+    /// What a declaration has to tell the exchange under this rule.
+    pub fn answer_scheme(self) -> AnswerScheme {
+        match self {
+            Self::Draw => AnswerScheme::Binary,
+            Self::CheapestFirst => AnswerScheme::Tiered,
+        }
+    }
+}
+
 /// The terms of a round, as the exchange proposes them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -104,8 +138,9 @@ pub struct Manifest {
     pub steps_per_element: u8,
     /// How the winners of a lane are chosen.
     pub award_rule: AwardRule,
-    /// The exchange's key for this round, to which carriers encrypt their declarations.
-    pub award_key: PointBytes,
+    /// The public keys of [`derive_award_secret`](crate::derive_award_secret), for declarations
+    /// and for notices.
+    pub award_key: [PointBytes; 2],
     /// The names of the lanes' further columns, such as equipment and miles.
     pub detail_names: Vec<String>,
     /// The lanes.
@@ -128,7 +163,7 @@ impl Default for Manifest {
             step_count: Self::DEFAULT_STEP_COUNT,
             steps_per_element: 1,
             award_rule: AwardRule::default(),
-            award_key: PointBytes::default(),
+            award_key: AwardKey::derive_placeholder_keys(),
             detail_names: Vec::new(),
             lanes: Vec::new(),
             carriers: Roster::default(),
@@ -187,6 +222,8 @@ impl Manifest {
         require!(self.grace_ms > 0, "grace_ms is 0");
         validate_text("title", &self.title)?;
         self.get_layout()?;
+        AwardKey::validate_public_keys(&self.award_key)
+            .map_err(|error| ManifestError(error.to_string()))?;
 
         let (detail_count, max_details) = (self.detail_names.len(), Self::MAX_DETAILS);
         require!(

@@ -194,10 +194,12 @@ impl Checker<'_> {
             };
             let is_expected = match checkpoint.statement.conclusion {
                 Conclusion::Cancelled(_) => record.model.is_cancelled,
-                Conclusion::Completed { result, .. } => record
-                    .result
-                    .as_ref()
-                    .is_some_and(|published| published.certificate.statement == result),
+                Conclusion::Completed { result, .. } | Conclusion::Declared { result, .. } => {
+                    record
+                        .result
+                        .as_ref()
+                        .is_some_and(|published| published.certificate.statement == result)
+                }
             };
             require!(
                 Promise::P5,

@@ -1,11 +1,11 @@
-//! The end of a round: accepted claims, the draw among them, and the checkpoint.
+//! The public claims of a version 1 round, and the draw among them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::hash;
+use super::get_draw_key;
 use crate::{
-    CarrierIndex, Certificate, Digest, LaneIndex, Manifest, PublishedResult, ResultError,
-    ResultSummary, RoundId, Statement, VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Conclusion, LaneAward, LaneIndex, Manifest,
+    PublishedResult, ResultError, VerifiedRound,
 };
 
 /// An accepted claim: the carrier proved that its bid says yes at the lane's clearing price.
@@ -15,43 +15,6 @@ pub struct Claim {
     pub lane: LaneIndex,
     /// The carrier.
     pub carrier: CarrierIndex,
-}
-
-/// How a round ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Conclusion {
-    /// The result was published and the claim period is over.
-    Completed {
-        /// The result.
-        result: ResultSummary,
-        /// The hash of the accepted claims, in ascending order.
-        claims: Digest,
-    },
-    /// The round was cancelled by the proposal with this digest.
-    Cancelled(Digest),
-}
-
-impl Conclusion {
-    /// Returns the conclusion of a round with this result and these sorted claims.
-    pub fn completed(result: ResultSummary, claims: &[Claim]) -> Self {
-        Self::Completed {
-            result,
-            claims: hash("tally v1 claims", claims),
-        }
-    }
-}
-
-/// The statement that ends a round. With its certificate, a node can skip to the next round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
-    /// The round.
-    pub round: RoundId,
-    /// How it ended.
-    pub conclusion: Conclusion,
-}
-
-impl Statement for Checkpoint {
-    const DOMAIN: &'static str = "tally v1 checkpoint";
 }
 
 /// The accepted claims of a completed round, as a node serves them.
@@ -84,21 +47,7 @@ impl PublishedClaims {
     }
 }
 
-/// The awards of one cleared lane.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LaneAward {
-    /// The lane.
-    pub lane: LaneIndex,
-    /// The carriers that haul at the clearing price, in draw order.
-    pub winners: Vec<CarrierIndex>,
-    /// The claimants that lost the draw, in draw order.
-    pub unsuccessful: Vec<CarrierIndex>,
-    /// The demand that is left because too few carriers claimed.
-    pub shortfall: u32,
-}
-
-/// Derives the awards of every cleared lane. Claimants are ranked by a hash of the round's seed
-/// and of their roster position, which was fixed before anyone could know the seed.
+/// Derives the awards of every cleared lane.
 pub fn draw_awards(
     manifest: &Manifest,
     result: &PublishedResult,
@@ -106,7 +55,8 @@ pub fn draw_awards(
 ) -> Vec<LaneAward> {
     let seed = result.certificate.statement.seed;
     let mut ranking = claims.to_vec();
-    ranking.sort_by_cached_key(|claim| (claim.lane, hash("tally v1 award draw", &(seed, claim))));
+    ranking
+        .sort_by_cached_key(|claim| (claim.lane, get_draw_key(&seed, claim.lane, claim.carrier)));
     let lanes = (0..)
         .map(LaneIndex)
         .zip(manifest.lanes.iter().zip(&result.lanes));

@@ -1,0 +1,130 @@
+//! What a carrier declares, and who wins (section 2).
+
+use curve25519_dalek::Scalar;
+
+/// What an answer tells the exchange.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnswerScheme {
+    /// Whether the bid says yes at the clearing step.
+    Binary = 0,
+    /// Also whether it says yes below the clearing step.
+    Tiered = 1,
+}
+
+/// A bid's answer at the clearing step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// The bid says no.
+    No = 0,
+    /// The bid says yes, and takes part in the draw.
+    Yes = 1,
+    /// The bid says yes at a lower step, and is served first. Only in [`AnswerScheme::Tiered`].
+    Cheaper = 2,
+}
+
+impl Answer {
+    pub(super) const ALL: [Self; 3] = [Self::No, Self::Yes, Self::Cheaper];
+
+    /// Returns the answer of a bid that selects `slot`. It is not constant-time.
+    pub(super) fn from_slot(scheme: AnswerScheme, slot: u16, clearing_step: u16) -> Self {
+        if slot > clearing_step {
+            Self::No
+        } else if slot < clearing_step && scheme == AnswerScheme::Tiered {
+            Self::Cheaper
+        } else {
+            Self::Yes
+        }
+    }
+
+    pub(super) fn to_plaintext(self) -> Scalar {
+        AnswerCounts::default().add_answer(self).to_plaintext()
+    }
+}
+
+/// The plaintext of a sum of encrypted answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AnswerCounts {
+    /// The number of [`Answer::Yes`].
+    pub yes_count: u32,
+    /// The number of [`Answer::Cheaper`].
+    pub cheaper_count: u32,
+}
+
+impl AnswerCounts {
+    pub(super) const SIZE: usize = 8;
+
+    /// Counts `answers`.
+    pub fn from_answers(answers: &[Answer]) -> Self {
+        (answers.iter().copied()).fold(Self::default(), Self::add_answer)
+    }
+
+    /// The number of carriers that would haul at the clearing price.
+    pub fn supply(self) -> u32 {
+        self.yes_count.saturating_add(self.cheaper_count)
+    }
+
+    fn add_answer(self, answer: Answer) -> Self {
+        Self {
+            yes_count: self.yes_count + u32::from(answer == Answer::Yes),
+            cheaper_count: self.cheaper_count + u32::from(answer == Answer::Cheaper),
+        }
+    }
+
+    pub(super) fn to_bytes(self) -> [u8; Self::SIZE] {
+        (u64::from(self.cheaper_count) << 32 | u64::from(self.yes_count)).to_le_bytes()
+    }
+
+    pub(super) fn from_bytes(bytes: [u8; Self::SIZE]) -> Self {
+        let packed = u64::from_le_bytes(bytes);
+        Self {
+            yes_count: packed as u32,
+            cheaper_count: (packed >> 32) as u32,
+        }
+    }
+
+    pub(super) fn to_plaintext(self) -> Scalar {
+        u64::from_le_bytes(self.to_bytes()).into()
+    }
+}
+
+/// What became of a declaration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// The bid says no at the clearing price.
+    AbovePrice,
+    /// The carrier hauls at the clearing price.
+    Awarded,
+    /// The bid says yes, but others fill the demand first.
+    Outranked {
+        /// The answers that rank ahead of the carrier's.
+        ahead: AnswerCounts,
+        /// All answers of the lane, in [`AnswerScheme::Tiered`].
+        total: Option<AnswerCounts>,
+    },
+}
+
+/// Returns whether a carrier that answered [`Answer::Yes`] loses, given the counts of
+/// [`Decision::Outranked`].
+pub(super) fn is_outranked(ahead: AnswerCounts, total: Option<AnswerCounts>, demand: u32) -> bool {
+    let cheaper_count = total.map_or(0, |total| total.cheaper_count);
+    ahead.yes_count.saturating_add(cheaper_count) >= demand
+}
+
+/// Decides a lane whose `answers` are in the order of the draw. The clearing step is the lowest
+/// that meets `demand`, so fewer than `demand` answers are [`Answer::Cheaper`].
+pub fn decide_lane(scheme: AnswerScheme, demand: u32, answers: &[Answer]) -> Vec<Decision> {
+    let total = (scheme == AnswerScheme::Tiered).then(|| AnswerCounts::from_answers(answers));
+    let mut ahead = AnswerCounts::default();
+    let decide_answer = |&answer| {
+        let decision = match answer {
+            Answer::No => Decision::AbovePrice,
+            Answer::Yes if is_outranked(ahead, total, demand) => {
+                Decision::Outranked { ahead, total }
+            }
+            Answer::Yes | Answer::Cheaper => Decision::Awarded,
+        };
+        ahead = ahead.add_answer(answer);
+        decision
+    };
+    answers.iter().map(decide_answer).collect()
+}

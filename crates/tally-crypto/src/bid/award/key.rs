@@ -1,0 +1,169 @@
+//! The exchange's keys of one round (section 1).
+
+use std::fmt;
+
+use curve25519_dalek::traits::IsIdentity;
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
+use tally_kernel::{Backend, PointBatch};
+use zeroize::{Zeroize, ZeroizeOnDrop};
+
+use super::{Answer, AnswerScheme, Ciphertext, fold_elements};
+use crate::bid::one_of_many::Shape;
+use crate::bid::{BidLayout, EncryptionKey};
+use crate::encoding::parse_point;
+use crate::transcript::Transcript;
+use crate::{Context, PointBytes, RootSecret};
+
+/// Public keys that [`AwardKey::new`] refuses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("award_key must be two different canonical ristretto255 points, neither the identity")]
+pub struct AwardKeyError;
+
+/// The exchange's public keys, with the round's parameters that the award proofs depend on.
+#[derive(Clone, Debug)]
+pub struct AwardKey {
+    pub(super) layout: BidLayout,
+    scheme: AnswerScheme,
+    /// `X`, to which answers are encrypted.
+    pub(super) answer_key: RistrettoPoint,
+    /// `Z`, from which the key of each notice is agreed.
+    pub(super) notice_key: RistrettoPoint,
+    digest: [u8; 32],
+    /// The generators of a declaration's proof, `X`, and the folded key of each element.
+    pub(super) verifier_points: PointBatch,
+}
+
+impl AwardKey {
+    /// Validates the exchange's `public_keys` for the round whose bids are encrypted to `bid_key`.
+    ///
+    /// The exchange must have fixed `public_keys` before `bid_key` was generated. A carrier
+    /// multiplies them by its bid's `r`, so a key derived from `bid_key` would decrypt the bid.
+    pub fn new(
+        bid_key: &EncryptionKey,
+        scheme: AnswerScheme,
+        public_keys: &[PointBytes; 2],
+    ) -> Result<Self, AwardKeyError> {
+        let [answer_key, notice_key] = parse_public_keys(public_keys)?;
+        let (layout, backend) = (bid_key.layout(), bid_key.get_backend());
+        let generators = get_proof_shape(layout).generators();
+        let mut verifier_points = backend.import_points(&[generators, &[answer_key]].concat());
+        let sequences: Vec<_> = (0..layout.element_count())
+            .map(|element| (bid_key.get_bases(), element))
+            .collect();
+        verifier_points.append(&fold_elements(backend, &sequences));
+        let digest = Transcript::new("tally v2 award key")
+            .append(bid_key.digest())
+            .append(&[scheme as u8])
+            .append(public_keys.as_flattened())
+            .derive_digest("digest");
+        Ok(Self {
+            layout,
+            scheme,
+            answer_key,
+            notice_key,
+            digest,
+            verifier_points: verifier_points.into_normalized(),
+        })
+    }
+
+    /// Checks `public_keys` as [`Self::new`] does, before the round has bid keys.
+    pub fn validate_public_keys(public_keys: &[PointBytes; 2]) -> Result<(), AwardKeyError> {
+        parse_public_keys(public_keys).map(drop)
+    }
+
+    /// Returns valid public keys whose secrets nobody knows, for a manifest that is not complete.
+    pub fn derive_placeholder_keys() -> [PointBytes; 2] {
+        let generators = Shape::new(&[2]).generators();
+        [1, 2].map(|index| generators[index].compress().0)
+    }
+
+    /// Selects the backend of bulk arithmetic, which is that of the bid key by default.
+    #[must_use]
+    pub fn with_backend(mut self, backend: Backend) -> Self {
+        self.verifier_points = self.verifier_points.to_backend(backend).into_owned();
+        self
+    }
+
+    /// What an answer tells the exchange.
+    pub fn scheme(&self) -> AnswerScheme {
+        self.scheme
+    }
+
+    /// The size in bytes of every declaration.
+    pub fn declaration_size(&self) -> usize {
+        size_of::<Ciphertext>() + self.proof_shape().proof_size()
+    }
+
+    pub(super) fn proof_shape(&self) -> Shape {
+        get_proof_shape(self.layout)
+    }
+
+    pub(super) fn start_transcript(&self, domain: &'static str, context: &Context) -> Transcript {
+        let mut transcript = Transcript::new(domain);
+        transcript.append(&self.digest).append(context);
+        transcript
+    }
+}
+
+fn get_proof_shape(layout: BidLayout) -> Shape {
+    Shape::new(&[2 * layout.steps_per_element() + 1])
+}
+
+fn parse_public_keys(keys: &[PointBytes; 2]) -> Result<[RistrettoPoint; 2], AwardKeyError> {
+    match keys.map(|key| parse_point(&key).filter(|point| !point.is_identity())) {
+        [Some(first), Some(second)] if first != second => Ok([first, second]),
+        _ => Err(AwardKeyError),
+    }
+}
+
+/// The exchange's secret keys of one round. They open every answer and notice, and no bid. They are
+/// wiped on drop.
+#[derive(Zeroize, ZeroizeOnDrop)]
+pub struct AwardSecret {
+    pub(super) answer_secret: Scalar,
+    pub(super) notice_secret: Scalar,
+    /// The plaintext of each of [`Answer::ALL`], times `G`.
+    answer_points: [RistrettoPoint; 3],
+}
+
+impl AwardSecret {
+    /// Derives the keys of the round that `context` names.
+    pub fn derive(root: &RootSecret, context: &Context) -> Self {
+        let derive_secret = |label| {
+            root.start_transcript("tally v2 award secret")
+                .append(context)
+                .derive_scalar(label)
+        };
+        Self {
+            answer_secret: derive_secret("answer"),
+            notice_secret: derive_secret("notice"),
+            answer_points: Answer::ALL
+                .map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext())),
+        }
+    }
+
+    /// Returns `X` and `Z`, for the manifest.
+    pub fn get_public_keys(&self) -> [PointBytes; 2] {
+        [&self.answer_secret, &self.notice_secret]
+            .map(|secret| RistrettoPoint::mul_base(secret).compress().0)
+    }
+
+    /// Decrypts the ciphertext of a valid declaration, or returns `None` if it holds no answer.
+    pub fn decrypt_answer(&self, [ephemeral, masked]: &Ciphertext) -> Option<Answer> {
+        let plaintext = parse_point(masked)? - self.answer_secret * parse_point(ephemeral)?;
+        let (mut index, mut is_found) = (0u8, Choice::from(0));
+        for (candidate, point) in (0..).zip(&self.answer_points) {
+            let is_match = plaintext.ct_eq(point);
+            index.conditional_assign(&candidate, is_match);
+            is_found |= is_match;
+        }
+        bool::from(is_found).then(|| Answer::ALL[usize::from(index)])
+    }
+}
+
+impl fmt::Debug for AwardSecret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AwardSecret(<redacted>)")
+    }
+}

@@ -1,0 +1,196 @@
+//! The exchange's sealed reply to one declaration, and its disclosure in a dispute (section 5).
+//!
+//! A notice has no authentication tag. The exchange signs it, so whatever it decrypts to is the
+//! exchange's statement.
+
+use curve25519_dalek::RistrettoPoint;
+use zeroize::Zeroizing;
+
+use super::answer::is_outranked;
+use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
+use super::opening::{get_opening_size, open_sums, verify_sums};
+use super::{Answer, AnswerScheme, AwardKey, AwardSecret, Ciphertext, Decision};
+use crate::Context;
+use crate::bid::BidSecret;
+use crate::encoding::parse_point;
+use crate::transcript::Transcript;
+
+/// The size in bytes of a disclosure: the answer, the notice's shared secret and a proof.
+pub const DISCLOSURE_SIZE: usize = 1 + 32 + PROOF_SIZE;
+
+const ABOVE_PRICE_TAG: u8 = 0;
+const AWARDED_TAG: u8 = 1;
+const OUTRANKED_TAG: u8 = 2;
+
+/// How a notice breaks the award rule. An honest exchange causes none of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoticeFault {
+    /// The length, the tag or the padding is wrong.
+    #[error("the notice does not decrypt to a decision")]
+    Malformed,
+    /// The notice contradicts a yes.
+    #[error("the notice says that the bid is above the clearing price, but it is not")]
+    YesIgnored,
+    /// The notice contradicts a no.
+    #[error("the notice treats the bid as a yes, but it is above the clearing price")]
+    NoIgnored,
+    /// The notice denies the award without a valid reason.
+    #[error("the notice denies the award without proving that others fill the demand first")]
+    PassedOver,
+}
+
+impl AwardKey {
+    /// The size in bytes of every sealed notice.
+    pub fn notice_size(&self) -> usize {
+        1 + get_opening_size(self.opened_sum_count())
+    }
+
+    fn opened_sum_count(&self) -> usize {
+        match self.scheme() {
+            AnswerScheme::Binary => 1,
+            AnswerScheme::Tiered => 2,
+        }
+    }
+}
+
+/// A declaration in the ranking of its lane. The committee certifies the ciphertexts.
+#[derive(Clone, Copy, Debug)]
+pub struct Position<'a> {
+    /// The round's key.
+    pub key: &'a AwardKey,
+    /// The context of the declaration.
+    pub context: Context,
+    /// The lane's demand.
+    pub demand: u32,
+    /// The declared answer.
+    pub answer: Ciphertext,
+    /// The sum of the answers that rank ahead of it.
+    pub ahead: Ciphertext,
+    /// The sum of all answers of the lane.
+    pub total: Ciphertext,
+}
+
+impl Position<'_> {
+    /// Encrypts `decision`, with its proof, to the carrier. The output is deterministic, and has
+    /// [`AwardKey::notice_size`] bytes. Returns `None` if a point of `self` is not canonical.
+    pub fn seal_notice(&self, secret: &AwardSecret, decision: Decision) -> Option<Vec<u8>> {
+        let mut notice = match decision {
+            Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
+            Decision::Awarded => vec![AWARDED_TAG],
+            Decision::Outranked { ahead, total } => {
+                let counts: Vec<_> = [ahead].into_iter().chain(total).collect();
+                let opening =
+                    open_sums(self.key, secret, &self.context, &self.list_sums(), &counts)?;
+                [vec![OUTRANKED_TAG], opening].concat()
+            }
+        };
+        notice.resize(self.key.notice_size(), 0);
+        let shared_secret = Zeroizing::new(secret.notice_secret * parse_point(&self.answer[0])?);
+        Some(self.apply_keystream(&shared_secret, &notice))
+    }
+
+    /// Decrypts and checks `notice`. Returns `None` if `secret` is not that of the declared bid.
+    pub fn open_notice(
+        &self,
+        secret: &BidSecret,
+        notice: &[u8],
+    ) -> Option<Result<Decision, NoticeFault>> {
+        let shared_secret = Zeroizing::new(secret.randomness * self.key.notice_key);
+        Some(self.check_notice(self.find_answer(secret)?, &shared_secret, notice))
+    }
+
+    /// Returns what lets anyone check the notice of this declaration. It reveals the answer and the
+    /// notice, but not the bid's step. Returns `None` if `secret` is not that of the declared bid.
+    pub fn disclose_notice(&self, secret: &BidSecret) -> Option<[u8; DISCLOSURE_SIZE]> {
+        let mut disclosure = vec![self.find_answer(secret)? as u8];
+        disclosure.extend((secret.randomness * self.key.notice_key).compress().0);
+        let transcript = self.start_disclosure_transcript(&disclosure);
+        let bases = [self.key.answer_key, self.key.notice_key];
+        disclosure.extend(prove_equality(transcript, &secret.randomness, &bases));
+        disclosure.try_into().ok()
+    }
+
+    /// Returns what [`Self::open_notice`] gives the carrier, or `None` if `disclosure` is invalid.
+    pub fn verify_disclosure(
+        &self,
+        disclosure: &[u8; DISCLOSURE_SIZE],
+        notice: &[u8],
+    ) -> Option<Result<Decision, NoticeFault>> {
+        let (statement, proof) = disclosure.split_at(DISCLOSURE_SIZE - PROOF_SIZE);
+        let answer = *Answer::ALL.get(usize::from(statement[0]))?;
+        let shared_secret = parse_point(statement.last_chunk()?)?;
+        let mask = parse_point(&self.answer[1])? - RistrettoPoint::mul_base(&answer.to_plaintext());
+        let pairs = [
+            [self.key.answer_key, mask],
+            [self.key.notice_key, shared_secret],
+        ];
+        let transcript = self.start_disclosure_transcript(statement);
+        verify_equality(transcript, parse_point(&self.answer[0])?, &pairs, proof)
+            .then(|| self.check_notice(answer, &shared_secret, notice))
+    }
+
+    fn list_sums(&self) -> Vec<Ciphertext> {
+        [self.ahead, self.total][..self.key.opened_sum_count()].to_vec()
+    }
+
+    fn find_answer(&self, secret: &BidSecret) -> Option<Answer> {
+        let plaintext = parse_point(&self.answer[1])? - secret.randomness * self.key.answer_key;
+        let points = Answer::ALL.map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext()));
+        Some(Answer::ALL[points.iter().position(|point| *point == plaintext)?])
+    }
+
+    fn start_disclosure_transcript(&self, statement: &[u8]) -> Transcript {
+        let mut transcript = self
+            .key
+            .start_transcript("tally v2 disclosure", &self.context);
+        transcript
+            .append(self.answer.as_flattened())
+            .append(statement);
+        transcript
+    }
+
+    fn apply_keystream(&self, shared_secret: &RistrettoPoint, input: &[u8]) -> Vec<u8> {
+        let mut output = vec![0; input.len()];
+        Zeroizing::new(self.key.start_transcript("tally v2 notice", &self.context))
+            .append(
+                [self.answer, self.ahead, self.total]
+                    .as_flattened()
+                    .as_flattened(),
+            )
+            .append(shared_secret.compress().as_bytes())
+            .derive_stream("keystream")
+            .fill(&mut output);
+        for (output, input) in output.iter_mut().zip(input) {
+            *output ^= input;
+        }
+        output
+    }
+
+    fn check_notice(
+        &self,
+        answer: Answer,
+        shared_secret: &RistrettoPoint,
+        notice: &[u8],
+    ) -> Result<Decision, NoticeFault> {
+        if notice.len() != self.key.notice_size() {
+            return Err(NoticeFault::Malformed);
+        }
+        let plaintext = self.apply_keystream(shared_secret, notice);
+        let (tag, body) = (plaintext[0], &plaintext[1..]);
+        if tag > OUTRANKED_TAG || (tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0)) {
+            return Err(NoticeFault::Malformed);
+        }
+        match (tag, answer) {
+            (ABOVE_PRICE_TAG, Answer::No) => Ok(Decision::AbovePrice),
+            (ABOVE_PRICE_TAG, _) => Err(NoticeFault::YesIgnored),
+            (_, Answer::No) => Err(NoticeFault::NoIgnored),
+            (AWARDED_TAG, _) => Ok(Decision::Awarded),
+            (_, Answer::Cheaper) => Err(NoticeFault::PassedOver),
+            (_, Answer::Yes) => verify_sums(self.key, &self.context, &self.list_sums(), body)
+                .map(|counts| (counts[0], counts.get(1).copied()))
+                .filter(|&(ahead, total)| is_outranked(ahead, total, self.demand))
+                .map(|(ahead, total)| Decision::Outranked { ahead, total })
+                .ok_or(NoticeFault::PassedOver),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+use super::*;
+
+/// With a demand of 3, this lane clears at step 5.
+const STEPS: [u16; 7] = [5, 9, 5, 5, 5, 7, 2];
+const DEMAND: u32 = 3;
+
+#[test]
+fn honest_notices_have_one_size_and_open_to_the_decisions() {
+    for (scheme, expected_winners) in SCHEMES.into_iter().zip([[0, 2, 3], [0, 2, 6]]) {
+        let mut round = TestRound::new(16, 3, scheme);
+        let lane = round.create_lane(&STEPS, 5);
+        let decisions = decide_lane(scheme, DEMAND, &round.decrypt_lane(&lane));
+        let winners = (0..lane.len()).filter(|&rank| decisions[rank] == Decision::Awarded);
+        assert_eq!(winners.collect::<Vec<_>>(), expected_winners);
+        for (rank, position) in round.list_positions(&lane, DEMAND).iter().enumerate() {
+            let (secret, decision) = (&lane[rank].secret, decisions[rank]);
+            let notice = position.seal_notice(&round.secret, decision).unwrap();
+            assert_eq!(notice.len(), round.key.notice_size());
+            assert_eq!(
+                position.seal_notice(&round.secret, decision).unwrap(),
+                notice
+            );
+            assert_eq!(position.open_notice(secret, &notice), Some(Ok(decision)));
+            let disclosure = position.disclose_notice(secret).unwrap();
+            assert_eq!(
+                position.verify_disclosure(&disclosure, &notice),
+                Some(Ok(decision))
+            );
+            let other_secret = &lane[(rank + 1) % lane.len()].secret;
+            assert_eq!(position.open_notice(other_secret, &notice), None);
+        }
+    }
+}
+
+#[test]
+fn every_denial_to_a_winner_is_a_provable_fault() {
+    for scheme in SCHEMES {
+        let mut round = TestRound::new(16, 3, scheme);
+        let lane = round.create_lane(&STEPS, 5);
+        let answers = round.decrypt_lane(&lane);
+        let decisions = decide_lane(scheme, DEMAND, &answers);
+        let total = (scheme == AnswerScheme::Tiered).then(|| AnswerCounts::from_answers(&answers));
+        let inflated = AnswerCounts {
+            yes_count: DEMAND,
+            cheaper_count: DEMAND,
+        };
+        for (rank, position) in round.list_positions(&lane, DEMAND).iter().enumerate() {
+            if decisions[rank] != Decision::Awarded {
+                continue;
+            }
+            let seal = |decision| position.seal_notice(&round.secret, decision).unwrap();
+            let deny = |ahead, total| {
+                (
+                    seal(Decision::Outranked { ahead, total }),
+                    NoticeFault::PassedOver,
+                )
+            };
+            let ahead = AnswerCounts::from_answers(&answers[..rank]);
+            let cases = [
+                (seal(Decision::AbovePrice), NoticeFault::YesIgnored),
+                deny(ahead, total),
+                deny(inflated, total),
+                deny(ahead, Some(inflated)),
+                (vec![0; round.key.notice_size()], NoticeFault::Malformed),
+                (Vec::new(), NoticeFault::Malformed),
+            ];
+            let disclosure = position.disclose_notice(&lane[rank].secret).unwrap();
+            for (notice, fault) in cases {
+                assert_eq!(
+                    position.open_notice(&lane[rank].secret, &notice),
+                    Some(Err(fault))
+                );
+                assert_eq!(
+                    position.verify_disclosure(&disclosure, &notice),
+                    Some(Err(fault))
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn award_to_a_bid_above_the_price_is_a_fault() {
+    let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
+    let lane = round.create_lane(&STEPS, 5);
+    let position = round.list_positions(&lane, DEMAND)[1];
+    let notice = position
+        .seal_notice(&round.secret, Decision::Awarded)
+        .unwrap();
+    let verdict = position.open_notice(&lane[1].secret, &notice);
+    assert_eq!(verdict, Some(Err(NoticeFault::NoIgnored)));
+}
+
+#[test]
+fn changed_disclosure_cannot_accuse_an_honest_exchange() {
+    let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
+    let lane = round.create_lane(&STEPS, 5);
+    let positions = round.list_positions(&lane, DEMAND);
+    let notice = positions[1]
+        .seal_notice(&round.secret, Decision::AbovePrice)
+        .unwrap();
+    for index in 0..DISCLOSURE_SIZE {
+        let mut disclosure = positions[1].disclose_notice(&lane[1].secret).unwrap();
+        disclosure[index] ^= 1;
+        assert_eq!(positions[1].verify_disclosure(&disclosure, &notice), None);
+    }
+    let other_disclosure = positions[0].disclose_notice(&lane[0].secret).unwrap();
+    assert_eq!(
+        positions[1].verify_disclosure(&other_disclosure, &notice),
+        None
+    );
+}
+
+#[test]
+fn every_prefix_sum_opens_to_its_counts_only() {
+    let mut round = TestRound::new(16, 3, AnswerScheme::Tiered);
+    let lane = round.create_lane(&STEPS.repeat(3), 5);
+    let answers = round.decrypt_lane(&lane);
+    let ciphertexts: Vec<_> = lane.iter().map(Declarer::get_ciphertext).collect();
+    let (key, sums) = (&round.key, sum_prefixes(&round.key, &ciphertexts).unwrap());
+    assert_eq!(sums.len(), lane.len() + 1);
+    for (length, sum) in sums.iter().enumerate() {
+        assert_eq!(
+            sum_prefixes(key, &ciphertexts[..length]).unwrap(),
+            sums[..=length]
+        );
+        let open = |counts| open_total(key, &round.secret, &LANE_CONTEXT, sum, counts).unwrap();
+        let counts = AnswerCounts::from_answers(&answers[..length]);
+        assert_eq!(
+            verify_total(key, &LANE_CONTEXT, sum, &open(counts)),
+            Some(counts)
+        );
+        assert_eq!(verify_total(key, &ROUND_CONTEXT, sum, &open(counts)), None);
+        let wrong_counts = AnswerCounts {
+            yes_count: counts.yes_count + 1,
+            ..counts
+        };
+        assert_eq!(
+            verify_total(key, &LANE_CONTEXT, sum, &open(wrong_counts)),
+            None
+        );
+    }
+}

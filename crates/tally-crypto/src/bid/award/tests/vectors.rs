@@ -1,0 +1,79 @@
+//! The test vectors in `docs/spec/vectors/awards.json`. Running this test with `UPDATE_VECTORS=1`
+//! rewrites them, which is a change of the wire format.
+
+use serde_json::{Value, json};
+
+use super::*;
+
+const PATH: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../docs/spec/vectors/awards.json"
+);
+const DEMAND: u32 = 2;
+const CLEARING_STEP: u16 = 5;
+
+#[test]
+fn committed_vectors_are_current() {
+    let lanes =
+        (1..=4).map(|k| describe_lane(TestRound::new(10, k, SCHEMES[usize::from(k + 1) % 2])));
+    let vectors = json!({
+        "version": 2,
+        "exchange_seed": hex::encode(EXCHANGE_SEED),
+        "round_context": hex::encode(ROUND_CONTEXT),
+        "lane_context": hex::encode(LANE_CONTEXT),
+        "lanes": lanes.collect::<Vec<_>>(),
+    });
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
+    }
+    let committed: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
+    assert!(
+        committed == vectors,
+        "{PATH} differs from this implementation's output"
+    );
+}
+
+fn describe_lane(mut round: TestRound) -> Value {
+    let lane = round.create_lane(&[5, 9, 5, 1], CLEARING_STEP);
+    let (answers, positions) = (
+        round.decrypt_lane(&lane),
+        round.list_positions(&lane, DEMAND),
+    );
+    let decisions = decide_lane(round.key.scheme(), DEMAND, &answers);
+    let describe_declarer = |(rank, declarer): (usize, &Declarer)| {
+        let position = positions[rank];
+        json!({
+            "seed": hex::encode(declarer.context),
+            "context": hex::encode(declarer.context),
+            "step": declarer.secret.step(),
+            "randomness": hex::encode(declarer.secret.randomness.as_bytes()),
+            "ciphertext": hex::encode(&declarer.bid[..round.key.layout.ciphertext_size()]),
+            "folded_bid": hex::encode(declarer.folded_bid.as_flattened()),
+            "declaration": hex::encode(&declarer.declaration),
+            "answer": answers[rank] as u8,
+            "ahead": hex::encode(position.ahead.as_flattened()),
+            "decision": match decisions[rank] {
+                Decision::AbovePrice => "above_price",
+                Decision::Awarded => "awarded",
+                Decision::Outranked { .. } => "outranked",
+            },
+            "notice": hex::encode(position.seal_notice(&round.secret, decisions[rank]).unwrap()),
+            "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),
+        })
+    };
+    let (total, counts) = (positions[0].total, AnswerCounts::from_answers(&answers));
+    let opening = open_total(&round.key, &round.secret, &LANE_CONTEXT, &total, counts).unwrap();
+    json!({
+        "step_count": round.key.layout.step_count(),
+        "steps_per_element": round.key.layout.steps_per_element(),
+        "carrier_count": round.key.layout.carrier_count(),
+        "public_keys": round.bid_keys.iter().map(hex::encode).collect::<Vec<_>>(),
+        "award_rule": round.key.scheme() as u8,
+        "award_key": hex::encode(round.secret.get_public_keys().as_flattened()),
+        "demand": DEMAND,
+        "clearing_step": CLEARING_STEP,
+        "declarers": lane.iter().enumerate().map(describe_declarer).collect::<Vec<_>>(),
+        "total": hex::encode(total.as_flattened()),
+        "opening": hex::encode(opening),
+    })
+}

@@ -1,0 +1,139 @@
+//! What anyone can verify about the awards: how many there are on each lane (section 7.2).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::{Ciphertext, verify_total};
+
+use super::{AwardError, DeclarationSummary, ExchangeSigned};
+use crate::encoding::hash;
+use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, Statement, VerifiedRound};
+
+/// An opened total includes at least this many answers of no. With none, its count would show that
+/// every declarer said yes. With one, it would show that to the carrier that said no.
+const MIN_NO_COUNT: u32 = 2;
+
+/// The sum of a lane's encrypted answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeclaredTotal {
+    /// The number of answers.
+    pub declarer_count: u32,
+    /// Their sum.
+    pub sum: Ciphertext,
+}
+
+impl DeclaredTotal {
+    pub(super) fn hash_all(totals: &[Self]) -> Digest {
+        hash("tally v2 declared totals", totals)
+    }
+
+    /// Returns whether the exchange opens this total of a lane with `summary`. The rule reads only
+    /// public numbers, so withholding an opening says nothing about the answers. If every bidder
+    /// declared, the curve already gives the count.
+    pub fn is_opened(&self, summary: &LaneSummary) -> bool {
+        let min_declarer_count = get_clearing_supply(summary).map(|supply| supply + MIN_NO_COUNT);
+        min_declarer_count
+            .is_some_and(|min| (min..summary.bid_count).contains(&self.declarer_count))
+    }
+}
+
+fn get_clearing_supply(summary: &LaneSummary) -> Option<u32> {
+    summary.clearing_step.and(summary.supply)
+}
+
+/// The declared totals of an ended round, as a node serves them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublishedTotals {
+    /// One per lane of the manifest.
+    pub totals: Vec<DeclaredTotal>,
+    /// The certified end of the round.
+    pub checkpoint: Certificate<Checkpoint>,
+}
+
+impl PublishedTotals {
+    /// Checks that the committee certified these totals for `round`.
+    pub fn verify(&self, round: &VerifiedRound) -> Result<(), AwardError> {
+        let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;
+        let is_certified = summary.totals == DeclaredTotal::hash_all(&self.totals);
+        is_certified
+            .then_some(())
+            .ok_or(AwardError::Mismatch("declared totals"))
+    }
+
+    /// Checks that the exchange signed `openings` for these totals. [`count_awards`] checks the
+    /// proofs in them.
+    pub fn verify_openings(
+        &self,
+        round: &VerifiedRound,
+        openings: &ExchangeSigned<LaneOpenings>,
+    ) -> Result<(), AwardError> {
+        let checkpoint = self.checkpoint.statement.get_digest(round.committee());
+        if openings.statement.checkpoint != checkpoint {
+            return Err(AwardError::Mismatch("checkpoint"));
+        }
+        openings.verify_signature(round.committee())
+    }
+}
+
+/// The exchange's public statement about a round's awards. It is posted after every notice.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneOpenings {
+    /// The digest of the round's [`Checkpoint`].
+    pub checkpoint: Digest,
+    /// The opening of each total that [`DeclaredTotal::is_opened`], in the manifest's order.
+    pub openings: Vec<Vec<u8>>,
+}
+
+impl Statement for LaneOpenings {
+    const DOMAIN: &'static str = "tally v2 lane openings";
+}
+
+/// The public outcome of a cleared lane. `awarded + shortfall + undisclosed` is its demand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneCount {
+    /// The lane.
+    pub lane: LaneIndex,
+    /// The number of carriers that are known to haul.
+    pub awarded: u32,
+    /// The number of carriers that are known to have lost the draw.
+    pub unsuccessful: u32,
+    /// The demand that is known to be left.
+    pub shortfall: u32,
+    /// The demand of which only the exchange knows whether it is met.
+    pub undisclosed: u32,
+}
+
+/// Returns the count of every cleared lane. Without `openings`, more demand is undisclosed.
+pub fn count_awards(
+    round: &VerifiedRound,
+    summaries: &[LaneSummary],
+    totals: &[DeclaredTotal],
+    openings: Option<&LaneOpenings>,
+) -> Result<Vec<LaneCount>, AwardError> {
+    let mut openings = openings.map(|statement| statement.openings.iter());
+    let mut counts = Vec::new();
+    let lanes = (0..).map(LaneIndex).zip(&round.manifest().lanes);
+    for ((lane, terms), (summary, total)) in lanes.zip(summaries.iter().zip(totals)) {
+        let Some(clearing_supply) = get_clearing_supply(summary) else {
+            continue;
+        };
+        let supply = match &mut openings {
+            Some(openings) if total.is_opened(summary) => {
+                let (key, context) = (round.award_key(), round.get_lane_context(lane));
+                let answers = (openings.next())
+                    .and_then(|opening| verify_total(key, &context, &total.sum, opening))
+                    .ok_or_else(|| AwardError::Opening(terms.id.clone()))?;
+                Some(answers.supply())
+            }
+            _ => (total.declarer_count == summary.bid_count).then_some(clearing_supply),
+        };
+        let max_awarded = supply.unwrap_or(total.declarer_count).min(terms.demand);
+        let awarded = supply.map_or(0, |_| max_awarded);
+        counts.push(LaneCount {
+            lane,
+            awarded,
+            unsuccessful: supply.map_or(0, |supply| supply - awarded),
+            shortfall: terms.demand - max_awarded,
+            undisclosed: max_awarded - awarded,
+        });
+    }
+    Ok(counts)
+}

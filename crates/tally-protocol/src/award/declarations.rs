@@ -1,0 +1,217 @@
+//! The accepted declarations of a round, and what the checkpoint certifies about them (section 6).
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::{Ciphertext, sum_prefixes};
+
+use super::{AwardError, DeclaredTotal, LaneStanding, Standing, get_draw_key};
+use crate::encoding::hash;
+use crate::merkle::MerkleTree;
+use crate::{
+    CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, LaneIndex, PublishedResult,
+    VerifiedRound,
+};
+
+/// The bidders of one lane after the claim period. Both lists are empty unless the lane cleared.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneDeclarations {
+    /// The bidders that declared, with their encrypted answers, in the order of the draw.
+    pub declarers: Vec<(CarrierIndex, Ciphertext)>,
+    /// The other bidders, in ascending order.
+    pub non_declarers: Vec<CarrierIndex>,
+}
+
+/// One [`LaneDeclarations`] per lane of the manifest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Declarations {
+    /// The lanes.
+    pub lanes: Vec<LaneDeclarations>,
+}
+
+impl Declarations {
+    /// Ranks the accepted `declarations`, each of which belongs to one of the accepted `bids`.
+    /// Both may be in any order.
+    pub fn new(
+        result: &PublishedResult,
+        bids: impl IntoIterator<Item = (LaneIndex, CarrierIndex)>,
+        declarations: impl IntoIterator<Item = (LaneIndex, CarrierIndex, Ciphertext)>,
+    ) -> Self {
+        let mut lanes = vec![LaneDeclarations::default(); result.lanes.len()];
+        for (lane, carrier, answer) in declarations {
+            lanes[lane.0 as usize].declarers.push((carrier, answer));
+        }
+        for lane in &mut lanes {
+            lane.declarers.sort_unstable_by_key(|declarer| declarer.0);
+        }
+        for (lane, carrier) in bids {
+            let is_cleared = result.lanes[lane.0 as usize].clearing_step.is_some();
+            let lane = &mut lanes[lane.0 as usize];
+            let position = (lane.declarers).binary_search_by_key(&carrier, |declarer| declarer.0);
+            if is_cleared && position.is_err() {
+                lane.non_declarers.push(carrier);
+            }
+        }
+        let seed = &result.certificate.statement.seed;
+        for (index, lane) in (0..).map(LaneIndex).zip(&mut lanes) {
+            lane.non_declarers.sort_unstable();
+            (lane.declarers).sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0));
+            lane.declarers.shrink_to_fit();
+        }
+        Self { lanes }
+    }
+
+    /// Returns the number of declarations.
+    pub fn count_declarers(&self) -> usize {
+        self.lanes.iter().map(|lane| lane.declarers.len()).sum()
+    }
+
+    fn get_digest(&self) -> Digest {
+        let hash_lane = |lane| hash("tally v2 lane declarations", lane);
+        let digests: Vec<_> = self.lanes.iter().map(hash_lane).collect();
+        hash("tally v2 declarations", &digests)
+    }
+}
+
+/// Three commitments to the same declarations, one for each kind of reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeclarationSummary {
+    /// For the exchange: the hash of the [`Declarations`].
+    pub list: Digest,
+    /// For the public: the hash of every lane's [`DeclaredTotal`].
+    pub totals: Digest,
+    /// For a carrier: the Merkle root of every carrier's [`Standing`].
+    pub standings: Digest,
+}
+
+impl DeclarationSummary {
+    /// Returns the summary that `checkpoint` certifies for `round`.
+    pub(super) fn from_checkpoint(
+        round: &VerifiedRound,
+        checkpoint: &Certificate<Checkpoint>,
+    ) -> Result<Self, AwardError> {
+        checkpoint.verify(round.committee())?;
+        match checkpoint.statement {
+            Checkpoint {
+                round: id,
+                conclusion: Conclusion::Declared { declarations, .. },
+            } if id == round.id() => Ok(declarations),
+            _ => Err(AwardError::Mismatch("checkpoint")),
+        }
+    }
+}
+
+/// [`Declarations`] with their sums, indexed by carrier.
+#[derive(Debug)]
+pub struct Ranking<'a> {
+    round: &'a VerifiedRound,
+    declarations: &'a Declarations,
+    /// For each lane, the sum of the answers ahead of each rank, then that of all.
+    sums: Vec<Vec<Ciphertext>>,
+    /// For each carrier, its declared lanes and its rank on each.
+    ranks: Vec<Vec<(LaneIndex, u32)>>,
+}
+
+impl<'a> Ranking<'a> {
+    /// Adds up the answers.
+    ///
+    /// # Panics
+    /// If `declarations` are not verified declarations of `round`, or its roster is omitted.
+    pub fn new(round: &'a VerifiedRound, declarations: &'a Declarations) -> Self {
+        let mut ranks = vec![Vec::new(); round.manifest().carriers.len()];
+        let mut sums = Vec::with_capacity(declarations.lanes.len());
+        for (index, lane) in (0..).map(LaneIndex).zip(&declarations.lanes) {
+            for (rank, (carrier, _)) in (0..).zip(&lane.declarers) {
+                ranks[carrier.0 as usize].push((index, rank));
+            }
+            let answers: Vec<_> = lane.declarers.iter().map(|declarer| declarer.1).collect();
+            let lane_sums = sum_prefixes(round.award_key(), &answers);
+            sums.push(lane_sums.expect("an accepted declaration has canonical points"));
+        }
+        Self {
+            round,
+            declarations,
+            sums,
+            ranks,
+        }
+    }
+
+    /// Returns the total of every lane of the manifest.
+    pub fn list_totals(&self) -> Vec<DeclaredTotal> {
+        let get_total = |sums: &Vec<Ciphertext>| DeclaredTotal {
+            declarer_count: sums.len() as u32 - 1,
+            sum: sums[sums.len() - 1],
+        };
+        self.sums.iter().map(get_total).collect()
+    }
+
+    /// Returns the standing of the declarer at `rank` of `lane`.
+    pub fn get_lane_standing(&self, lane: LaneIndex, rank: u32) -> LaneStanding {
+        let declarers = &self.declarations.lanes[lane.0 as usize].declarers;
+        let sums = &self.sums[lane.0 as usize];
+        LaneStanding {
+            lane,
+            rank,
+            declarer_count: declarers.len() as u32,
+            answer: declarers[rank as usize].1,
+            ahead: sums[rank as usize],
+            total: sums[declarers.len()],
+        }
+    }
+
+    /// Returns the lanes that `carrier` declared, in ascending order, with its rank on each.
+    pub fn get_ranks(&self, carrier: CarrierIndex) -> &[(LaneIndex, u32)] {
+        &self.ranks[carrier.0 as usize]
+    }
+
+    /// Returns the standing of every carrier of the roster, in order.
+    pub fn list_standings(&self) -> impl Iterator<Item = Standing> {
+        (0..self.ranks.len() as u32)
+            .map(CarrierIndex)
+            .map(|carrier| Standing {
+                carrier,
+                public_key: self.round.manifest().carriers[carrier.0 as usize].public_key,
+                lanes: (self.get_ranks(carrier).iter())
+                    .map(|&(lane, rank)| self.get_lane_standing(lane, rank))
+                    .collect(),
+            })
+    }
+
+    /// Builds the Merkle tree of [`Self::list_standings`].
+    pub fn build_tree(&self) -> MerkleTree {
+        MerkleTree::new(
+            self.list_standings()
+                .map(|standing| standing.get_leaf())
+                .collect(),
+        )
+    }
+
+    /// Returns what the checkpoint certifies.
+    pub fn summarize(&self) -> DeclarationSummary {
+        DeclarationSummary {
+            list: self.declarations.get_digest(),
+            totals: DeclaredTotal::hash_all(&self.list_totals()),
+            standings: self.build_tree().root().unwrap_or(Digest([0; 32])),
+        }
+    }
+}
+
+/// The declarations of an ended round, as a node serves them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublishedDeclarations {
+    /// The declarations.
+    pub declarations: Arc<Declarations>,
+    /// The certified end of the round.
+    pub checkpoint: Certificate<Checkpoint>,
+}
+
+impl PublishedDeclarations {
+    /// Checks that the committee certified exactly these declarations for `round`.
+    pub fn verify(&self, round: &VerifiedRound) -> Result<DeclarationSummary, AwardError> {
+        let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;
+        let is_certified = summary.list == self.declarations.get_digest();
+        is_certified
+            .then_some(summary)
+            .ok_or(AwardError::Mismatch("declarations"))
+    }
+}

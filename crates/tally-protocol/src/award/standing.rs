@@ -1,0 +1,126 @@
+//! What one carrier gets: its certified standing, and the exchange's notice (sections 6.3 and 7.1).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::{Ciphertext, Position};
+
+use super::{AwardError, DeclarationSummary, ExchangeSigned};
+use crate::encoding::hash;
+use crate::merkle::compute_root;
+use crate::{
+    CarrierIndex, Certificate, Checkpoint, Digest, LaneIndex, PublicKey, Statement, VerifiedRound,
+};
+
+/// A declaration in the ranking of its lane. All of it follows from the public archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneStanding {
+    /// The lane.
+    pub lane: LaneIndex,
+    /// The number of declarers that rank ahead.
+    pub rank: u32,
+    /// The number of declarers.
+    pub declarer_count: u32,
+    /// The declared answer.
+    pub answer: Ciphertext,
+    /// The sum of the answers that rank ahead.
+    pub ahead: Ciphertext,
+    /// The sum of all answers.
+    pub total: Ciphertext,
+}
+
+impl LaneStanding {
+    /// Returns what seals and opens the notice of this declaration by `carrier`.
+    ///
+    /// # Panics
+    /// If `round` has no such lane.
+    pub fn to_position<'a>(&self, round: &'a VerifiedRound, carrier: &PublicKey) -> Position<'a> {
+        Position {
+            key: round.award_key(),
+            context: round.get_claim_context(carrier, self.lane),
+            demand: round.manifest().lanes[self.lane.0 as usize].demand,
+            answer: self.answer,
+            ahead: self.ahead,
+            total: self.total,
+        }
+    }
+}
+
+/// Every accepted declaration of one carrier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Standing {
+    /// The carrier's roster position.
+    pub carrier: CarrierIndex,
+    /// Its key.
+    pub public_key: PublicKey,
+    /// Its declarations, in ascending order of lane.
+    pub lanes: Vec<LaneStanding>,
+}
+
+impl Standing {
+    pub(super) fn get_leaf(&self) -> Digest {
+        hash("tally v2 standing", self)
+    }
+}
+
+/// A standing, as a node serves it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PublishedStanding {
+    /// The standing.
+    pub standing: Standing,
+    /// Its Merkle path to [`DeclarationSummary::standings`].
+    pub path: Vec<Digest>,
+    /// The certified end of the round.
+    pub checkpoint: Certificate<Checkpoint>,
+}
+
+impl PublishedStanding {
+    /// Checks that the committee certified the standing for `round`, whose roster may be omitted.
+    pub fn verify(&self, round: &VerifiedRound) -> Result<(), AwardError> {
+        let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;
+        let (leaf, carrier_count) = (self.standing.get_leaf(), round.manifest().carriers.len());
+        let root = compute_root(
+            leaf,
+            self.standing.carrier.0,
+            carrier_count as u32,
+            &self.path,
+        );
+        let is_certified = root == Some(summary.standings);
+        is_certified
+            .then_some(())
+            .ok_or(AwardError::Mismatch("standings"))
+    }
+
+    /// Checks that the exchange signed `notice` in reply to this standing.
+    pub fn verify_notice(
+        &self,
+        round: &VerifiedRound,
+        notice: &ExchangeSigned<Notice>,
+    ) -> Result<(), AwardError> {
+        let checkpoint = self.checkpoint.statement.get_digest(round.committee());
+        let statement = &notice.statement;
+        if (statement.checkpoint, statement.carrier) != (checkpoint, self.standing.carrier) {
+            return Err(AwardError::Mismatch("checkpoint or carrier"));
+        }
+        notice.verify_signature(round.committee())
+    }
+}
+
+/// The exchange's reply to all declarations of one carrier.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    /// The digest of the round's [`Checkpoint`].
+    pub checkpoint: Digest,
+    /// The carrier.
+    pub carrier: CarrierIndex,
+    /// One sealed notice per lane of the carrier's [`Standing`], concatenated.
+    pub sealed: Vec<u8>,
+}
+
+impl Notice {
+    /// The longest request that posts notices or openings. It holds one of each at the largest
+    /// number of lanes.
+    pub const MAX_UPLOAD_SIZE: usize = 4 << 20;
+}
+
+impl Statement for Notice {
+    const DOMAIN: &'static str = "tally v2 award notice";
+}
