@@ -8,9 +8,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     if let Ok(offers) = tally_sheets::read_offers(manifest, data, None) {
         assert!(offers.len() <= manifest.lanes.len());
     }
-    if let Ok(lanes) = tally_sheets::read_lanes(data, manifest.step_count, None) {
+    if let Ok(sheet) = tally_sheets::read_lanes(data, manifest.step_count, &Default::default()) {
         assert!(
-            lanes
+            sheet
+                .lanes
                 .iter()
                 .all(|lane| lane.price_step.0 > 0 && lane.demand > 0)
         );

@@ -196,7 +196,7 @@ testWhileBidding(
 testWhileBidding(
   "a sheet's errors are listed at once by cell, and typed ones block the preview",
   async () => {
-    const sheet = "Lane;Price\nCHI-DAL;1,850\nATL-MIA;99\nNOWHERE;1000\n007;800\n007;801\n";
+    const sheet = "Lane;Price\nCHI-DAL;9,850\nATL-MIA;99\nNOWHERE;1000\n007;800\n007;801\n";
     await uploadFile(carrier, "Upload a filled-in sheet", "bad.csv", sheet);
     await waitForText(carrier, "has 4 errors");
     const errors = await carrier.getByRole("alert").getByRole("listitem").allInnerTexts();

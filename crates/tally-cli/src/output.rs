@@ -173,24 +173,24 @@ pub fn format_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
-    let rows = rows
-        .into_iter()
-        .map(|row| row.map(|cell| escape_text(&cell)));
-    let rows: Vec<_> = std::iter::once(header.map(str::to_owned))
-        .chain(rows)
+    format_columns(&header, rows.into_iter().map(Vec::from))
+}
+
+/// As [`format_table`], for a number of columns that is not constant.
+pub fn format_columns(header: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> String {
+    let escape_row = |row: Vec<String>| Vec::from_iter(row.iter().map(|cell| escape_text(cell)));
+    let header_row = header.iter().map(|title| escape_text(title)).collect();
+    let rows: Vec<_> = std::iter::once(header_row)
+        .chain(rows.into_iter().map(escape_row))
         .collect();
-    let widths: [usize; N] = std::array::from_fn(|column| {
-        rows.iter()
-            .map(|row| row[column].chars().count())
-            .max()
-            .unwrap_or(0)
-    });
-    let format_row = |row: &[String; N]| {
+    let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max();
+    let widths: Vec<_> = (0..header.len()).filter_map(get_width).collect();
+    let format_row = |row: &Vec<String>| {
         let pad_cell = |(cell, width): (&String, usize)| {
             cell.clone() + &" ".repeat(width + 2 - cell.chars().count())
         };
         row.iter()
-            .zip(widths)
+            .zip(widths.iter().copied())
             .map(pad_cell)
             .collect::<String>()
             .trim_end()

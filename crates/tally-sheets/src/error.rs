@@ -55,14 +55,30 @@ impl std::error::Error for SheetError {}
 pub struct Errors(pub Vec<SheetError>);
 
 impl Errors {
-    /// Returns the value of `result`, or adds its error unless that repeats the last one.
-    pub fn record<T>(&mut self, result: Result<T, SheetError>) -> Option<T> {
-        match result {
-            Ok(value) => return Some(value),
-            Err(error) if self.0.last() != Some(&error) => self.0.push(error),
-            Err(_) => {}
+    /// The number of errors after which a reader stops.
+    pub const MAX_COUNT: usize = 10_000;
+
+    /// Adds `error` unless it repeats the last one, or [`Self::MAX_COUNT`] is reached.
+    pub fn add(&mut self, error: SheetError) {
+        match self.0.len() {
+            _ if self.0.last() == Some(&error) => {}
+            ..Self::MAX_COUNT => self.0.push(error),
+            Self::MAX_COUNT => self.0.push(SheetError::new(format!(
+                "the file exceeds the limit of {} errors; later ones are not listed",
+                Self::MAX_COUNT
+            ))),
+            _ => {}
         }
-        None
+    }
+
+    /// Returns whether further errors would be dropped.
+    pub fn is_full(&self) -> bool {
+        self.0.len() > Self::MAX_COUNT
+    }
+
+    /// Returns the value of `result`, or adds its error.
+    pub fn record<T>(&mut self, result: Result<T, SheetError>) -> Option<T> {
+        result.map_err(|error| self.add(error)).ok()
     }
 
     /// Returns `value` unless an error was added.

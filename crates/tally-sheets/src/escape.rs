@@ -4,6 +4,8 @@
 //! position after a separator inside a field, since a spreadsheet with other regional settings
 //! splits the line differently.
 
+use std::borrow::Cow;
+
 const SEPARATORS: [char; 5] = [',', ';', '\t', '\n', '\r'];
 
 fn is_formula(part: &str) -> bool {
@@ -19,7 +21,10 @@ pub(crate) fn escape_formulas(text: &str) -> String {
         .collect()
 }
 
-pub(crate) fn unescape_formulas(text: &str) -> String {
+pub(crate) fn unescape_formulas(text: &str) -> Cow<'_, str> {
+    if !text.contains('\'') {
+        return text.into();
+    }
     let parts = text.split_inclusive(SEPARATORS);
     parts
         .map(|part| {

@@ -1,33 +1,44 @@
-//! The manifest's rules for text and row counts, checked by cell.
+//! The rules for a manifest's identifiers, texts and row counts, checked by cell.
 
 use std::collections::HashMap;
 
 use tally_protocol::Manifest;
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{Column, Errors, Row, SheetError, Table};
 
-/// Returns the text of a cell if a manifest can hold it.
-pub(crate) fn get_manifest_text(row: Row, column: Column) -> Result<String, SheetError> {
-    let text = row.get_text(column)?;
+/// Returns `text` if a manifest can hold it.
+pub(crate) fn check_manifest_text(text: String) -> Result<String, String> {
     let (length, limit) = (text.len(), Manifest::MAX_TEXT_LENGTH);
     if length > limit {
-        Err(row.create_error(
-            column,
-            format!("the text has {length} bytes; the limit is {limit}"),
-        ))
+        Err(format!("the text has {length} bytes; the limit is {limit}"))
     } else if text.contains(char::is_control) {
-        Err(row.create_error(
-            column,
-            format!("{text:?} has a line break or control character"),
-        ))
+        Err(format!("{text:?} has a line break or control character"))
     } else {
         Ok(text)
     }
 }
 
+/// Returns the text of a cell if a manifest can hold it.
+pub(crate) fn get_manifest_text(row: Row, column: Column) -> Result<String, SheetError> {
+    check_manifest_text(row.get_text(column)?).map_err(|message| row.create_error(column, message))
+}
+
+/// Gives one error for a subtitle, instead of one for each of its blank cells.
+pub(crate) fn check_not_subtitle(row: Row) -> Result<(), SheetError> {
+    let message = "the row has no other cell; complete it, or delete the row";
+    row.find_single_cell().map_or(Ok(()), |cell| {
+        Err(SheetError::at_cell(
+            row.number(),
+            cell.column_index,
+            message,
+        ))
+    })
+}
+
 /// Refuses a table with more than `limit` rows.
 pub(crate) fn check_row_count(table: &Table, limit: usize) -> Result<(), Errors> {
-    match table.rows().count() {
+    match table.rows().len() {
         count if count > limit => {
             Err(SheetError::new(format!("the sheet has {count} rows; the limit is {limit}")).into())
         }
@@ -61,6 +72,115 @@ impl UniqueColumn {
                 self.column,
                 format!("{:?} is already in row {first}", value.to_string()),
             )),
+        }
+    }
+}
+
+/// Finds carrier ids that a person would read as one: those that differ only in case, spaces,
+/// punctuation, accents, leading zeros, or characters that look alike by Unicode's UTS 39.
+#[derive(Debug, Default)]
+pub struct SimilarIds {
+    /// The index of the first id with each key.
+    indices: HashMap<String, usize>,
+}
+
+impl SimilarIds {
+    /// Adds `id` under `index`, or returns the index of an earlier id that reads the same.
+    pub fn insert(&mut self, id: &str, index: usize) -> Result<(), usize> {
+        let id: String = id.nfkc().collect();
+        // One key for both case and shape would equate `I` with `L`, by way of `l`.
+        let keys = [
+            reduce_to_shape(&id),
+            reduce_to_shape(&trim_leading_zeros(&id.to_uppercase())),
+        ];
+        if let Some(first) = keys.iter().find_map(|key| self.indices.get(key)) {
+            return Err(*first);
+        }
+        self.indices.extend(keys.map(|key| (key, index)));
+        Ok(())
+    }
+}
+
+fn trim_leading_zeros(id: &str) -> String {
+    let start = id
+        .find(|character: char| character.is_ascii_digit())
+        .unwrap_or(id.len());
+    let (prefix, mut number) = id.split_at(start);
+    while let [b'0', b'0'..=b'9', ..] = number.as_bytes() {
+        number = &number[1..];
+    }
+    [prefix, number].concat()
+}
+
+/// Returns the prototypes of the letters and digits of `id`. A separator is kept only between two
+/// numbers, so that `1-11` differs from `11-1`, but `100 001` is `100001`.
+fn reduce_to_shape(id: &str) -> String {
+    let (mut shape, mut is_after_digit) = (String::with_capacity(id.len()), false);
+    let is_separator = |character: char| {
+        character.is_ascii_punctuation()
+            || character.is_whitespace()
+            || ('‐'..='―').contains(&character)
+    };
+    for part in id.split(is_separator).filter(|part| !part.is_empty()) {
+        let digit_count = part.bytes().take_while(u8::is_ascii_digit).count();
+        if is_after_digit && !matches!(digit_count, 0 | 3) {
+            shape.push('-');
+        }
+        shape.extend(
+            unicode_security::skeleton(part).filter(|character| character.is_alphanumeric()),
+        );
+        is_after_digit = part.ends_with(|character: char| character.is_ascii_digit());
+    }
+    if shape.is_empty() {
+        id.to_owned()
+    } else {
+        shape
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_similar(first: &str, second: &str) -> bool {
+        let mut ids = SimilarIds::default();
+        ids.insert(first, 0).and_then(|()| ids.insert(second, 1)) == Err(0)
+    }
+
+    #[test]
+    fn ids_that_read_the_same_are_similar() {
+        let variants = [
+            "mc-100001",
+            "MC100001",
+            "MC 100 001",
+            "MC–100001",
+            "MC-0100001",
+            "MC-1OOOO1",
+            "MC-l00001",
+            "\u{41c}\u{421}-100001",
+            "MC-1000\u{200b}01",
+            "ＭＣ-100001",
+            "M.C. #100001",
+        ];
+        for variant in variants {
+            assert!(is_similar("MC-100001", variant), "{variant}");
+        }
+        assert!(is_similar("Müller", "MU\u{308}LLER"));
+    }
+
+    #[test]
+    fn distinct_ids_are_not_similar() {
+        let pairs = [
+            ("ABFI", "ABFL"),
+            ("ARNT", "AMT"),
+            ("A-1-11", "A-11-1"),
+            ("MC-10", "MC-100"),
+            ("C0", "C"),
+            ("+", "-"),
+            ("東京", "大阪"),
+        ];
+        for (first, second) in pairs {
+            assert!(!is_similar(first, second), "{first} {second}");
         }
     }
 }

@@ -18,9 +18,11 @@
 //! # Ok::<(), Errors>(())
 //! ```
 
+mod currency;
 mod error;
 mod escape;
 mod grid;
+mod header;
 mod identifiers;
 mod lanes;
 mod money;
@@ -28,16 +30,21 @@ mod prices;
 mod receipts;
 mod results;
 mod roster;
+mod row;
 mod table;
 mod write;
 
+pub use currency::Currency;
 pub use error::{Errors, SheetError};
 pub use grid::MAX_FILE_SIZE;
-pub use lanes::read_lanes;
+pub use header::Column;
+pub use identifiers::SimilarIds;
+pub use lanes::{LaneOptions, LaneSheet, read_lanes};
 pub use money::{DecimalSeparator, MoneyError, parse_money};
 pub use prices::{DECOY, Offer, OfferError, parse_offer, read_offers, write_lane_sheet};
 pub use receipts::{ReceiptRow, write_receipts};
 pub use results::{write_awards, write_curves, write_results};
 pub use roster::{CarrierStatus, RosterEntry, read_roster, write_roster};
-pub use table::{Column, Row, Table};
+pub use row::Row;
+pub use table::Table;
 pub use write::{Format, Value, WriteError, write_table};

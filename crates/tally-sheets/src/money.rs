@@ -2,10 +2,9 @@
 
 use tally_protocol::{Price, PriceError};
 
-/// The currency marks that may precede or follow an amount, with longer ones before their parts.
-const CURRENCIES: [&str; 15] = [
-    "US$", "CA$", "C$", "A$", "$", "€", "£", "¥", "USD", "CAD", "MXN", "EUR", "GBP", "CHF", "AUD",
-];
+use crate::Currency;
+use crate::grid::NumberFormat;
+
 /// The characters other than `.` and `,` that group thousands.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
 /// A spreadsheet stores 15 to 17 significant digits, and arithmetic disturbs the last ones.
@@ -18,6 +17,10 @@ pub enum DecimalSeparator {
     Point,
     /// `1.850,00`
     Comma,
+}
+
+impl DecimalSeparator {
+    pub(crate) const ALL: [Self; 2] = [Self::Point, Self::Comma];
 }
 
 impl std::str::FromStr for DecimalSeparator {
@@ -46,7 +49,7 @@ pub enum MoneyError {
     Negative(String),
     /// Its only separator could mark thousands or decimals.
     #[error(
-        "{text:?} is ambiguous: write {grouped} or {decimal}, or state the file's decimal separator"
+        "{text:?} is ambiguous: write {grouped} or {decimal}, or state the notation with --decimal-separator or the page's number format menu"
     )]
     Ambiguous {
         /// The input.
@@ -61,13 +64,89 @@ pub enum MoneyError {
     Price(#[from] PriceError),
 }
 
+/// An amount as a sheet gives it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Amount {
+    /// The value, rounded up to a millionth.
+    pub price: Price,
+    /// Whether the value has more decimal places than `price`, as the result of a division has.
+    pub is_rounded: bool,
+    /// The value that the cell's number format shows, if `is_rounded` is set.
+    pub displayed_price: Option<Price>,
+    pub currency: Option<Currency>,
+}
+
+impl Amount {
+    /// Parses digits with an optional decimal point.
+    fn from_plain(plain: &str, currency: Option<Currency>) -> Result<Self, MoneyError> {
+        let (price, is_rounded) = match (parse_plain_number(plain), plain.find('.')) {
+            (Err(MoneyError::Price(PriceError::Precision(_))), Some(index)) => {
+                let truncated: Price = plain[..=index + Price::DECIMAL_PLACES].parse()?;
+                (Price(truncated.0.saturating_add(1)), true)
+            }
+            (result, _) => (result?, false),
+        };
+        Ok(Self {
+            price,
+            is_rounded,
+            displayed_price: None,
+            currency,
+        })
+    }
+
+    pub fn from_number(value: f64, format: &NumberFormat) -> Result<Self, MoneyError> {
+        if value < 0.0 {
+            return Err(MoneyError::Negative(value.to_string()));
+        }
+        let mut amount = Self::from_plain(
+            &value.abs().to_string(),
+            Currency::find_in_texts(format.affixes()),
+        )?;
+        if amount.is_rounded && format.decimal_places.is_some() {
+            amount.displayed_price = format.round_value(value).to_string().parse().ok();
+        }
+        Ok(amount)
+    }
+
+    /// Returns the value, or the displayed one if a price cannot hold the value.
+    pub fn get_exact_price(&self) -> Option<Price> {
+        if self.is_rounded {
+            self.displayed_price
+        } else {
+            Some(self.price)
+        }
+    }
+}
+
 /// Parses an amount with optional currency mark and thousands separators.
 ///
 /// Without a `separator`, each amount must show by itself which notation it uses: `1,850` and
 /// `1.850` are refused.
 pub fn parse_money(text: &str, separator: Option<DecimalSeparator>) -> Result<Price, MoneyError> {
+    let price = parse_amount(text, separator)?.get_exact_price();
+    Ok(price.ok_or_else(|| PriceError::Precision(text.trim().to_owned()))?)
+}
+
+/// Returns the only separator with which `text` is an amount.
+pub(crate) fn detect_separator(text: &str) -> Option<DecimalSeparator> {
+    let (_, number) = split_currency(text);
+    match (
+        normalize_number(number, '.', ','),
+        normalize_number(number, ',', '.'),
+    ) {
+        (Some(_), None) => Some(DecimalSeparator::Point),
+        (None, Some(_)) => Some(DecimalSeparator::Comma),
+        _ => None,
+    }
+}
+
+/// As [`parse_money`], but keeps the currency and accepts any number of decimal places.
+pub(crate) fn parse_amount(
+    text: &str,
+    separator: Option<DecimalSeparator>,
+) -> Result<Amount, MoneyError> {
     let quote = || text.trim().chars().take(40).collect::<String>();
-    let number = strip_currency(text.trim());
+    let (currency, number) = split_currency(text.trim());
     let is_negative =
         text.trim_start().starts_with(['-', '−', '(']) || number.starts_with(['-', '−', '(']);
     if is_negative && number.contains(|character: char| character.is_ascii_digit()) {
@@ -98,24 +177,21 @@ pub fn parse_money(text: &str, separator: Option<DecimalSeparator>) -> Result<Pr
         }
         (None, first, second) => first.or(second),
     };
-    parse_plain_number(
-        &plain
-            .filter(|plain| plain.len() <= 60)
-            .ok_or_else(|| MoneyError::Syntax(quote()))?,
-    )
+    let plain = plain.filter(|plain| plain.len() <= 60);
+    Amount::from_plain(&plain.ok_or_else(|| MoneyError::Syntax(quote()))?, currency)
 }
 
-fn strip_currency(text: &str) -> &str {
-    let strip = |mark: &&str| {
-        let suffix = text
-            .split_at_checked(text.len().saturating_sub(mark.len()))
-            .map(|(rest, end)| (end, rest));
-        let mut splits = text.split_at_checked(mark.len()).into_iter().chain(suffix);
-        splits
-            .find(|(candidate, _)| candidate.eq_ignore_ascii_case(mark))
-            .map(|(_, rest)| rest.trim())
+/// Removes one mark, or two that agree, as in `$1,850 USD`.
+pub(crate) fn split_currency(text: &str) -> (Option<Currency>, &str) {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_bare = text.starts_with(is_digit) && text.ends_with(is_digit);
+    let Some((first, rest)) = (!is_bare).then(|| Currency::split_mark(text)).flatten() else {
+        return (None, text);
     };
-    CURRENCIES.iter().find_map(strip).unwrap_or(text)
+    let both =
+        Currency::split_mark(rest).and_then(|(second, rest)| Some((first.unify(&second)?, rest)));
+    let (currency, rest) = both.unwrap_or((first, rest));
+    (Some(currency), rest)
 }
 
 /// Returns `number` as digits with an optional decimal point, if it is valid in this notation.
@@ -150,7 +226,7 @@ fn normalize_number(number: &str, decimal_mark: char, group_mark: char) -> Optio
 
 /// Parses digits with an optional decimal point, removing binary floating-point noise such as the
 /// tail of `1850.1000000000001`. Shorter numbers are never rounded.
-pub(crate) fn parse_plain_number(plain: &str) -> Result<Price, MoneyError> {
+fn parse_plain_number(plain: &str) -> Result<Price, MoneyError> {
     let exact = plain.parse::<Price>();
     let digit_count = plain
         .trim_start_matches(['0', '.'])

@@ -3,12 +3,27 @@
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
-use crate::identifiers::{UniqueColumn, check_row_count, get_manifest_text};
+use crate::header::{Header, filter_headers, is_listed};
+use crate::identifiers::{
+    SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
+};
 use crate::{Column, Errors, Format, Row, SheetError, Table, WriteError, write_table};
 
 const ID: Column = Column::required("carrier_id", &["carrier", "id"]);
 const KEY: Column = Column::required("public_key", &["key"]);
-const STATUS: Column = Column::optional("status", &[]);
+const STATUS: Column = Column::optional(
+    "status",
+    &[
+        "carrier status",
+        "account status",
+        "roster status",
+        "enrolment status",
+        "enrollment status",
+    ],
+)
+.with_selector(|column, headers| filter_headers(headers, |header| column.is_named_by(header)));
+/// In a title or as a value, these words show that a column may exclude carriers.
+const STATUS_WORDS: &str = "status standing active isactive inactive suspended suspension blocked banned enabled disabled revoked terminated eligible ineligible approved";
 
 /// Whether a carrier is put on the manifests of new rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -45,9 +60,21 @@ pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
     let table = Table::read(bytes, &[ID, KEY, STATUS])?;
     check_row_count(&table, Manifest::MAX_CARRIERS)?;
     let (mut entries, mut errors) = (Vec::new(), Errors::default());
-    let (mut ids, mut keys) = (UniqueColumn::new(ID), UniqueColumn::new(KEY));
+    check_other_status_columns(&table)?;
+    let (mut ids, mut keys) = (SimilarIds::default(), UniqueColumn::new(KEY));
     for row in table.rows() {
-        let id = errors.record(get_manifest_text(row, ID).and_then(|id| ids.insert(row, id)));
+        if errors.is_full() || errors.record(check_not_subtitle(row)).is_none() {
+            continue;
+        }
+        let id = errors.record(get_manifest_text(row, ID));
+        if let Some(id) = &id
+            && let Err(first) = ids.insert(id, row.number() as usize)
+        {
+            let message = format!(
+                "{id:?} is already in row {first}, or reads the same as the id there; delete the duplicate, or give it a distinct id"
+            );
+            errors.add(row.create_error(ID, message));
+        }
         let key = errors.record(get_key(row).and_then(|key| keys.insert(row, key)));
         let status = errors.record(get_status(row));
         if let (Some(id), Some(public_key), Some(status)) = (id, key, status) {
@@ -58,6 +85,26 @@ pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
         }
     }
     errors.into_result(entries)
+}
+
+/// Refuses a roster without a status column if another column seems to say who may bid.
+fn check_other_status_columns(table: &Table) -> Result<(), SheetError> {
+    if table.get_header(STATUS).is_some() {
+        return Ok(());
+    }
+    let indices = table.list_columns_with(|cell| {
+        cell.as_text()
+            .is_some_and(|text| is_listed(text, STATUS_WORDS))
+    });
+    let is_status =
+        |header: &&Header| header.has_word(STATUS_WORDS) || indices.contains(&header.column_index);
+    table.other_headers().iter().find(is_status).map_or(Ok(()), |header| {
+        let message = format!(
+            "column {:?} may say which carriers are suspended; rename it to status, with the values active and suspended, or add such a column",
+            header.title
+        );
+        Err(SheetError::at_cell(header.row_number, header.column_index, message))
+    })
 }
 
 /// The error does not quote the cell, in case it holds a secret key.
@@ -141,7 +188,7 @@ mod tests {
     fn every_error_is_reported_by_cell() {
         let (key, small_order_key) = (derive_key(1).to_string(), PublicKey([0; 32]));
         let text = format!(
-            "Carrier,Key,Status\nA,{key},\nA,{},paused\nB,{small_order_key},Active\n,secret,\n",
+            "Carrier,Key,Status\nA,{key},\nA,{},paused\nB,{small_order_key},Active\n,secret,active\n",
             key.to_uppercase()
         );
         let errors = read_roster(text.as_bytes()).unwrap_err();

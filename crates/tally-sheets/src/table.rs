@@ -1,169 +1,122 @@
-//! Finds the header in a file, and reads typed values from the rows below it.
+//! The rows of a file below its header.
 
-use tally_protocol::Price;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::format_cell_name;
-use crate::grid::{Cell, Grid, GridRow, MAX_FILE_SIZE, decode_text, read_csv, read_xlsx};
-use crate::money::parse_plain_number;
-use crate::{DecimalSeparator, Errors, MoneyError, SheetError, parse_money};
-
-/// How many rows, not counting blank ones, may precede the header.
-const MAX_TITLE_ROW_COUNT: usize = 100;
-
-/// A column that a reader looks for. Headers match regardless of case, spaces, punctuation and a
-/// note in brackets: `Lane ID` is `lane_id`, and `Price (USD)` is `price`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Column {
-    name: &'static str,
-    aliases: &'static [&'static str],
-    is_required: bool,
-}
-
-impl Column {
-    /// A column that the header must have. `aliases` apply only if no header matches `name`.
-    pub const fn required(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self {
-            name,
-            aliases,
-            is_required: true,
-        }
-    }
-
-    /// A column whose cells count as blank if the header lacks it.
-    pub const fn optional(name: &'static str, aliases: &'static [&'static str]) -> Self {
-        Self {
-            name,
-            aliases,
-            is_required: false,
-        }
-    }
-
-    /// Returns the indices of the cells of `row` that are a header of this column.
-    fn find_indices(&self, row: &GridRow) -> Vec<u32> {
-        let find = |names: &[&str]| -> Vec<u32> {
-            let is_match = |text: &str| {
-                names
-                    .iter()
-                    .any(|name| normalize_header(text).eq(normalize_header(name)))
-            };
-            let cells = row
-                .cells
-                .iter()
-                .filter(|(_, cell)| matches!(cell, Cell::Text(text) if is_match(text)));
-            cells.map(|(index, _)| *index).collect()
-        };
-        Some(find(&[self.name]))
-            .filter(|indices| !indices.is_empty())
-            .unwrap_or_else(|| find(self.aliases))
-    }
-}
-
-fn normalize_header(text: &str) -> impl Iterator<Item = char> {
-    let characters = text
-        .chars()
-        .take_while(|character| !matches!(character, '(' | '['));
-    characters
-        .filter(|character| character.is_alphanumeric())
-        .flat_map(char::to_lowercase)
-}
+use crate::grid::{Cell, Grid, GridRow, MAX_FILE_SIZE, decode_text, read_delimited, read_workbook};
+use crate::header::{HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header};
+use crate::money::detect_separator;
+use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError};
 
 /// The rows below the header of a CSV file or worksheet.
 #[derive(Debug)]
 pub struct Table {
-    indices: Vec<(Column, u32)>,
-    header_field_count: Option<u32>,
+    /// The requested columns that the header has.
+    columns: Vec<(&'static str, Header)>,
+    other_headers: Vec<Header>,
     rows: Vec<GridRow>,
+    /// The currency that the titles above the table and the footnotes below it name.
+    stated_currency: Option<Currency>,
+    footnote_numbers: Vec<u32>,
+    /// The number of fields in the header of a CSV file.
+    pub(crate) header_field_count: u32,
+    /// The most frequent number of fields in the other records, or the lowest such number.
+    pub(crate) usual_field_count: u32,
 }
 
-/// The row of a grid that has the most required columns.
-struct HeaderMatch {
-    grid: Grid,
-    row_index: usize,
-    missing_names: Vec<&'static str>,
-}
-
-fn find_header(grid: Grid, columns: &[Column]) -> HeaderMatch {
-    let required = || columns.iter().filter(|column| column.is_required);
-    let list_missing = |row| -> Vec<_> {
-        required()
-            .filter(|column| column.find_indices(row).is_empty())
-            .map(|column| column.name)
-            .collect()
-    };
-    let rows = grid
-        .rows
-        .iter()
-        .take(MAX_TITLE_ROW_COUNT + 1)
-        .map(list_missing)
-        .enumerate();
-    let best = rows.min_by_key(|(_, missing_names)| missing_names.len());
-    let (row_index, missing_names) =
-        best.unwrap_or_else(|| (0, required().map(|column| column.name).collect()));
-    HeaderMatch {
-        grid,
-        row_index,
-        missing_names,
-    }
-}
-
-/// Returns a match for each worksheet, or for each delimiter up to the first that gives a header.
-fn find_headers(bytes: &[u8], columns: &[Column]) -> Result<Vec<HeaderMatch>, SheetError> {
+/// Returns each worksheet, or the text split at each delimiter up to the first that gives a header.
+fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch)>, SheetError> {
     if bytes.len() > MAX_FILE_SIZE {
         return Err(SheetError::new(format!(
             "the file is larger than {MAX_FILE_SIZE} bytes"
         )));
     }
-    // A zip file, or the container of xls files and of encrypted workbooks.
-    if bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0") {
-        return Ok(read_xlsx(bytes)?
-            .into_iter()
-            .map(|grid| find_header(grid, columns))
-            .collect());
+    if bytes.starts_with(b"\xd0\xcf\x11\xe0") {
+        return Err(SheetError::new(
+            "the file is an xls workbook or has a password; save it as xlsx or CSV, without one",
+        ));
     }
-    let (text, mut matches) = (decode_text(bytes), Vec::new());
+    let match_grid = |grid| {
+        let header = find_header(&grid, columns);
+        (grid, header)
+    };
+    if bytes.starts_with(b"PK\x03\x04") {
+        return Ok(read_workbook(bytes)?.into_iter().map(match_grid).collect());
+    }
+    let (text, mut grids) = (decode_text(bytes), Vec::new());
     for delimiter in *b",;\t|" {
-        let header = find_header(read_csv(&text, delimiter)?, columns);
-        if header.missing_names.is_empty() {
-            return Ok(vec![header]);
+        let (grid, header) = match_grid(read_delimited(&text, delimiter, HEADER_SEARCH_ROW_COUNT)?);
+        if header.is_complete() {
+            return Ok(vec![(
+                read_delimited(&text, delimiter, usize::MAX)?,
+                header,
+            )]);
         }
-        matches.push(header);
+        grids.push((grid, header));
     }
-    Ok(matches)
+    Ok(grids)
+}
+
+fn create_missing_header_error(grids: &[(Grid, HeaderMatch)], columns: &[Column]) -> SheetError {
+    let required = columns.iter().filter(|column| column.is_required);
+    let names: Vec<_> = required.map(|column| column.name).collect();
+    let mut message = format!("no header row has the columns {}", names.join(", "));
+    let closest = grids
+        .iter()
+        .map(|(_, header)| header)
+        .min_by_key(|header| header.missing_names.len());
+    if let Some(HeaderMatch {
+        headers,
+        missing_names,
+        ..
+    }) = closest
+        && let Some(first) = headers.first()
+    {
+        message += &format!(
+            ": row {} lacks {}",
+            first.row_number,
+            missing_names.join(", ")
+        );
+        if let Some(header) = headers.iter().find(|header| header.is_reference()) {
+            message += &format!(
+                "; {:?} is taken to be for reference only, so rename the column to use",
+                header.title
+            );
+        }
+    }
+    SheetError::new(message)
+}
+
+/// Returns whether `row` is one sentence, and so cannot be an incomplete row of data.
+fn is_footnote(row: &GridRow) -> bool {
+    let mut cells = row.cells.iter().filter(|cell| !cell.is_merged_left);
+    let text = cells
+        .next()
+        .and_then(Cell::as_text)
+        .filter(|_| cells.next().is_none());
+    text.is_some_and(|text| {
+        let word_count = text
+            .split_whitespace()
+            .filter(|word| word.contains(char::is_alphabetic))
+            .count();
+        word_count >= 3 || text.starts_with(['*', '†']) || text.contains(": ")
+    })
 }
 
 impl Table {
     /// Reads an xlsx workbook, or text delimited by commas, semicolons, tabs or `|`.
     ///
-    /// The header is the first row that has every required column. Rows above it, blank rows,
-    /// repetitions of it and other columns are ignored.
+    /// The header is the first row, or pair of rows, that has every required column. Rows above it,
+    /// blank rows, repetitions of it, and footnotes below the table are ignored.
     pub fn read(bytes: &[u8], columns: &[Column]) -> Result<Self, Errors> {
-        let (mut found, others): (Vec<_>, Vec<_>) = find_headers(bytes, columns)?
+        let (mut found, others): (Vec<_>, Vec<_>) = read_grids(bytes, columns)?
             .into_iter()
-            .partition(|header| header.missing_names.is_empty());
-        let Some(HeaderMatch {
-            mut grid,
-            row_index,
-            ..
-        }) = found.pop()
-        else {
-            let required = columns.iter().filter(|column| column.is_required);
-            let names: Vec<_> = required.map(|column| column.name).collect();
-            let mut message = format!("no header row has the columns {}", names.join(", "));
-            let closest = others
-                .iter()
-                .min_by_key(|header| header.missing_names.len());
-            if let Some(header) = closest.filter(|header| header.missing_names.len() < names.len())
-            {
-                let row_number = header.grid.rows[header.row_index].number;
-                message += &format!(
-                    ": row {row_number} lacks {}",
-                    header.missing_names.join(", ")
-                );
-            }
-            return Err(SheetError::new(message).into());
-        };
-        if let Some(other) = found.first() {
-            let (first, second) = (&other.grid.name, &grid.name);
+            .partition(|(_, header)| header.is_complete());
+        let (grid, header) = found
+            .pop()
+            .ok_or_else(|| create_missing_header_error(&others, columns))?;
+        if let Some((other, _)) = found.first() {
+            let (first, second) = (&other.name, &grid.name);
             let message = format!(
                 "worksheets {first:?} and {second:?} both have the header; delete or hide one"
             );
@@ -175,186 +128,151 @@ impl Table {
             ))
             .into());
         }
+        Self::from_grid(grid, header, columns)
+    }
 
-        let mut rows = grid.rows.drain(..).skip(row_index);
-        let header = rows
-            .next()
-            .ok_or_else(|| SheetError::new("the file is empty"))?;
-        let (mut indices, mut errors) = (Vec::new(), Errors::default());
-        for column in columns {
-            match column.find_indices(&header)[..] {
+    fn from_grid(
+        mut grid: Grid,
+        header: HeaderMatch,
+        requested: &[Column],
+    ) -> Result<Self, Errors> {
+        let HeaderMatch {
+            row_indices,
+            mut headers,
+            ..
+        } = header;
+        for header in &mut headers {
+            header.is_hidden = grid
+                .hidden_columns
+                .iter()
+                .any(|range| range.contains(&header.column_index));
+        }
+        let mut rows = grid.rows.split_off(row_indices.end);
+        let (title_rows, header_rows) = grid.rows.split_at(row_indices.start);
+        // A title that is merged over several columns names only those with values of their own.
+        headers.retain(|header| {
+            let is_merged_left =
+                |row: &GridRow| Some(row.find_cell(header.column_index)?.is_merged_left);
+            !header_rows
+                .iter()
+                .chain(&rows)
+                .filter_map(is_merged_left)
+                .all(|is_merged| is_merged)
+        });
+        let (mut columns, mut errors) = (Vec::new(), Errors::default());
+        for column in requested {
+            match column.select_headers(&headers)[..] {
                 [] => {}
-                [index] => indices.push((*column, index)),
+                [index] => columns.push((column.name, headers.remove(index))),
                 [first, second, ..] => {
-                    let (name, first_cell) = (column.name, format_cell_name(header.number, first));
-                    let message =
-                        format!("this is a second {name} column after {first_cell}; rename one");
-                    errors
-                        .0
-                        .push(SheetError::at_cell(header.number, second, message));
+                    let (name, first, second) = (column.name, &headers[first], &headers[second]);
+                    let first_cell = format_cell_name(first.row_number, first.column_index);
+                    let message = format!(
+                        "both {:?} and {:?} in {first_cell} can be the {name} column; delete or rename the one that is not",
+                        second.title, first.title
+                    );
+                    errors.add(SheetError::at_cell(
+                        second.row_number,
+                        second.column_index,
+                        message,
+                    ));
                 }
             }
         }
-        let rows = rows.filter(|row| row.cells != header.cells).collect();
+
+        rows.retain(|row| header_rows.iter().all(|header| row.cells != header.cells));
+        let footnotes = rows.split_off(
+            rows.iter()
+                .rposition(|row| !is_footnote(row))
+                .map_or(0, |index| index + 1),
+        );
+        let note_cells = title_rows
+            .iter()
+            .chain(&footnotes)
+            .flat_map(|row| &row.cells);
+        // A row that only continues the merged cells of the one above is part of that row.
+        rows.retain(|row| {
+            let mut cells = columns
+                .iter()
+                .filter_map(|(_, header)| row.find_cell(header.column_index));
+            cells.any(|cell| !cell.is_merged_up)
+        });
+        let mut frequencies = BTreeMap::<_, usize>::new();
+        for row in &rows {
+            *frequencies.entry(row.field_count).or_default() += 1;
+        }
+        let usual = frequencies
+            .into_iter()
+            .rev()
+            .max_by_key(|(_, frequency)| *frequency);
         errors.into_result(Self {
-            indices,
-            header_field_count: header.field_count,
+            stated_currency: Currency::find_in_texts(note_cells.filter_map(Cell::as_text)),
+            footnote_numbers: footnotes.iter().map(|row| row.number).collect(),
+            header_field_count: header_rows
+                .iter()
+                .map(|row| row.field_count)
+                .max()
+                .unwrap_or(0),
+            usual_field_count: usual.map_or(0, |(field_count, _)| field_count),
+            columns,
+            other_headers: headers,
             rows,
         })
     }
 
     /// Iterates over the rows in which any of the requested columns is not blank.
-    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let rows = self.rows.iter().map(|row| Row { table: self, row });
-        rows.filter(|row| {
-            self.indices
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
+        self.rows.iter().map(|row| Row::new(self, row))
+    }
+
+    pub(crate) fn get_header(&self, column: Column) -> Option<&Header> {
+        let found = self.columns.iter().find(|(name, _)| *name == column.name);
+        found.map(|(_, header)| header)
+    }
+
+    /// The columns with a title that were not requested.
+    pub(crate) fn other_headers(&self) -> &[Header] {
+        &self.other_headers
+    }
+
+    /// Returns the indices of the columns in which a cell satisfies `predicate`.
+    pub(crate) fn list_columns_with(&self, predicate: impl Fn(&Cell) -> bool) -> BTreeSet<u32> {
+        let mut indices = BTreeSet::new();
+        indices.extend(
+            self.rows
                 .iter()
-                .any(|(column, _)| !row.is_blank(*column))
-        })
+                .flat_map(|row| &row.cells)
+                .filter(|cell| predicate(cell))
+                .map(|cell| cell.column_index),
+        );
+        indices
     }
 
-    fn get_index(&self, column: Column) -> Option<u32> {
-        self.indices
+    /// The numbers of the rows below the table that were ignored.
+    pub(crate) fn footnote_numbers(&self) -> &[u32] {
+        &self.footnote_numbers
+    }
+
+    pub(crate) fn stated_currency(&self) -> Option<&Currency> {
+        self.stated_currency.as_ref()
+    }
+
+    /// Returns whether the records of a CSV file usually end before a requested column.
+    pub(crate) fn is_usually_truncated(&self) -> bool {
+        self.columns
             .iter()
-            .find(|(other, _)| other.name == column.name)
-            .map(|(_, index)| *index)
-    }
-}
-
-/// One row of a [`Table`]. Its getters treat a blank cell as an error; see [`Self::is_blank`].
-#[derive(Clone, Copy, Debug)]
-pub struct Row<'a> {
-    table: &'a Table,
-    row: &'a GridRow,
-}
-
-impl Row<'_> {
-    /// The number that a spreadsheet shows, from 1.
-    pub fn number(&self) -> u32 {
-        self.row.number
+            .any(|(_, header)| header.column_index >= self.usual_field_count)
     }
 
-    fn find_cell(&self, column: Column) -> Option<&Cell> {
-        let expected = self.table.get_index(column)?;
-        self.row
-            .cells
-            .iter()
-            .find(|(index, _)| *index == expected)
-            .map(|(_, cell)| cell)
-    }
-
-    /// Returns whether the cell of `column` is empty or has only whitespace.
-    pub fn is_blank(&self, column: Column) -> bool {
-        self.find_cell(column).is_none()
-    }
-
-    /// Returns an error about the cell of `column`.
-    pub fn create_error(&self, column: Column, message: impl std::fmt::Display) -> SheetError {
-        SheetError::at_cell(
-            self.number(),
-            self.table.get_index(column).unwrap_or(0),
-            message.to_string(),
-        )
-    }
-
-    /// Refuses a CSV record with more fields than the header. An unquoted delimiter, as in
-    /// `1,850.00`, has split one of its cells and shifted the later ones. The getters check this.
-    pub fn check_width(&self) -> Result<(), SheetError> {
-        match (self.row.cells.last(), self.table.header_field_count) {
-            (Some((index, _)), Some(field_count)) if *index >= field_count => {
-                let message = "this cell is beyond the header; put quotes around a value that contains the delimiter";
-                Err(SheetError::at_cell(self.number(), *index, message))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    fn convert_cell<T>(
-        &self,
-        column: Column,
-        convert_text: impl FnOnce(&str) -> Result<T, String>,
-        convert_number: impl FnOnce(f64) -> Result<T, String>,
-    ) -> Result<T, SheetError> {
-        self.check_width()?;
-        let name = column.name;
-        let result = match self.find_cell(column) {
-            None => Err(format!("{name} is blank")),
-            Some(Cell::Unusable(content)) => Err(format!("{name} is {content}")),
-            Some(Cell::Text(text)) if text.contains(char::REPLACEMENT_CHARACTER) => Err(format!(
-                "{name} {text:?} is not UTF-8; save the file as \"CSV UTF-8\" or xlsx"
-            )),
-            Some(Cell::Text(text)) => {
-                convert_text(text).map_err(|message| format!("{name} {message}"))
-            }
-            Some(Cell::Number(value)) => {
-                convert_number(*value).map_err(|message| format!("{name} {message}"))
-            }
-        };
-        result.map_err(|message| self.create_error(column, message))
-    }
-
-    /// Returns the text of a cell, with its leading zeros. A numeric cell gives its digits.
-    pub fn get_text(&self, column: Column) -> Result<String, SheetError> {
-        let convert_number = |value: f64| match value.abs() {
-            ..1e15 => Ok(value.to_string()),
-            _ => Err(
-                "is a number with more digits than a spreadsheet keeps; format it as text"
-                    .to_owned(),
-            ),
-        };
-        self.convert_cell(column, |text| Ok(text.to_owned()), convert_number)
-    }
-
-    /// Returns an amount of money. `separator` applies to text, as in [`parse_money`].
-    pub fn get_price(
-        &self,
-        column: Column,
-        separator: Option<DecimalSeparator>,
-    ) -> Result<Price, SheetError> {
-        let convert_number = |value: f64| match value {
-            ..0.0 => Err(MoneyError::Negative(value.to_string())),
-            _ => parse_plain_number(&value.abs().to_string()),
-        };
-        self.convert_cell(
-            column,
-            |text| parse_money(text, separator).map_err(|error| error.to_string()),
-            |value| convert_number(value).map_err(|error| error.to_string()),
-        )
-    }
-
-    /// Returns a whole number, which may be written as `12`, `12.0`, `1 200` or `1,200`.
-    pub fn get_count(
-        &self,
-        column: Column,
-        separator: Option<DecimalSeparator>,
-    ) -> Result<u32, SheetError> {
-        const UNIT: u64 = 10u64.pow(Price::DECIMAL_PLACES as u32);
-        let text = self.get_text(column)?;
-        let read_count = |separator| {
-            let millionths = self.get_price(column, Some(separator)).ok()?.0;
-            u32::try_from(millionths / UNIT)
-                .ok()
-                .filter(|_| millionths % UNIT == 0)
-        };
-        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
-        let count = match separators.map(|other| read_count(separator.unwrap_or(other))) {
-            [Some(first), Some(second)] if first != second => {
-                let message = format!(
-                    "{} {text:?} is ambiguous: write {first} or {second}",
-                    column.name
-                );
-                return Err(self.create_error(column, message));
-            }
-            [first, second] => first.or(second),
-        };
-        count.ok_or_else(|| {
-            self.create_error(
-                column,
-                format!(
-                    "{} {text:?} is not a whole number such as 12 or 1200",
-                    column.name
-                ),
-            )
-        })
+    /// Returns the decimal separator of the amounts in `columns`, if all that show one agree.
+    pub(crate) fn detect_separator(&self, columns: &[Column]) -> Option<DecimalSeparator> {
+        let cells = self.rows().flat_map(|row| {
+            columns
+                .iter()
+                .filter_map(move |column| row.find_cell(*column))
+        });
+        let mut separators = cells.filter_map(Cell::as_text).filter_map(detect_separator);
+        let first = separators.next()?;
+        separators.all(|other| other == first).then_some(first)
     }
 }

@@ -82,6 +82,15 @@ pub fn write_table<const N: usize>(
     header: [&str; N],
     rows: impl IntoIterator<Item = [Value; N]>,
 ) -> Result<Vec<u8>, WriteError> {
+    write_rows(format, &header, rows)
+}
+
+/// As [`write_table`], for a number of columns that is not constant.
+pub(crate) fn write_rows(
+    format: Format,
+    header: &[&str],
+    rows: impl IntoIterator<Item: IntoIterator<Item = Value>>,
+) -> Result<Vec<u8>, WriteError> {
     match format {
         Format::Csv => write_csv(header, rows).map_err(|error| WriteError(error.to_string())),
         Format::Xlsx => write_xlsx(header, rows).map_err(|error| match error {
@@ -93,14 +102,14 @@ pub fn write_table<const N: usize>(
     }
 }
 
-fn write_csv<const N: usize>(
-    header: [&str; N],
-    rows: impl IntoIterator<Item = [Value; N]>,
+fn write_csv(
+    header: &[&str],
+    rows: impl IntoIterator<Item: IntoIterator<Item = Value>>,
 ) -> csv::Result<Vec<u8>> {
     let mut writer = csv::Writer::from_writer(Vec::new());
-    writer.write_record(header.map(escape_formulas))?;
+    writer.write_record(header.iter().copied().map(escape_formulas))?;
     for row in rows {
-        writer.write_record(row.map(|value| match value {
+        writer.write_record(row.into_iter().map(|value| match value {
             Value::Blank => String::new(),
             Value::Text(text) => escape_formulas(&text),
             Value::Integer(value) => value.to_string(),
@@ -125,9 +134,9 @@ fn count_decimal_places(price: Price) -> usize {
         .map_or(0, |(_, fraction)| fraction.len())
 }
 
-fn write_xlsx<const N: usize>(
-    header: [&str; N],
-    rows: impl IntoIterator<Item = [Value; N]>,
+fn write_xlsx(
+    header: &[&str],
+    rows: impl IntoIterator<Item: IntoIterator<Item = Value>>,
 ) -> Result<Vec<u8>, XlsxError> {
     let (header_format, text_format) = (
         CellFormat::new().set_bold(),
@@ -144,9 +153,9 @@ fn write_xlsx<const N: usize>(
     #[cfg(target_family = "wasm")]
     let sheet = workbook.add_worksheet();
     sheet
-        .write_row_with_format(0, 0, header, &header_format)?
+        .write_row_with_format(0, 0, header.iter().copied(), &header_format)?
         .set_freeze_panes(1, 0)?;
-    let mut widths = header.map(|name| name.len().max(10));
+    let mut widths: Vec<_> = header.iter().map(|name| name.len().max(10)).collect();
     for (row, row_index) in rows.into_iter().zip(1..) {
         for ((value, width), column_index) in row.into_iter().zip(&mut widths).zip(0..) {
             match value {

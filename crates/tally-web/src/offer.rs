@@ -12,7 +12,7 @@ use crate::round::Round;
 #[derive(Clone, Copy, Debug, Deserialize, Tsify)]
 #[serde(rename_all = "snake_case")]
 pub enum Notation {
-    /// Each amount must be unambiguous by itself.
+    /// The other amounts or the lane's grid decide.
     Detect,
     /// `1,850.00`
     Point,
@@ -41,6 +41,7 @@ pub struct OfferView {
     rounded_price: Option<Price>,
     #[serde(skip_serializing_if = "Option::is_none")]
     step: Option<u16>,
+    is_hidden: bool,
 }
 
 impl OfferView {
@@ -68,6 +69,7 @@ impl Round {
                 .zip(offer.step)
                 .map(|(lane, step)| lane.get_price(step)),
             step: offer.step,
+            is_hidden: offer.is_hidden,
         }
     }
 }

@@ -43,6 +43,9 @@ define_views! {
         min_price: Price,
         max_price: Price,
         demand: u32,
+        currency: String,
+        /// The names and texts of the details that are not blank.
+        details: Vec<(String, String)>,
     }
 
     /// The result of a lane. The awards are known once the claim period is over.
@@ -124,21 +127,25 @@ impl Round {
     #[wasm_bindgen(js_name = listLanes)]
     pub fn list_lanes(&self) -> Result<Vec<Ts<LaneView>>, JsError> {
         let manifest = self.verified.manifest();
-        convert_views(
-            manifest
-                .lanes
-                .iter()
-                .zip(0..)
-                .map(|(lane, index)| LaneView {
-                    index,
-                    id: lane.id.clone(),
-                    origin: lane.origin.clone(),
-                    destination: lane.destination.clone(),
-                    min_price: lane.min_price,
-                    max_price: lane.get_price(manifest.step_count.saturating_sub(1)),
-                    demand: lane.demand,
-                }),
-        )
+        convert_views(manifest.lanes.iter().zip(0..).map(|(lane, index)| {
+            LaneView {
+                index,
+                id: lane.id.clone(),
+                origin: lane.origin.clone(),
+                destination: lane.destination.clone(),
+                min_price: lane.min_price,
+                max_price: lane.get_price(manifest.step_count.saturating_sub(1)),
+                demand: lane.demand,
+                currency: lane.currency.clone(),
+                details: manifest
+                    .detail_names
+                    .iter()
+                    .cloned()
+                    .zip(lane.details.iter().cloned())
+                    .filter(|(_, text)| !text.is_empty())
+                    .collect(),
+            }
+        }))
     }
 
     /// Verifies and keeps the result, or after it the claims.

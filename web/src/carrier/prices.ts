@@ -20,7 +20,7 @@ import {
   setChildren,
 } from "../ui/dom";
 import { formatCount, formatPrice } from "../ui/format";
-import { LaneTable, renderLane } from "../ui/table";
+import { LaneTable, renderLaneDetails } from "../ui/table";
 import { formatBidPrice } from "./items";
 import { type Session, isUnsent } from "./session";
 
@@ -47,10 +47,12 @@ function isRoundedUp(offer: OfferView): boolean {
   return offer.enteredPrice !== offer.roundedPrice;
 }
 
-function renderOffer(offer: OfferView): Child[] {
+function renderOffer({ lane, offer }: OfferRow): Child[] {
   return [
     createElement("strong", {}, formatBidPrice(offer.roundedPrice)),
+    ` ${lane.currency}`,
     isRoundedUp(offer) && createHint("rounded up"),
+    offer.isHidden && createElement("div", {}, createBadge("warning", "Hidden in the sheet")),
   ];
 }
 
@@ -88,12 +90,13 @@ export class PricesCard extends Observable {
       "With an error": (lane) => this.#entries.get(lane.index)?.error !== undefined,
     },
     columns: [
-      { title: "Lane", className: "wide", render: renderLane },
+      { title: "Lane", className: "wide", render: renderLaneDetails },
       { title: "Demand", className: "number", render: (lane) => formatCount(lane.demand) },
       {
         title: "Price range",
         className: "number double",
-        render: (lane) => `${formatPrice(lane.minPrice)} – ${formatPrice(lane.maxPrice)}`,
+        render: (lane) =>
+          `${formatPrice(lane.minPrice)} – ${formatPrice(lane.maxPrice)} ${lane.currency}`,
       },
       { title: "Your lowest price", className: "wide", render: (lane) => this.#renderInput(lane) },
     ],
@@ -347,15 +350,18 @@ export class PricesCard extends Observable {
     const table = new LaneTable<OfferRow>({
       label: "preview",
       getLane: (row) => row.lane,
-      filters: { "Rounded up": (row) => isRoundedUp(row.offer) },
+      filters: {
+        "Rounded up": (row) => isRoundedUp(row.offer),
+        "Hidden in the sheet": (row) => row.offer.isHidden,
+      },
       columns: [
-        { title: "Lane", className: "wide", render: (row) => renderLane(row.lane) },
+        { title: "Lane", className: "wide", render: (row) => renderLaneDetails(row.lane) },
         {
           title: "You entered",
           className: "number",
           render: (row) => formatBidPrice(row.offer.enteredPrice),
         },
-        { title: "Your bid", className: "number", render: (row) => renderOffer(row.offer) },
+        { title: "Your bid", className: "number", render: renderOffer },
       ],
     });
     table.setRows(rows);
@@ -364,6 +370,7 @@ export class PricesCard extends Observable {
       return this.#submitRows(rows, shouldSend);
     };
     const roundedCount = rows.filter((row) => isRoundedUp(row.offer)).length;
+    const hiddenCount = rows.filter((row) => row.offer.isHidden).length;
     const discardedCount = this.listUnsentLanes().length - rows.length;
     const dialog = openDialog(
       `Review ${formatCount(rows.length, "bid")}`,
@@ -373,6 +380,8 @@ export class PricesCard extends Observable {
         "Once sent, it cannot be changed or withdrawn.",
         roundedCount > 0 &&
           ` Rounded up to the lane's price grid: ${formatCount(roundedCount, "price")}.`,
+        hiddenCount > 0 &&
+          ` From hidden rows or columns of the sheet: ${formatCount(hiddenCount, "price")}.`,
         discardedCount > 0 &&
           ` This discards ${formatCount(discardedCount, "unsent bid")} whose price you have cleared.`,
       ),

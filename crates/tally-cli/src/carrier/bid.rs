@@ -4,18 +4,18 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use serde::Serialize;
 use tally_client::{BidPlan, Verdict, prepare_bid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, Price, RoundId, Timestamp};
+use tally_protocol::{ItemKind, Timestamp};
 use tally_sheets::{DecimalSeparator, Format, Offer, read_offers, write_lane_sheet};
 
+use super::preview::Preview;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{format_bid_price, print_verdicts};
 use crate::exit::ExitStatus;
 use crate::files::write_file;
-use crate::output::{Output, format_table};
+use crate::output::Output;
 use crate::random::create_rng;
 use crate::round::is_cancelled;
 use crate::sheets::InputErrors;
@@ -38,7 +38,8 @@ pub struct LanesArguments {
 
 #[derive(clap::Args)]
 struct SheetOptions {
-    /// How to read amounts such as 1,850 and 1.850: `point` or `comma` [default: refuse them].
+    /// How to read amounts such as 1,850 and 1.850: `point` or `comma` [default: as the other
+    /// prices are written, or the only reading on the lane's grid].
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
 }
@@ -92,14 +93,14 @@ pub struct SubmitArguments {
 }
 
 /// Returns the close with extensions if the committee was asked, and otherwise the original one.
-fn get_close_time(session: &Session) -> Timestamp {
+pub(super) fn get_close_time(session: &Session) -> Timestamp {
     session
         .status
         .and_then(|status| status.close_time)
         .unwrap_or(session.round.manifest().close_time)
 }
 
-fn describe_close(session: &Session) -> String {
+pub(super) fn describe_close(session: &Session) -> String {
     let close_time = format_time(get_close_time(session));
     match session.status.map(|status| status.phase) {
         Some(Phase::Bidding) => format!("Bidding closes {close_time}."),
@@ -146,12 +147,19 @@ fn read_sheet(
     carrier: &Carrier,
     path: &Path,
     options: &SheetOptions,
+    output: &Output,
 ) -> anyhow::Result<Vec<Offer>> {
     let mut errors = InputErrors::default();
     let offers = errors.read_sheet(path, |bytes| {
         read_offers(session.round.manifest(), bytes, options.decimal_separator)
     });
     errors.into_result()?;
+    let hidden_count = offers.iter().filter(|offer| offer.is_hidden).count();
+    if hidden_count > 0 {
+        output.print_message(&format!(
+            "Warning: prices in hidden rows or columns also count: {hidden_count}."
+        ));
+    }
     let check_offers = || {
         ensure!(!offers.is_empty(), "the price column is blank in every row");
         let describe_conflict = |offer: &Offer| {
@@ -175,77 +183,6 @@ fn read_sheet(
     check_offers().with_context(|| format!("cannot use {}", path.display()))
 }
 
-#[derive(Serialize)]
-struct PreviewRow<'a> {
-    lane_id: &'a str,
-    origin: &'a str,
-    destination: &'a str,
-    entered_price: Option<Price>,
-    bid_price: Option<Price>,
-    step: Option<u16>,
-    is_sent: bool,
-}
-
-#[derive(Serialize)]
-struct Preview<'a> {
-    round: RoundId,
-    close_time: Timestamp,
-    bids: Vec<PreviewRow<'a>>,
-}
-
-impl<'a> Preview<'a> {
-    fn new(session: &'a Session, carrier: &Carrier, offers: &[Offer]) -> Self {
-        let create_row = |offer: &Offer| {
-            let lane = session.get_lane(offer.lane);
-            let is_kept = carrier.book.plan_bid(offer.lane, offer.step) == BidPlan::Keep;
-            PreviewRow {
-                lane_id: &lane.id,
-                origin: &lane.origin,
-                destination: &lane.destination,
-                entered_price: offer.price,
-                bid_price: offer.step.map(|step| lane.get_price(step)),
-                step: offer.step,
-                is_sent: is_kept && carrier.book.lanes()[&offer.lane].bid().is_sent(),
-            }
-        };
-        Self {
-            round: session.round.id(),
-            close_time: get_close_time(session),
-            bids: offers.iter().map(create_row).collect(),
-        }
-    }
-
-    fn format_text(&self, session: &Session) -> String {
-        let is_rounded = |row: &PreviewRow| row.entered_price != row.bid_price;
-        let format_row = |row: &PreviewRow| {
-            let note = match (row.is_sent, is_rounded(row)) {
-                (true, _) => "already sent",
-                (false, true) => "rounded up",
-                (false, false) => "",
-            };
-            let [entered, bid] = [row.entered_price, row.bid_price].map(format_bid_price);
-            [
-                row.lane_id,
-                row.origin,
-                row.destination,
-                &entered,
-                &bid,
-                note,
-            ]
-            .map(str::to_owned)
-        };
-        let header = ["lane", "origin", "destination", "entered", "bid", ""];
-        format!(
-            "{}\nBids in {}: {}, of which {} rounded up to the grid.\n{}",
-            format_table(header, self.bids.iter().map(format_row)),
-            session.describe_round(),
-            self.bids.len(),
-            self.bids.iter().filter(|row| is_rounded(row)).count(),
-            describe_close(session)
-        )
-    }
-}
-
 pub fn run_preview(arguments: PreviewArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(arguments.options, DefaultRound::Current)?;
     let carrier = session.read_carrier()?;
@@ -254,6 +191,7 @@ pub fn run_preview(arguments: PreviewArguments, output: &Output) -> anyhow::Resu
         &carrier,
         &arguments.sheet,
         &arguments.sheet_options,
+        output,
     )?;
     let preview = Preview::new(&session, &carrier, &offers);
     output.print_result(&preview, || {
@@ -297,7 +235,7 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
     } = arguments.input;
     let session = Session::open(options, DefaultRound::Current)?;
     let mut carrier = session.lock_carrier()?;
-    let offers = read_sheet(&session, &carrier, &sheet, &sheet_options)?;
+    let offers = read_sheet(&session, &carrier, &sheet, &sheet_options, output)?;
     encrypt_offers(&session, &mut carrier, &offers, output)?;
     session.save_book(&carrier)?;
     let preview = Preview::new(&session, &carrier, &offers);
@@ -373,12 +311,9 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
     let session = Session::open(arguments.options, default_round)?;
     let mut carrier = session.lock_carrier()?;
     if let Some(path) = &arguments.sheet {
-        let offers = read_sheet(&session, &carrier, path, &arguments.sheet_options)?;
+        let offers = read_sheet(&session, &carrier, path, &arguments.sheet_options, output)?;
         let preview = Preview::new(&session, &carrier, &offers);
-        if !arguments.yes
-            && std::io::stdin().is_terminal()
-            && preview.bids.iter().any(|row| !row.is_sent)
-        {
+        if !arguments.yes && std::io::stdin().is_terminal() && preview.has_unsent_bids() {
             output.print_message(&preview.format_text(&session));
             ask_confirmation(output)?;
         }

@@ -5,6 +5,7 @@ mod claim;
 mod directory;
 mod enrol;
 mod import;
+mod preview;
 mod send;
 mod session;
 mod status;

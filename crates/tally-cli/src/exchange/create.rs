@@ -8,16 +8,18 @@ use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
-use tally_protocol::{Lane, Manifest, Motion, Proposal, Timestamp};
-use tally_sheets::{CarrierStatus, DecimalSeparator, read_lanes, read_roster};
+use tally_protocol::{Manifest, Motion, Proposal, Timestamp};
+use tally_sheets::{
+    CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
+};
 
 use super::proposal::{Decision, ProposalArguments, Proposer};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
 use crate::network::block_on;
-use crate::output::{Output, format_fields, format_table};
+use crate::output::{Output, format_fields};
 use crate::round::describe_phase;
-use crate::sheets::InputErrors;
+use crate::sheets::{InputErrors, format_lane_table};
 use crate::time::{format_deadline, format_duration, get_current_time, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.
@@ -30,7 +32,8 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
   tally exchange create --lanes lanes.xlsx --close \"2027-03-04 17:00 America/Chicago\" --dry-run
   tally exchange create --lanes lanes.csv --close +10m --claim-period 5m --title \"Trial\"")]
 pub struct Arguments {
-    /// CSV or xlsx with lane_id, origin, destination, min_price, price_step and demand.
+    /// CSV or xlsx with lane_id, origin, destination, min_price, price_step and demand. Further
+    /// columns, such as equipment and miles, are published with the lanes.
     #[arg(long, value_name = "FILE")]
     lanes: PathBuf,
     #[command(flatten)]
@@ -50,6 +53,15 @@ pub struct Arguments {
     /// How to read an ambiguous amount such as 1,850: point or comma.
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
+    /// The currency of all prices, such as USD [default: the one that the sheet names].
+    #[arg(long, value_name = "CODE")]
+    currency: Option<Currency>,
+    /// Do not publish this further column of the lane sheet. Repeat the option for several.
+    #[arg(long = "omit-column", value_name = "TITLE")]
+    omitted_columns: Vec<String>,
+    /// Publish this column although it is hidden, or its title suggests confidential content.
+    #[arg(long = "publish-column", value_name = "TITLE")]
+    published_columns: Vec<String>,
     /// A lane with fewer bids is never decrypted.
     #[arg(long, value_name = "COUNT", default_value_t = Manifest::DEFAULT_MIN_BIDS)]
     min_bids: u32,
@@ -65,7 +77,7 @@ pub struct Arguments {
 }
 
 /// Returns the manifest and the number of suspended carriers that it leaves out.
-fn build_manifest(arguments: &Arguments) -> anyhow::Result<(Manifest, usize)> {
+fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Manifest, usize)> {
     let &Arguments {
         close,
         step_count,
@@ -75,11 +87,23 @@ fn build_manifest(arguments: &Arguments) -> anyhow::Result<(Manifest, usize)> {
         ..
     } = arguments;
     let mut errors = InputErrors::default();
-    let lanes = errors.read_sheet(&arguments.lanes, |bytes| {
-        read_lanes(bytes, step_count, decimal_separator)
+    let options = LaneOptions {
+        separator: decimal_separator,
+        currency: arguments.currency.clone(),
+        published_columns: arguments.published_columns.clone(),
+        omitted_columns: arguments.omitted_columns.clone(),
+    };
+    let sheet = errors.read_sheet(&arguments.lanes, |bytes| {
+        read_lanes(bytes, step_count, &options)
     });
     let roster = errors.read_sheet(&arguments.roster.roster_path, read_roster);
     errors.into_result()?;
+    for warning in &sheet.warnings {
+        output.print_message(&format!(
+            "Warning: {}: {warning}.",
+            arguments.lanes.display()
+        ));
+    }
     ensure!(
         close > get_current_time(),
         "--close is {}",
@@ -112,7 +136,8 @@ fn build_manifest(arguments: &Arguments) -> anyhow::Result<(Manifest, usize)> {
         min_bids,
         step_count,
         steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
-        lanes,
+        detail_names: sheet.detail_names,
+        lanes: sheet.lanes,
         carriers: tally_protocol::Roster::Complete(carriers),
         ..Manifest::default()
     };
@@ -139,6 +164,11 @@ fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
             )),
         ),
         (
+            "Details",
+            (!manifest.detail_names.is_empty())
+                .then(|| format!("{} (public)", manifest.detail_names.join(", "))),
+        ),
+        (
             "Carriers",
             Some(format!("{carrier_count}, and {suspended_count} suspended")),
         ),
@@ -146,36 +176,22 @@ fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
 }
 
 fn format_lanes(manifest: &Manifest) -> String {
-    let format_row = |lane: &Lane| {
-        let max_price = lane.get_price(manifest.step_count - 1);
-        let [min_price, price_step, max_price] =
-            [lane.min_price, lane.price_step, max_price].map(|price| price.to_string());
-        [
-            lane.id.clone(),
-            lane.origin.clone(),
-            lane.destination.clone(),
-            min_price,
-            price_step,
-            max_price,
-            lane.demand.to_string(),
-        ]
-    };
-    let header = [
-        "lane_id",
-        "origin",
-        "destination",
-        "min_price",
-        "price_step",
-        "max_price",
-        "demand",
-    ];
-    let table = format_table(
-        header,
-        manifest
-            .lanes
-            .iter()
-            .take(PREVIEW_LANE_COUNT)
-            .map(format_row),
+    let rows = manifest.lanes.iter().take(PREVIEW_LANE_COUNT).map(|lane| {
+        let prices = [
+            lane.min_price,
+            lane.price_step,
+            lane.get_price(manifest.step_count - 1),
+        ];
+        let [min_price, price_step, max_price] = prices.map(|price| price.to_string());
+        (
+            lane,
+            [min_price, price_step, max_price, lane.demand.to_string()],
+        )
+    });
+    let table = format_lane_table(
+        manifest,
+        ["min_price", "price_step", "max_price", "demand"],
+        rows,
     );
     match manifest.lanes.len().saturating_sub(PREVIEW_LANE_COUNT) {
         0 => table,
@@ -184,7 +200,7 @@ fn format_lanes(manifest: &Manifest) -> String {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let (manifest, suspended_count) = build_manifest(&arguments)?;
+    let (manifest, suspended_count) = build_manifest(&arguments, output)?;
     let terms = format_terms(&manifest, suspended_count);
     let mut value = json!({
         "title": manifest.title,

@@ -7,5 +7,6 @@ mod operators;
 mod rounds;
 mod scenarios;
 #[cfg(target_os = "linux")]
+mod sheets;
 mod testnet;
 mod workspace;

@@ -3,12 +3,13 @@
 use std::collections::{HashMap, HashSet};
 
 use tally_protocol::{Carrier, Manifest, PublicKey};
-use tally_sheets::{CarrierStatus, RosterEntry};
+use tally_sheets::{CarrierStatus, RosterEntry, SimilarIds};
 
 /// A roster whose ids and keys are distinct.
 pub struct Roster {
     entries: Vec<RosterEntry>,
     id_indices: HashMap<String, usize>,
+    similar_ids: SimilarIds,
     key_indices: HashMap<PublicKey, usize>,
     changed_indices: HashSet<usize>,
 }
@@ -16,7 +17,13 @@ pub struct Roster {
 impl Roster {
     pub fn new(entries: Vec<RosterEntry>) -> Self {
         let carriers = || entries.iter().map(|entry| &entry.carrier);
+        let mut similar_ids = SimilarIds::default();
+        for (index, carrier) in carriers().enumerate() {
+            // Reading the roster has refused similar ids.
+            _ = similar_ids.insert(&carrier.id, index);
+        }
         Self {
+            similar_ids,
             id_indices: carriers()
                 .map(|carrier| carrier.id.clone())
                 .zip(0..)
@@ -76,6 +83,10 @@ impl Roster {
         if index == Manifest::MAX_CARRIERS {
             return Err(format!("the roster is at its limit of {index} carriers"));
         }
+        self.similar_ids.insert(id, index).map_err(|first| {
+            let first = &self.entries[first].carrier.id;
+            format!("carrier {id:?} reads the same as the enrolled carrier {first:?}; ask for a request with that exact id, or with a distinct one")
+        })?;
         self.id_indices.insert(id.clone(), index);
         self.key_indices.insert(carrier.public_key, index);
         self.changed_indices.insert(index);

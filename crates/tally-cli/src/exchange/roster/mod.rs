@@ -153,13 +153,32 @@ fn apply_requests(
         progress.set_fraction(requests.len() as u64, paths.len() as u64);
     }
     drop(progress);
+    let mut requests: Vec<_> = paths.iter().zip(requests).collect();
+    // A directory also holds what file managers and mail programs put there.
+    let skipped = requests.extract_if(.., |(path, request)| {
+        let is_toml = path
+            .extension()
+            .is_some_and(|extension| extension.eq_ignore_ascii_case("toml"));
+        request.is_err() && (!is_toml || path.is_dir()) && !arguments.paths.contains(path)
+    });
+    for (path, _) in skipped {
+        let cause = if path.is_dir() {
+            "it is a subdirectory"
+        } else {
+            "it is not a request"
+        };
+        output.print_message(&format!("Skipped {}: {cause}.", path.display()));
+    }
+    if requests.is_empty() && !paths.is_empty() {
+        errors.add_error(&arguments.paths[0], "the directory has no request file");
+    }
     edit_roster(
         &arguments.roster.roster_path,
         verb,
-        paths.len(),
+        requests.len(),
         output,
         |roster| {
-            for (path, request) in paths.iter().zip(requests) {
+            for (path, request) in requests {
                 let request = request.map_err(|error| error.to_string());
                 if let Err(message) = request.and_then(|carrier| apply(roster, carrier)) {
                     errors.add_error(path, message);

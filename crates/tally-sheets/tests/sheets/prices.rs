@@ -1,58 +1,10 @@
 //! Price sheets as people save them, and exports.
 
 use rust_xlsxwriter::{Formula, Workbook, XlsxError};
-use tally_protocol::{Lane, Manifest, Price, Timestamp};
+use tally_protocol::Price;
 use tally_sheets::{Column, DecimalSeparator, Format, Table, read_offers, write_lane_sheet};
 
-/// Every lane has the grid 1000, 1010, ..., 3550.
-fn create_manifest(lane_ids: &[&str]) -> Manifest {
-    let create_lane = |id: &&str| Lane {
-        id: id.to_string(),
-        origin: format!("Zürich {id}"),
-        destination: "Dallas, TX".to_owned(),
-        min_price: Price(1_000_000_000),
-        price_step: Price(10_000_000),
-        demand: 2,
-        ..Lane::default()
-    };
-    Manifest {
-        title: "Week 12".to_owned(),
-        close_time: Timestamp(0),
-        grace_ms: 2_000,
-        claim_period_ms: 0,
-        min_bids: 5,
-        step_count: 256,
-        steps_per_element: 4,
-        lanes: lane_ids.iter().map(create_lane).collect(),
-        ..Manifest::default()
-    }
-}
-
-/// Returns (lane index, step) pairs, or the errors as text.
-fn read_steps(bytes: impl AsRef<[u8]>) -> Result<Vec<(u32, Option<u16>)>, Vec<String>> {
-    match read_offers(
-        &create_manifest(&["007", "CHI-DAL", "L3", "L4"]),
-        bytes.as_ref(),
-        None,
-    ) {
-        Ok(offers) => Ok(offers
-            .iter()
-            .map(|offer| (offer.lane.0, offer.step))
-            .collect()),
-        Err(errors) => Err(errors.0.iter().map(ToString::to_string).collect()),
-    }
-}
-
-fn assert_errors(bytes: impl AsRef<[u8]>, expected_prefixes: &[&str]) {
-    let errors = read_steps(bytes).expect_err("the sheet is invalid");
-    assert_eq!(errors.len(), expected_prefixes.len(), "{errors:#?}");
-    for (error, prefix) in errors.iter().zip(expected_prefixes) {
-        assert!(
-            error.starts_with(prefix),
-            "{error:?} should start with {prefix:?}"
-        );
-    }
-}
+use crate::fixture::*;
 
 #[test]
 fn csv_dialects_give_the_same_offers() {
@@ -82,9 +34,9 @@ fn grid_bounds_are_inclusive_and_decoy_bids_no() {
 
 #[test]
 fn all_errors_are_reported_by_cell() {
-    let file = "title\r\n\r\nlane_id;price\r\n007;1,850\r\n\r\nL3;999.99\r\nL3;3550.01\r\nL9;call\r\n;1200\r\nL4;-5";
+    let file = "title\r\n\r\nlane_id;price\r\n007;9,850\r\n\r\nL3;999.99\r\nL3;3550.01\r\nL9;call\r\n;1200\r\nL4;-5";
     let expected = [
-        "cell B4: price \"1,850\" is ambiguous",
+        "cell B4: price 9850.00 is outside",
         "cell B6: price 999.99 is outside the lane's grid of 1000.00 to 3550.00",
         "cell A7: lane \"L3\" is already in row 6",
         "cell B7: price 3550.01 is outside",
@@ -107,10 +59,74 @@ fn stated_separator_resolves_ambiguity() {
 }
 
 #[test]
+fn other_prices_or_the_grid_resolve_ambiguity() {
+    assert_eq!(
+        read_steps("lane;price\n007;$1,850"),
+        Ok(vec![(0, Some(85))])
+    );
+    assert_errors(
+        "lane;price\n007;1,850\nL3;1900,50",
+        &["cell B2: price 1.85 is outside"],
+    );
+    let mut manifest = create_manifest(&["A", "B"]);
+    manifest.lanes[0].min_price = Price(0);
+    let read_step =
+        |text: &str| read_offers(&manifest, text.as_bytes(), None).map(|offers| offers[0].step);
+    assert_eq!(
+        read_step("lane;price\nA;$1,850\nB;$1,912.40"),
+        Ok(Some(185))
+    );
+    assert_error_contains(
+        read_step("lane;price\nA;$1,850\nB;1900"),
+        "--decimal-separator",
+    );
+}
+
+#[test]
+fn markers_mean_no_bid() {
+    for marker in ["-", "—", " $-   ", "- €", "No Bid", "no-bid", "N/A", "pass"] {
+        assert_eq!(
+            read_steps(format!("lane,price\n007,{marker}\nL3,1850")),
+            Ok(vec![(2, Some(85))]),
+            "{marker}"
+        );
+    }
+    for text in ["#N/A", "x", "tbd", "no 1850"] {
+        assert_errors(format!("lane,price\n007,{text}"), &["cell B2: price"]);
+    }
+}
+
+#[test]
+fn reference_price_is_never_bid() {
+    let create_sheet = |titles| format!("Lane ID,{titles}\n007,1700,1850");
+    for titles in [
+        "Price (last week),Bid",
+        "Previous rate,Our rate (USD)",
+        "Rate per mile,Price",
+        "Target price,Bid amount",
+    ] {
+        assert_eq!(
+            read_steps(create_sheet(titles)),
+            Ok(vec![(0, Some(85))]),
+            "{titles}"
+        );
+    }
+    for titles in [
+        "Price,Bid",
+        "Price (2026),Bid",
+        "Rate,New rate",
+        "Price (wk 11),Bid for wk 12",
+    ] {
+        assert_errors(create_sheet(titles), &["cell C1: both"]);
+    }
+    assert_errors(create_sheet("Price (last week),Ours"), &["no header row"]);
+}
+
+#[test]
 fn damaged_structure_is_never_read_silently() {
     assert_errors(
         "lane_id,price\n007,1850,50",
-        &["cell C2: this cell is beyond the header"],
+        &["cell C2: this is an extra field"],
     );
     assert_errors(
         "lane_id,price,note\n007,1850,\"oops\nL3,1900,",
@@ -118,7 +134,7 @@ fn damaged_structure_is_never_read_silently() {
     );
     assert_errors(
         "lane_id,price,Price\n007,1850,1900",
-        &["cell C1: this is a second price column"],
+        &["cell C1: both \"Price\" and \"price\" in B1"],
     );
     assert_errors(
         "lane_id,cost\n007,1850",

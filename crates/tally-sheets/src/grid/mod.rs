@@ -1,0 +1,155 @@
+//! Turns the bytes of a CSV or xlsx file into the cells that a person sees, before any header is
+//! known. Every allocation is charged to a [`Budget`], since a small workbook can expand greatly.
+
+mod delimited;
+mod number_format;
+mod package;
+mod workbook;
+
+use std::sync::Arc;
+
+pub(crate) use self::delimited::{decode_text, read_delimited};
+pub(crate) use self::number_format::NumberFormat;
+pub(crate) use self::workbook::read_workbook;
+use crate::SheetError;
+
+/// The largest file that is read. A roster of 500,000 carriers takes about 45 MB.
+pub const MAX_FILE_SIZE: usize = 128 << 20;
+/// The most rows that are not blank in one file.
+const MAX_ROW_COUNT: usize = 600_000;
+/// The most cells that are not blank in one file.
+const MAX_CELL_COUNT: usize = 5_000_000;
+/// The width of an xlsx worksheet.
+const MAX_COLUMN_COUNT: u32 = 16_384;
+/// Longer text is of no use in any column.
+const MAX_TEXT_LENGTH: usize = 1_000;
+
+/// What a cell that is not blank holds.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Content {
+    /// Text without surrounding whitespace.
+    Text(Box<str>),
+    /// A numeric cell of a workbook.
+    Number(f64, Arc<NumberFormat>),
+    /// A date or time of a workbook, in the notation of ISO 8601.
+    Date(Box<str>),
+    Boolean(bool),
+    /// A cell without a usable value; the text says why.
+    Unusable(&'static str),
+}
+
+impl Content {
+    fn from_text(text: &str) -> Option<Self> {
+        // The length is checked first, since one shared string can fill millions of cells.
+        if text.len() > MAX_TEXT_LENGTH {
+            return Some(Self::Unusable("more than 1,000 bytes of text"));
+        }
+        let text = text.trim_matches(|character: char| {
+            character.is_whitespace() || matches!(character, '\u{200b}' | '\u{feff}')
+        });
+        (!text.is_empty()).then(|| Self::Text(text.into()))
+    }
+}
+
+/// A cell that is not blank. Each cell of a merged range has the content of its top left cell.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Cell {
+    pub column_index: u32,
+    pub content: Content,
+    pub is_formula: bool,
+    pub is_merged_up: bool,
+    pub is_merged_left: bool,
+}
+
+impl Cell {
+    fn new(column_index: u32, content: Content) -> Self {
+        Self {
+            column_index,
+            content,
+            is_formula: false,
+            is_merged_up: false,
+            is_merged_left: false,
+        }
+    }
+
+    pub fn as_text(&self) -> Option<&str> {
+        match &self.content {
+            Content::Text(text) => Some(text),
+            _ => None,
+        }
+    }
+}
+
+/// A row with at least one cell that is not blank.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct GridRow {
+    /// The number that a spreadsheet shows, from 1.
+    pub number: u32,
+    /// The number of fields in a CSV record, including blank ones. It is 0 in a workbook.
+    pub field_count: u32,
+    /// The first field of a CSV record that may be the rest of a value with an unquoted comma.
+    pub split_index: Option<u32>,
+    pub is_hidden: bool,
+    /// In ascending order of column.
+    pub cells: Vec<Cell>,
+}
+
+impl GridRow {
+    pub fn find_cell(&self, column_index: u32) -> Option<&Cell> {
+        let index = self
+            .cells
+            .binary_search_by_key(&column_index, |cell| cell.column_index);
+        self.cells.get(index.ok()?)
+    }
+}
+
+/// One worksheet, or a CSV file split at one delimiter.
+#[derive(Debug, Default)]
+pub(crate) struct Grid {
+    pub name: String,
+    /// In ascending order of number.
+    pub rows: Vec<GridRow>,
+    pub hidden_columns: Vec<std::ops::RangeInclusive<u32>>,
+    /// The row of a CSV file in which a quotation mark opens and is never closed.
+    pub unclosed_quote_row: Option<u32>,
+}
+
+fn check_limit(count: usize, limit: usize, unit: &str) -> Result<(), SheetError> {
+    if count > limit {
+        return Err(SheetError::new(format!(
+            "the file exceeds the limit of {limit} {unit}"
+        )));
+    }
+    Ok(())
+}
+
+/// What has been read from one file.
+#[derive(Default)]
+struct Budget {
+    row_count: usize,
+    cell_count: usize,
+    text_size: usize,
+}
+
+impl Budget {
+    fn add_row(&mut self) -> Result<(), SheetError> {
+        self.row_count += 1;
+        check_limit(self.row_count, MAX_ROW_COUNT, "rows")
+    }
+
+    fn add_cells(&mut self, count: usize, text_length: usize) -> Result<(), SheetError> {
+        self.cell_count += count;
+        self.text_size += count * text_length;
+        check_limit(self.cell_count, MAX_CELL_COUNT, "cells")?;
+        check_limit(self.text_size, MAX_FILE_SIZE, "bytes of text")
+    }
+
+    fn add_cell(&mut self, cell: &Cell) -> Result<(), SheetError> {
+        check_limit(
+            cell.column_index.saturating_add(1) as usize,
+            MAX_COLUMN_COUNT as usize,
+            "columns",
+        )?;
+        self.add_cells(1, cell.as_text().map_or(0, str::len))
+    }
+}

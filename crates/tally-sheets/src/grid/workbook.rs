@@ -1,0 +1,200 @@
+//! Reads the visible worksheets of an xlsx file.
+
+use std::io::Cursor;
+use std::sync::Arc;
+
+use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Style, Xlsx};
+
+use super::package::{Package, Position, create_unreadable_error};
+use super::{Budget, Cell, Content, Grid, GridRow, NumberFormat, check_limit};
+use crate::SheetError;
+
+const MAX_SHEET_COUNT: usize = 1_000;
+
+#[derive(Default)]
+struct CellStyle {
+    format: Arc<NumberFormat>,
+    is_struck_through: bool,
+}
+
+impl From<&Style> for CellStyle {
+    fn from(style: &Style) -> Self {
+        let code = match &style.number_format {
+            // The built-in currency formats show the currency of the viewer's system.
+            Some(format)
+                if matches!(format.format_id, Some(5..=8 | 42 | 44))
+                    && !format.format_code.contains('[') =>
+            {
+                format.format_code.replace('$', "")
+            }
+            Some(format) => format.format_code.clone(),
+            None => String::new(),
+        };
+        Self {
+            format: Arc::new(NumberFormat::parse(&code)),
+            is_struck_through: style.font.as_ref().is_some_and(|font| font.strikethrough),
+        }
+    }
+}
+
+/// Streams the cells, since a stray one at the far corner of a sheet would make a dense range take
+/// hundreds of gigabytes.
+pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
+    let mut package = Package::open(bytes)?;
+    let mut workbook = Xlsx::new(Cursor::new(bytes)).map_err(create_unreadable_error)?;
+    check_limit(
+        workbook.sheets_metadata().len(),
+        MAX_SHEET_COUNT,
+        "worksheets",
+    )?;
+    let (mut grids, mut budget) = (Vec::new(), Budget::default());
+    let (mut styles, default_style) = (None, CellStyle::default());
+    for sheet in workbook.sheets_metadata().to_vec() {
+        if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
+            continue;
+        }
+        let mut reader = workbook
+            .worksheet_cells_reader(&sheet.name)
+            .map_err(create_unreadable_error)?;
+        let styles = styles
+            .get_or_insert_with(|| Vec::from_iter(reader.styles().iter().map(CellStyle::from)));
+        let layout = package.read_layout(&sheet.name)?;
+        let mut rows = Vec::<GridRow>::new();
+        while let Some((record, style_index)) = reader
+            .next_cell_with_style_id()
+            .map_err(create_unreadable_error)?
+        {
+            let (row_index, column_index) = record.get_position();
+            let number = row_index.saturating_add(1);
+            let is_formula = layout
+                .formulas
+                .binary_search(&(number, column_index))
+                .is_ok();
+            let content = match record.get_value() {
+                value if is_formula && is_placeholder(value, package.needs_calculation) => {
+                    Some(Content::Unusable(
+                        "a formula without a stored result; open the file in a spreadsheet, recalculate it and save it",
+                    ))
+                }
+                value => convert_value(value, styles.get(style_index).unwrap_or(&default_style)),
+            };
+            let Some(content) = content else { continue };
+            let cell = Cell {
+                is_formula,
+                ..Cell::new(column_index, content)
+            };
+            budget.add_cell(&cell)?;
+            match rows.last_mut() {
+                Some(row) if row.number == number => row.cells.push(cell),
+                _ => {
+                    budget.add_row()?;
+                    let is_hidden = layout.hidden_rows.contains(&number);
+                    rows.push(GridRow {
+                        number,
+                        is_hidden,
+                        cells: vec![cell],
+                        ..GridRow::default()
+                    });
+                }
+            }
+        }
+        rows.sort_by_key(|row| row.number);
+        for row in &mut rows {
+            row.cells.sort_by_key(|cell| cell.column_index);
+        }
+        for (start, end) in layout.merges {
+            apply_merge(&mut rows, start, end, &mut budget)?;
+        }
+        rows.retain(|row| !row.cells.is_empty());
+        grids.push(Grid {
+            name: sheet.name,
+            rows,
+            hidden_columns: layout.hidden_columns,
+            unclosed_quote_row: None,
+        });
+    }
+    Ok(grids)
+}
+
+/// Libraries that write formulas cannot compute them, and store nothing, 0 or an empty text.
+fn is_placeholder(value: &DataRef, needs_calculation: bool) -> bool {
+    match value {
+        DataRef::Empty => true,
+        DataRef::Int(0) | DataRef::Float(0.0) => needs_calculation,
+        DataRef::String(text) => needs_calculation && text.is_empty(),
+        _ => false,
+    }
+}
+
+fn convert_value(value: &DataRef, style: &CellStyle) -> Option<Content> {
+    let convert_number = |value: f64| match &*style.format {
+        format if value == 0.0 && format.hides_zero => Content::Text("-".into()),
+        format if format.hides_value => {
+            Content::Unusable("hidden by its number format; change the format, or clear the cell")
+        }
+        _ => Content::Number(value, Arc::clone(&style.format)),
+    };
+    let content = match value {
+        DataRef::Int(value) => convert_number(*value as f64),
+        DataRef::Float(value) => convert_number(*value),
+        DataRef::String(text) => Content::from_text(text)?,
+        DataRef::SharedString(text) => Content::from_text(text)?,
+        DataRef::Bool(value) => Content::Boolean(*value),
+        DataRef::DateTime(time) => Content::Date(format_date(time).into()),
+        DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {
+            Content::Date(text.as_str().into())
+        }
+        DataRef::Error(_) => Content::Unusable("a formula error"),
+        DataRef::Empty => return None,
+    };
+    Some(match style.is_struck_through {
+        true => Content::Unusable("struck through; clear the cell, or remove the strikethrough"),
+        false => content,
+    })
+}
+
+fn format_date(time: &ExcelDateTime) -> String {
+    /// The serial number of the year 10000.
+    const SERIAL_LIMIT: f64 = 2_958_466.0;
+    if time.is_duration() || !(1.0..SERIAL_LIMIT).contains(&time.as_f64()) {
+        let minutes = (time.as_f64() * 1_440.0).round() as u64;
+        return format!("{:02}:{:02}", minutes / 60, minutes % 60);
+    }
+    match time.to_ymd_hms_milli() {
+        (year, month, day, 0, 0, ..) => format!("{year}-{month:02}-{day:02}"),
+        (year, month, day, hour, minute, ..) => {
+            format!("{year}-{month:02}-{day:02} {hour:02}:{minute:02}")
+        }
+    }
+}
+
+/// Gives each cell of a merged range the content of its top left cell. A file can keep other
+/// values there, which nobody sees.
+fn apply_merge(
+    rows: &mut [GridRow],
+    start: Position,
+    end: Position,
+    budget: &mut Budget,
+) -> Result<(), SheetError> {
+    let first_index = rows.partition_point(|row| row.number < start.0);
+    let rows = &mut rows[first_index..];
+    let first_row = rows.first().filter(|row| row.number == start.0);
+    let anchor = first_row.and_then(|row| row.find_cell(start.1)).cloned();
+    let text_length = anchor.as_ref().and_then(Cell::as_text).map_or(0, str::len);
+    for row in rows.iter_mut().take_while(|row| row.number <= end.0) {
+        budget.add_cells((end.1 - start.1 + 1) as usize, text_length)?;
+        let [first, last] = [start.1, end.1 + 1]
+            .map(|bound| row.cells.partition_point(|cell| cell.column_index < bound));
+        let is_merged_up = row.number > start.0;
+        let copies = (start.1..=end.1).filter_map(|column_index| {
+            Some(Cell {
+                column_index,
+                is_merged_up,
+                is_merged_left: column_index > start.1,
+                ..anchor.clone()?
+            })
+        });
+        row.cells.splice(first..last, copies);
+    }
+    Ok(())
+}

@@ -1,0 +1,257 @@
+//! Finds the header of a table, and decides which of its cells names which column.
+
+use std::ops::Range;
+
+use crate::Currency;
+use crate::grid::{Grid, GridRow};
+
+/// How many rows, not counting blank ones, are searched for the header.
+pub(crate) const HEADER_SEARCH_ROW_COUNT: usize = 102;
+
+/// A title with one of these words is about other data than the round's, as `Price (last week)` is.
+const REFERENCE_WORDS: &str = "last previous prev prior old former past historic historical incumbent target reference ref market benchmark average avg";
+
+/// Returns the indices of the headers that can be those of a column.
+type Selector = fn(&Column, &[Header]) -> Vec<usize>;
+
+/// A column that a reader looks for. Headers match regardless of case, spaces, punctuation and a
+/// note in brackets: `Lane ID` is `lane_id`, and `Price (USD)` is `price`.
+#[derive(Clone, Copy, Debug)]
+pub struct Column {
+    pub(crate) name: &'static str,
+    aliases: &'static [&'static str],
+    pub(crate) is_required: bool,
+    selector: Selector,
+}
+
+impl Column {
+    /// A column that the header must have. `aliases` apply only if no header matches `name`.
+    pub const fn required(name: &'static str, aliases: &'static [&'static str]) -> Self {
+        Self {
+            name,
+            aliases,
+            is_required: true,
+            selector: Self::select_closest,
+        }
+    }
+
+    /// A column whose cells count as blank if the header lacks it.
+    pub const fn optional(name: &'static str, aliases: &'static [&'static str]) -> Self {
+        Self::required(name, aliases).to_optional()
+    }
+
+    pub(crate) const fn to_optional(self) -> Self {
+        Self {
+            is_required: false,
+            ..self
+        }
+    }
+
+    /// Replaces the matching rule. If `selector` returns several headers, the sheet is ambiguous.
+    pub(crate) const fn with_selector(self, selector: Selector) -> Self {
+        Self { selector, ..self }
+    }
+
+    pub(crate) fn is_named_by(&self, header: &Header) -> bool {
+        header.has_name(self.name) || self.aliases.iter().any(|alias| header.has_name(alias))
+    }
+
+    /// Prefers the name to an alias, and then a header without a note.
+    fn select_closest(&self, headers: &[Header]) -> Vec<usize> {
+        let get_distance = |index: &usize| {
+            (
+                !headers[*index].has_name(self.name),
+                headers[*index].has_note(),
+            )
+        };
+        let mut indices = filter_headers(headers, |header| self.is_named_by(header));
+        let closest = indices.iter().map(get_distance).min();
+        indices.retain(|index| Some(get_distance(index)) == closest);
+        indices
+    }
+
+    pub(crate) fn select_headers(&self, headers: &[Header]) -> Vec<usize> {
+        (self.selector)(self, headers)
+    }
+}
+
+/// Returns the indices of the headers that satisfy `predicate` and are not for reference.
+pub(crate) fn filter_headers(
+    headers: &[Header],
+    predicate: impl Fn(&Header) -> bool,
+) -> Vec<usize> {
+    let is_match = |index: &usize| predicate(&headers[*index]) && !headers[*index].is_reference();
+    (0..headers.len()).filter(is_match).collect()
+}
+
+/// Returns the runs of letters and digits in `text`.
+pub(crate) fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric())
+        .filter(|word| !word.is_empty())
+}
+
+/// Returns whether `word` is one of the space-separated `words`, in any case.
+pub(crate) fn is_listed(word: &str, words: &str) -> bool {
+    words
+        .split(' ')
+        .any(|other| other.eq_ignore_ascii_case(word))
+}
+
+/// Returns the letters and digits of `text` in lowercase.
+pub(crate) fn normalize_name(text: &str) -> impl Iterator<Item = char> {
+    text.chars()
+        .filter(|character| character.is_alphanumeric())
+        .flat_map(char::to_lowercase)
+}
+
+/// The title of one column.
+#[derive(Clone, Debug)]
+pub(crate) struct Header {
+    pub row_number: u32,
+    pub column_index: u32,
+    /// In a header of two rows, the group's title and then the column's own.
+    pub title: String,
+    /// Where the column's own title starts in `title`.
+    own_offset: usize,
+    /// The currency that the title names.
+    pub currency: Option<Currency>,
+    pub is_hidden: bool,
+}
+
+impl Header {
+    fn new(row_number: u32, column_index: u32, group: &str, own: &str) -> Self {
+        let [group, own] =
+            [group, own].map(|text| Vec::from_iter(text.split_whitespace()).join(" "));
+        let title = format!("{group} {own}").trim().to_owned();
+        Self {
+            row_number,
+            column_index,
+            own_offset: title.len() - own.len(),
+            currency: Currency::find_in_texts([title.as_str()]),
+            title,
+            is_hidden: false,
+        }
+    }
+
+    pub fn from_title(title: &str) -> Self {
+        Self::new(1, 0, "", title)
+    }
+
+    /// Returns the column's own title and its whole title, each without a note in brackets.
+    pub fn list_names(&self) -> [&str; 2] {
+        [&self.title[self.own_offset..], &self.title]
+            .map(|title| title.split(['(', '[']).next().unwrap_or(title))
+    }
+
+    fn has_name(&self, name: &str) -> bool {
+        self.list_names()
+            .iter()
+            .any(|own| normalize_name(own).eq(normalize_name(name)))
+    }
+
+    fn has_note(&self) -> bool {
+        self.title.contains(['(', '['])
+    }
+
+    /// Returns whether the title has one of the space-separated `words`.
+    pub fn has_word(&self, words: &str) -> bool {
+        split_words(&self.title).any(|word| is_listed(word, words))
+    }
+
+    pub fn is_reference(&self) -> bool {
+        self.has_word(REFERENCE_WORDS)
+    }
+}
+
+/// The rows of a grid that have the most required columns.
+pub(crate) struct HeaderMatch {
+    pub row_indices: Range<usize>,
+    pub headers: Vec<Header>,
+    pub missing_names: Vec<&'static str>,
+}
+
+impl HeaderMatch {
+    fn new(row_indices: Range<usize>, headers: Vec<Header>, columns: &[Column]) -> Self {
+        let is_missing =
+            |column: &&Column| column.is_required && column.select_headers(&headers).is_empty();
+        let missing_names = columns
+            .iter()
+            .filter(is_missing)
+            .map(|column| column.name)
+            .collect();
+        Self {
+            row_indices,
+            headers,
+            missing_names,
+        }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.missing_names.is_empty()
+    }
+}
+
+/// Returns the titles in `lower`, each after its group's title in `upper`.
+fn list_headers(upper: Option<&GridRow>, lower: &GridRow) -> Vec<Header> {
+    let cells = upper.into_iter().chain([lower]).flat_map(|row| &row.cells);
+    let mut column_indices: Vec<_> = cells.map(|cell| cell.column_index).collect();
+    column_indices.sort_unstable();
+    column_indices.dedup();
+    let create_header = |index| {
+        let group = upper.and_then(|row| row.find_cell(index)?.as_text());
+        let own = lower
+            .find_cell(index)
+            .filter(|cell| !cell.is_merged_up || group.is_none());
+        match own.and_then(|cell| cell.as_text()) {
+            Some(own) => Some(Header::new(
+                lower.number,
+                index,
+                group.unwrap_or_default(),
+                own,
+            )),
+            None => Some(Header::new(upper?.number, index, "", group?)),
+        }
+    };
+    column_indices
+        .into_iter()
+        .filter_map(create_header)
+        .collect()
+}
+
+/// Returns the first row, or pair of adjacent rows, that has every required column, or else the
+/// row that comes closest.
+pub(crate) fn find_header(grid: &Grid, columns: &[Column]) -> HeaderMatch {
+    let rows = &grid.rows[..grid.rows.len().min(HEADER_SEARCH_ROW_COUNT)];
+    let match_row = |index: usize| {
+        HeaderMatch::new(index..index + 1, list_headers(None, &rows[index]), columns)
+    };
+    let mut closest = HeaderMatch::new(0..0, Vec::new(), columns);
+    for (index, row) in rows.iter().enumerate() {
+        let single = match_row(index);
+        if let Some(next) = rows
+            .get(index + 1)
+            .filter(|next| next.number - 1 == row.number)
+        {
+            let is_merged = next.cells.iter().any(|cell| cell.is_merged_up);
+            let title_count = row.cells.iter().filter(|cell| !cell.is_merged_left).count();
+            let has_groups = (2..row.cells.len()).contains(&title_count);
+            // A CSV export has lost its merges, so each of its header rows is incomplete.
+            if is_merged
+                || (!single.is_complete() && (has_groups || !match_row(index + 1).is_complete()))
+            {
+                let pair =
+                    HeaderMatch::new(index..index + 2, list_headers(Some(row), next), columns);
+                if pair.is_complete() && next.cells.iter().all(|cell| cell.as_text().is_some()) {
+                    return pair;
+                }
+            }
+        }
+        if single.is_complete() {
+            return single;
+        }
+        if single.missing_names.len() < closest.missing_names.len() {
+            closest = single;
+        }
+    }
+    closest
+}

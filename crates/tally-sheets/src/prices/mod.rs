@@ -1,0 +1,356 @@
+//! The carrier's lane sheet: written from the manifest, and read back with one price per lane.
+
+mod column;
+mod echo;
+mod finder;
+
+use std::collections::HashMap;
+
+use tally_protocol::{Lane, LaneIndex, Manifest, Price};
+
+pub(crate) use self::column::PRICE;
+use self::echo::{ECHOED_COLUMNS, EchoChecker};
+use self::finder::LaneFinder;
+use crate::grid::{Cell, Content};
+use crate::header::{is_listed, normalize_name};
+use crate::lanes::{CURRENCY, LANE};
+use crate::money::{parse_amount, split_currency};
+use crate::write::write_rows;
+use crate::{
+    Currency, DecimalSeparator, Errors, Format, MoneyError, Row, SheetError, Table, Value,
+    WriteError,
+};
+
+/// In place of a price, this word bids no at every step, which hides the lanes that a carrier wants.
+pub const DECOY: &str = "decoy";
+
+/// What carriers write for no bid, without spaces and punctuation.
+const NO_BID_WORDS: &str =
+    "nobid nb na no none pass skip decline declined noquote nq nooffer norate notbidding";
+
+/// What a carrier wants to bid on one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Offer {
+    /// The lane.
+    pub lane: LaneIndex,
+    /// The price as entered, or `None` for a [`DECOY`].
+    pub price: Option<Price>,
+    /// The lowest step whose price is at least `price`.
+    pub step: Option<u16>,
+    /// Whether the price is in a hidden row or column of a workbook.
+    pub is_hidden: bool,
+}
+
+/// Why a price cannot be bid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OfferError {
+    /// The text is not an amount.
+    #[error(transparent)]
+    Money(#[from] MoneyError),
+    /// The manifest has no such lane.
+    #[error("the round has no lane with index {0}")]
+    UnknownLane(LaneIndex),
+    /// The price is marked with another currency than the lane's.
+    #[error(
+        "price is in {actual}, but the lane's currency is {expected}; nothing is converted, so enter it in {expected}"
+    )]
+    Currency {
+        /// The currency of the price.
+        actual: Currency,
+        /// The currency of the lane.
+        expected: Currency,
+    },
+    /// The price is not between the lowest and the highest step.
+    #[error("price {price} is outside the lane's grid of {min_price} to {max_price}")]
+    OutsideGrid {
+        /// The price.
+        price: Price,
+        /// The price of the lowest step.
+        min_price: Price,
+        /// The price of the highest step.
+        max_price: Price,
+    },
+}
+
+fn get_max_price(manifest: &Manifest, lane: &Lane) -> Price {
+    lane.get_price(manifest.step_count.saturating_sub(1))
+}
+
+fn create_offer(
+    manifest: &Manifest,
+    lane: LaneIndex,
+    price: Option<Price>,
+) -> Result<Offer, OfferError> {
+    let terms = manifest
+        .get_lane(lane)
+        .ok_or(OfferError::UnknownLane(lane))?;
+    let (min_price, max_price) = (terms.min_price, get_max_price(manifest, terms));
+    let round_up = |price| {
+        let step = terms
+            .round_up(price, manifest.step_count)
+            .filter(|_| price >= min_price);
+        step.ok_or(OfferError::OutsideGrid {
+            price,
+            min_price,
+            max_price,
+        })
+    };
+    Ok(Offer {
+        lane,
+        price,
+        step: price.map(round_up).transpose()?,
+        is_hidden: false,
+    })
+}
+
+fn is_no_bid(text: &str) -> bool {
+    let is_dash = |character| matches!(character, '-' | '–' | '—' | '−');
+    let (_, rest) = split_currency(text);
+    // `#N/A` is a failed lookup, and not a decision.
+    (!rest.is_empty() && rest.chars().all(is_dash))
+        || (text.starts_with(char::is_alphabetic)
+            && is_listed(&String::from_iter(normalize_name(text)), NO_BID_WORDS))
+}
+
+/// Returns the only separator with which `text` is a price on the grid of `lane`.
+fn choose_separator(manifest: &Manifest, lane: LaneIndex, text: &str) -> Option<DecimalSeparator> {
+    let mut separators = DecimalSeparator::ALL.into_iter().filter(|separator| {
+        parse_amount(text, Some(*separator))
+            .is_ok_and(|amount| create_offer(manifest, lane, Some(amount.price)).is_ok())
+    });
+    separators.next().filter(|_| separators.next().is_none())
+}
+
+fn check_currency(lane: &Lane, actual: Option<&Currency>) -> Result<(), OfferError> {
+    match actual.and_then(|actual| Some((actual.clone(), lane.currency.parse().ok()?))) {
+        Some((actual, expected)) if actual.unify(&expected).is_none() => {
+            Err(OfferError::Currency { actual, expected })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Checks one typed price, or [`DECOY`], for `lane`. A blank `text`, `-` or `no bid` means no bid.
+pub fn parse_offer(
+    manifest: &Manifest,
+    lane: LaneIndex,
+    text: &str,
+    separator: Option<DecimalSeparator>,
+) -> Result<Option<Offer>, OfferError> {
+    let terms = manifest
+        .get_lane(lane)
+        .ok_or(OfferError::UnknownLane(lane))?;
+    let price = match text.trim() {
+        text if text.is_empty() || is_no_bid(text) => return Ok(None),
+        text if text.eq_ignore_ascii_case(DECOY) => None,
+        text => {
+            let amount = parse_amount(
+                text,
+                separator.or_else(|| choose_separator(manifest, lane, text)),
+            )?;
+            check_currency(terms, amount.currency.as_ref())?;
+            Some(amount.price)
+        }
+    };
+    create_offer(manifest, lane, price).map(Some)
+}
+
+/// Returns the round's lanes with an empty `price` column, which is the last.
+pub fn write_lane_sheet(manifest: &Manifest, format: Format) -> Result<Vec<u8>, WriteError> {
+    let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
+    let mut header = vec![
+        "lane_id",
+        "origin",
+        "destination",
+        "demand",
+        "min_price",
+        "max_price",
+        "price_step",
+    ];
+    header.extend(manifest.detail_names.iter().map(String::as_str));
+    header.extend(has_currency.then_some("currency"));
+    header.push("price");
+    let create_row = |lane: &Lane| {
+        let mut row: Vec<Value> = vec![
+            lane.id.as_str().into(),
+            lane.origin.as_str().into(),
+            lane.destination.as_str().into(),
+            lane.demand.into(),
+            lane.min_price.into(),
+            get_max_price(manifest, lane).into(),
+            lane.price_step.into(),
+        ];
+        let texts = lane
+            .details
+            .iter()
+            .chain(has_currency.then_some(&lane.currency));
+        row.extend(texts.map(|text| text.as_str().into()));
+        row.push(Value::Blank);
+        row
+    };
+    write_rows(format, &header, manifest.lanes.iter().map(create_row))
+}
+
+/// Reads the offers of a sheet with the columns `lane_id` and `price`, in the order of its rows.
+/// A blank price means no bid. The terms that a row with a price repeats must be its lane's.
+///
+/// Without a `separator`, `1,850` is read as the other prices are written, or else as the only
+/// reading that lies on the lane's grid.
+pub fn read_offers(
+    manifest: &Manifest,
+    bytes: &[u8],
+    separator: Option<DecimalSeparator>,
+) -> Result<Vec<Offer>, Errors> {
+    let table = Table::read(
+        bytes,
+        &[&[LANE, PRICE, CURRENCY][..], &ECHOED_COLUMNS].concat(),
+    )?;
+    let (finder, echo_checker) = (
+        LaneFinder::new(manifest),
+        EchoChecker::new(manifest, &table),
+    );
+    let mut reader = PriceReader {
+        manifest,
+        separator: separator.or_else(|| table.detect_separator(&[PRICE])),
+        assumed_currency: None,
+    };
+    let (mut offers, mut errors, mut row_numbers) = (Vec::new(), Errors::default(), HashMap::new());
+    for row in table.rows() {
+        if errors.is_full() || errors.record(row.check_width()).is_none() {
+            continue;
+        }
+        let is_subtitle = |cell: &Cell| cell.is_merged_left && row.find_single_cell().is_some();
+        let has_price = row
+            .find_cell(PRICE)
+            .is_some_and(|cell| !is_subtitle(cell) && !cell.as_text().is_some_and(is_no_bid));
+        // Without a price, a row that names no lane is a note, a subtitle or last week's lane.
+        let lane = match finder.find_lane(row) {
+            Ok(lane) => lane,
+            Err(_) if !has_price => continue,
+            Err(error) => {
+                errors.add(error);
+                if !is_decoy(row) {
+                    errors.record(row.get_amount(PRICE, reader.separator));
+                }
+                continue;
+            }
+        };
+        let terms = &manifest.lanes[lane.0 as usize];
+        let first_number = *row_numbers.entry(lane).or_insert(row.number());
+        if first_number != row.number() {
+            errors.add(row.create_error(
+                LANE,
+                format!(
+                    "lane {:?} is already in row {first_number}; keep one row",
+                    terms.id
+                ),
+            ));
+        }
+        if has_price && errors.record(echo_checker.check_row(row, terms)).is_some() {
+            offers.extend(errors.record(reader.read_offer(row, lane)));
+        }
+    }
+    errors.into_result(offers)
+}
+
+fn is_decoy(row: Row) -> bool {
+    let text = row.find_cell(PRICE).and_then(Cell::as_text);
+    text.is_some_and(|text| text.eq_ignore_ascii_case(DECOY))
+}
+
+struct PriceReader<'a> {
+    manifest: &'a Manifest,
+    separator: Option<DecimalSeparator>,
+    /// The currency of the earlier prices on lanes for which the exchange named none.
+    assumed_currency: Option<Currency>,
+}
+
+impl PriceReader<'_> {
+    fn read_offer(&mut self, row: Row, lane: LaneIndex) -> Result<Offer, SheetError> {
+        let cell = row.find_cell(PRICE);
+        if cell.is_some_and(|cell| cell.is_merged_up) {
+            let message = "price is merged with the cell above, so it may be for each lane or for all together; unmerge the cells, and enter one price per lane";
+            return Err(row.create_error(PRICE, message));
+        }
+        let price = (!is_decoy(row))
+            .then(|| self.read_price(row, lane))
+            .transpose()?;
+        let offer = create_offer(self.manifest, lane, price)
+            .map_err(|error| row.create_error(PRICE, error))?;
+        Ok(Offer {
+            is_hidden: row.is_hidden(PRICE),
+            ..offer
+        })
+    }
+
+    fn read_price(&mut self, row: Row, lane: LaneIndex) -> Result<Price, SheetError> {
+        const NO_BID_ADVICE: &str = "for no bid, leave the cell blank";
+        let (manifest, cell) = (self.manifest, row.find_cell(PRICE));
+        let (terms, text) = (
+            &manifest.lanes[lane.0 as usize],
+            cell.and_then(Cell::as_text),
+        );
+        let separator = self
+            .separator
+            .or_else(|| choose_separator(manifest, lane, text?));
+        let amount = row
+            .get_amount(PRICE, separator)
+            .map_err(|error| match text {
+                Some(text) if text.contains(|character: char| character.is_ascii_digit()) => error,
+                _ => row.create_error(PRICE, format!("{}; {NO_BID_ADVICE}", error.message)),
+            })?;
+        if amount.price.0 == 0
+            && (terms.min_price.0 > 0 || cell.is_some_and(|cell| cell.is_formula))
+        {
+            let message = format!(
+                "price is 0; if it comes from a formula, recalculate and save the file; {NO_BID_ADVICE}"
+            );
+            return Err(row.create_error(PRICE, message));
+        }
+        if let Some(currency) = row.get_currency([(PRICE, amount.currency)], CURRENCY)? {
+            self.check_currency(row, terms, currency)?;
+        }
+        // A carrier that sees 1850.00 does not expect 1850.004 to bid a whole step more.
+        if let Some(displayed) = amount.displayed_price
+            && let Some(step) = terms.round_up(displayed, manifest.step_count)
+            && terms.get_price(step) < amount.price
+            && terms.price_step > cell.map_or(Price(0), get_display_resolution)
+        {
+            let message = format!(
+                "price is shown as {displayed}, but is {}, which rounds up to a higher step; type the price, or use ROUND in its formula",
+                amount.price
+            );
+            return Err(row.create_error(PRICE, message));
+        }
+        Ok(amount.price)
+    }
+
+    fn check_currency(
+        &mut self,
+        row: Row,
+        lane: &Lane,
+        currency: Currency,
+    ) -> Result<(), SheetError> {
+        if !lane.currency.is_empty() {
+            return check_currency(lane, Some(&currency))
+                .map_err(|error| row.create_error(PRICE, error));
+        }
+        let assumed = self
+            .assumed_currency
+            .get_or_insert_with(|| currency.clone());
+        *assumed = assumed.unify(&currency).ok_or_else(|| {
+            let message = format!("price is in the currency {currency}, but an earlier one is in {assumed}; nothing is converted, so use the round's currency");
+            row.create_error(PRICE, message)
+        })?;
+        Ok(())
+    }
+}
+
+/// Returns the value of the last digit that `cell` shows.
+fn get_display_resolution(cell: &Cell) -> Price {
+    let shown_count = match &cell.content {
+        Content::Number(_, format) => format.decimal_places.unwrap_or(Price::DECIMAL_PLACES),
+        _ => Price::DECIMAL_PLACES,
+    };
+    Price(10u64.pow(Price::DECIMAL_PLACES.saturating_sub(shown_count) as u32))
+}

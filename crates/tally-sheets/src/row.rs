@@ -1,0 +1,254 @@
+//! Reads typed values from one row of a table.
+
+use std::fmt::Display;
+
+use tally_protocol::Price;
+
+use crate::grid::{Cell, Content, GridRow};
+use crate::header::Header;
+use crate::money::{Amount, parse_amount};
+use crate::{Column, Currency, DecimalSeparator, SheetError, Table};
+
+/// One row of a [`Table`]. Its getters treat a blank cell as an error; see [`Self::is_blank`].
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a> {
+    table: &'a Table,
+    row: &'a GridRow,
+}
+
+/// Returns the text that a person reads in a cell.
+fn format_content(content: &Content) -> Result<String, String> {
+    match content {
+        Content::Text(text) if text.contains(char::REPLACEMENT_CHARACTER) => Err(format!(
+            "{text:?} is not UTF-8; save the file as \"CSV UTF-8\" or xlsx"
+        )),
+        Content::Text(text) | Content::Date(text) => Ok(text.to_string()),
+        Content::Number(value, format) if value.abs() < 1e15 => Ok(format.format_value(*value)),
+        Content::Number(..) => Err(
+            "is a number with more digits than a spreadsheet keeps; format it as text".to_owned(),
+        ),
+        Content::Boolean(value) => Ok(value.to_string().to_uppercase()),
+        Content::Unusable(cause) => Err(format!("is {cause}")),
+    }
+}
+
+impl<'a> Row<'a> {
+    pub(crate) fn new(table: &'a Table, row: &'a GridRow) -> Self {
+        Self { table, row }
+    }
+
+    /// The number that a spreadsheet shows, from 1.
+    pub fn number(&self) -> u32 {
+        self.row.number
+    }
+
+    /// Returns whether the row or `column` is hidden, which includes rows that a filter leaves out.
+    pub(crate) fn is_hidden(&self, column: Column) -> bool {
+        self.row.is_hidden
+            || self
+                .table
+                .get_header(column)
+                .is_some_and(|header| header.is_hidden)
+    }
+
+    pub(crate) fn find_cell(&self, column: Column) -> Option<&'a Cell> {
+        self.row
+            .find_cell(self.table.get_header(column)?.column_index)
+    }
+
+    /// Returns whether the cell of `column` is empty or has only whitespace.
+    pub fn is_blank(&self, column: Column) -> bool {
+        self.find_cell(column).is_none()
+    }
+
+    /// Returns the row's only value, as that of a subtitle.
+    pub(crate) fn find_single_cell(&self) -> Option<&'a Cell> {
+        let mut cells = self.row.cells.iter().filter(|cell| !cell.is_merged_left);
+        cells.next().filter(|_| cells.next().is_none())
+    }
+
+    /// Returns an error about the cell of `column`.
+    pub fn create_error(&self, column: Column, message: impl Display) -> SheetError {
+        let index = self
+            .table
+            .get_header(column)
+            .map_or(0, |header| header.column_index);
+        SheetError::at_cell(self.number(), index, message.to_string())
+    }
+
+    /// Refuses a CSV record in which an unquoted delimiter, as in `1,850.00`, has split a value and
+    /// shifted the later ones. The getters check this.
+    pub fn check_width(&self) -> Result<(), SheetError> {
+        let (table, count) = (self.table, self.row.field_count);
+        let last_index = self.row.cells.last().map_or(0, |cell| cell.column_index);
+        let (index, expected, source) = match self.row.split_index {
+            // Some writers end every record but the header with a delimiter.
+            None if count == table.usual_field_count
+                && last_index < table.header_field_count
+                && table.rows().len() > 1 =>
+            {
+                return Ok(());
+            }
+            _ if count > table.header_field_count => (
+                table.header_field_count,
+                table.header_field_count,
+                "the header has",
+            ),
+            Some(index) if count > table.usual_field_count && !table.is_usually_truncated() => {
+                (index, table.usual_field_count, "other rows have")
+            }
+            _ => return Ok(()),
+        };
+        let message = format!(
+            "this is an extra field: the row has {count}, but {source} {expected}; put quotes around a value that contains the delimiter, and give every row as many fields as the header"
+        );
+        Err(SheetError::at_cell(self.number(), index, message))
+    }
+
+    /// Converts the content and the displayed text of a cell that holds text or a number.
+    fn convert_cell<T>(
+        &self,
+        column: Column,
+        convert: impl FnOnce(&Content, String) -> Result<T, String>,
+    ) -> Result<T, SheetError> {
+        self.check_width()?;
+        let result = match self.find_cell(column) {
+            None => Err("is blank".to_owned()),
+            Some(cell) if cell.is_merged_left => {
+                Err("is merged with the cell to its left; unmerge the cells".to_owned())
+            }
+            Some(Cell {
+                content: Content::Boolean(_),
+                ..
+            }) => Err("is TRUE or FALSE".to_owned()),
+            Some(Cell {
+                content: Content::Date(_),
+                ..
+            }) => Err(
+                "is a date or time; format the cell as text or as a number, and type it again"
+                    .to_owned(),
+            ),
+            Some(Cell { content, .. }) => {
+                format_content(content).and_then(|text| convert(content, text))
+            }
+        };
+        result.map_err(|message| self.create_error(column, format!("{} {message}", column.name)))
+    }
+
+    /// Returns the text of a cell, with the leading zeros that it has or that its format shows.
+    pub fn get_text(&self, column: Column) -> Result<String, SheetError> {
+        self.convert_cell(column, |_, text| Ok(text))
+    }
+
+    /// Returns the displayed text of any kind of cell as one line, which is empty for a blank cell.
+    pub(crate) fn get_line(&self, header: &Header) -> Result<String, SheetError> {
+        let Some(cell) = self.row.find_cell(header.column_index) else {
+            return Ok(String::new());
+        };
+        match format_content(&cell.content) {
+            Ok(text) => Ok(Vec::from_iter(text.split_whitespace()).join(" ")),
+            Err(message) => Err(SheetError::at_cell(
+                self.number(),
+                header.column_index,
+                format!("{} {message}", header.title),
+            )),
+        }
+    }
+
+    pub(crate) fn get_amount(
+        &self,
+        column: Column,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<Amount, SheetError> {
+        self.convert_cell(column, |content, text| {
+            let amount = match content {
+                Content::Number(value, format) if !format.is_percent => {
+                    Amount::from_number(*value, format)
+                }
+                _ => parse_amount(&text, separator),
+            };
+            amount.map_err(|error| error.to_string())
+        })
+    }
+
+    /// Returns an amount of money. `separator` applies to text, as in [`parse_money`](crate::parse_money).
+    /// A computed number with more decimal places than a price has gives its displayed value.
+    pub fn get_price(
+        &self,
+        column: Column,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<Price, SheetError> {
+        let price = self.get_amount(column, separator)?.get_exact_price();
+        let message = "has more than 6 decimal places; round it";
+        price.ok_or_else(|| self.create_error(column, format!("{} {message}", column.name)))
+    }
+
+    /// Returns the currency of the amounts with these columns and `marks`. The columns' titles and
+    /// the row's `currency_column` must agree with it. If none names one, the sheet's title may.
+    pub(crate) fn get_currency(
+        &self,
+        marks: impl IntoIterator<Item = (Column, Option<Currency>)>,
+        currency_column: Column,
+    ) -> Result<Option<Currency>, SheetError> {
+        let stated = (!self.is_blank(currency_column))
+            .then(|| self.convert_cell(currency_column, |_, text| text.parse()));
+        let mut currency: Option<Currency> = stated.transpose()?;
+        for (column, own) in marks {
+            let in_title = self
+                .table
+                .get_header(column)
+                .and_then(|header| header.currency.as_ref());
+            for mark in in_title.into_iter().chain(&own) {
+                let expected = currency.get_or_insert_with(|| mark.clone());
+                *expected = expected.unify(mark).ok_or_else(|| {
+                    let name = column.name;
+                    self.create_error(column, format!("{name} is in {mark}, but the row's currency is {expected}; nothing is converted, so use one currency"))
+                })?;
+            }
+        }
+        let Some(currency) = currency else {
+            return Ok(self.table.stated_currency().cloned());
+        };
+        let specific = self
+            .table
+            .stated_currency()
+            .and_then(|stated| stated.unify(&currency));
+        Ok(Some(specific.unwrap_or(currency)))
+    }
+
+    /// Returns a whole number, which may be written as `12`, `12.0`, `1 200` or `1,200`.
+    pub fn get_count(
+        &self,
+        column: Column,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<u32, SheetError> {
+        const UNIT: u64 = 10u64.pow(Price::DECIMAL_PLACES as u32);
+        let text = self.get_text(column)?;
+        let read_count = |separator| {
+            let millionths = self.get_price(column, Some(separator)).ok()?.0;
+            u32::try_from(millionths / UNIT)
+                .ok()
+                .filter(|_| millionths % UNIT == 0)
+        };
+        let separators = [DecimalSeparator::Point, DecimalSeparator::Comma];
+        let count = match separators.map(|other| read_count(separator.unwrap_or(other))) {
+            [Some(first), Some(second)] if first != second => {
+                let message = format!(
+                    "{} {text:?} is ambiguous: write {first} or {second}",
+                    column.name
+                );
+                return Err(self.create_error(column, message));
+            }
+            [first, second] => first.or(second),
+        };
+        count.ok_or_else(|| {
+            self.create_error(
+                column,
+                format!(
+                    "{} {text:?} is not a whole number such as 12 or 1200",
+                    column.name
+                ),
+            )
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! Small files that expand past a limit are refused.
+
+use std::io::{Cursor, Write};
+
+use tally_sheets::Errors;
+use zip::write::SimpleFileOptions;
+
+use crate::fixture::*;
+
+#[test]
+fn repeated_shared_string_counts_each_time() -> TestResult {
+    let text = "x".repeat(1_000);
+    let bytes =
+        create_workbook(|sheet| sheet.write_row_matrix(0, 0, vec![[text.as_str(); 1_000]; 140]))?;
+    assert_errors(
+        bytes,
+        &["the file exceeds the limit of 134217728 bytes of text"],
+    );
+    Ok(())
+}
+
+#[test]
+fn expanding_part_is_refused_before_it_is_parsed() -> TestResult {
+    for (name, unit, count, expected) in [
+        (
+            "xl/sharedStrings.xml",
+            "x",
+            2 << 20,
+            "1048576 bytes in one text",
+        ),
+        ("xl/styles.xml", "<xf/>", 600_000, "500000 XML tags"),
+    ] {
+        let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+        writer.start_file(name, SimpleFileOptions::default())?;
+        writer.write_all(unit.repeat(count).as_bytes())?;
+        assert_errors(
+            writer.finish()?.into_inner(),
+            &[&format!("the file exceeds the limit of {expected}")],
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_and_errors_are_limited() {
+    let create_sheet = |row_count| format!("lane,price\n{}", "x,y\n".repeat(row_count));
+    let error_count = read_steps(create_sheet(20_000)).map_err(|errors| errors.len());
+    assert_eq!(error_count, Err(Errors::MAX_COUNT + 1));
+    assert_errors(
+        create_sheet(600_000),
+        &["the file exceeds the limit of 600000 rows"],
+    );
+}

@@ -1,0 +1,164 @@
+//! Price sheets in which the stored value is not what a person sees.
+
+use rust_xlsxwriter::{Format, Formula};
+use tally_sheets::read_offers;
+
+use crate::fixture::*;
+
+/// Returns a workbook whose only price is a formula with this stored `result`.
+fn create_formula_sheet(result: &str, format_code: &str) -> TestResult<Vec<u8>> {
+    create_workbook(|sheet| {
+        let (formula, format) = (
+            Formula::new("=C2/0.85").set_result(result),
+            Format::new().set_num_format(format_code),
+        );
+        sheet
+            .write_row(0, 0, ["lane", "price"])?
+            .write(1, 0, "007")?
+            .write_formula_with_format(1, 1, formula, &format)
+    })
+}
+
+#[test]
+fn computed_price_is_rounded_up_unless_its_display_is_on_a_lower_step() -> TestResult {
+    for (result, code, step) in [
+        ("1333.3333333333333", "$#,##0.00", 34),
+        ("1850.0033333333333", "General", 86),
+    ] {
+        assert_eq!(
+            read_steps(create_formula_sheet(result, code)?),
+            Ok(vec![(0, Some(step))])
+        );
+    }
+    assert_errors(
+        create_formula_sheet("1850.0033333333333", "0.00")?,
+        &["cell B2: price is shown as 1850.00"],
+    );
+    assert_eq!(
+        read_steps("lane,price\n007,1333.33333333"),
+        Ok(vec![(0, Some(34))])
+    );
+    Ok(())
+}
+
+#[test]
+fn formula_that_was_never_computed_is_not_a_bid_of_zero() -> TestResult {
+    let mut manifest = create_manifest(&["007"]);
+    manifest.lanes[0].min_price.0 = 0;
+    assert_error_contains(
+        read_offers(&manifest, &create_formula_sheet("0", "General")?, None),
+        "recalculate",
+    );
+    Ok(())
+}
+
+#[test]
+fn number_format_can_hide_a_price_or_give_it_a_unit() -> TestResult {
+    let mut manifest = create_manifest(&["007"]);
+    manifest.lanes[0].currency = "USD".to_owned();
+    for (code, expected) in [
+        (";;;", "hidden by its number format"),
+        ("0%", "not an amount"),
+        ("#,##0.00 [$€-407]", "price is in EUR"),
+    ] {
+        assert_error_contains(
+            read_offers(&manifest, &create_formula_sheet("1850", code)?, None),
+            expected,
+        );
+    }
+    let accounting = Format::new().set_num_format_index(44);
+    let dash = create_workbook(|sheet| {
+        sheet
+            .write_row(0, 0, ["lane", "price"])?
+            .write(1, 0, "007")?
+            .write_with_format(1, 1, 0, &accounting)
+    })?;
+    assert_eq!(read_steps(dash), Ok(vec![]));
+    Ok(())
+}
+
+#[test]
+fn header_can_have_two_rows() -> TestResult {
+    for (group, titles, step) in [
+        ("Carrier response", ["Price", "Transit days"], 85),
+        ("Price", ["Last week", "This week"], 90),
+    ] {
+        let bytes = create_workbook(|sheet| {
+            sheet
+                .merge_range(0, 0, 1, 0, "Lane ID", &Format::new())?
+                .merge_range(0, 1, 0, 2, group, &Format::new())?;
+            sheet
+                .write_row(1, 1, titles)?
+                .write(2, 0, "L3")?
+                .write_row(2, 1, [1850, 1900])
+        })?;
+        assert_eq!(read_steps(bytes), Ok(vec![(2, Some(step))]), "{group}");
+    }
+    assert_eq!(
+        read_steps("Lane ID,Carrier response,\n,Price,Days\nL3,1850,2"),
+        Ok(vec![(2, Some(85))])
+    );
+    Ok(())
+}
+
+#[test]
+fn price_merged_over_lanes_is_refused_and_values_under_a_merge_are_ignored() -> TestResult {
+    let create_sheet = |visible| {
+        create_workbook(|sheet| {
+            sheet
+                .write_column(0, 0, ["lane", "007", "L3", "L4"])?
+                .write(0, 1, "price")?;
+            sheet
+                .merge_range(1, 1, 3, 1, visible, &Format::new())?
+                .write(2, 1, 1500)
+        })
+    };
+    assert_errors(
+        create_sheet("1850")?,
+        &["cell B3: price is merged", "cell B4: price is merged"],
+    );
+    for visible in ["", "no bid"] {
+        assert_eq!(read_steps(create_sheet(visible)?), Ok(vec![]));
+    }
+    Ok(())
+}
+
+#[test]
+fn merges_for_layout_change_nothing() -> TestResult {
+    let bytes = create_workbook(|sheet| {
+        let format = Format::new();
+        sheet
+            .write(0, 0, "lane")?
+            .merge_range(0, 1, 0, 2, "price", &format)?;
+        sheet.merge_range(1, 0, 1, 2, "Midwest", &format)?;
+        sheet
+            .merge_range(2, 0, 3, 0, "L3", &format)?
+            .merge_range(2, 1, 3, 2, "1850", &format)?
+            .write(3, 3, "stop")
+    })?;
+    assert_eq!(read_steps(bytes), Ok(vec![(2, Some(85))]));
+    Ok(())
+}
+
+#[test]
+fn hidden_rows_are_marked_and_struck_prices_are_refused() -> TestResult {
+    let create_sheet = |format: Format| {
+        create_workbook(|sheet| {
+            sheet
+                .write_column(0, 0, ["lane", "A", "B"])?
+                .write(0, 1, "price")?;
+            sheet
+                .write_with_format(1, 1, 1850, &format)?
+                .write(2, 1, 1900)?
+                .set_row_hidden(2)
+        })
+    };
+    let read_sheet = |bytes: Vec<u8>| read_offers(&create_manifest(&["A", "B"]), &bytes, None);
+    let offers = read_sheet(create_sheet(Format::new())?)?;
+    assert_eq!([offers[0].is_hidden, offers[1].is_hidden], [false, true]);
+    assert_error_contains(
+        read_sheet(create_sheet(Format::new().set_font_strikethrough())?),
+        "struck through",
+    );
+    Ok(())
+}
