@@ -44,6 +44,8 @@ impl Batch {
     pub const MAX_ITEMS_SIZE: usize = Submission::MAX_SIZE + (1 << 20);
     /// The largest number of items.
     pub const MAX_ITEMS: usize = 1024;
+    /// The guess for the number of items of a batch that has not been read.
+    pub(crate) const ASSUMED_ITEM_COUNT: usize = 32;
 
     /// Wraps `record`.
     pub fn from_record(record: Signed<Record>) -> Self {
@@ -146,6 +148,12 @@ impl Batch {
             BatchContent::Record(_) => &[],
             BatchContent::Items(submissions) => submissions,
         }
+    }
+
+    /// The number of items.
+    pub fn item_count(&self) -> usize {
+        let submissions = self.submissions().iter();
+        submissions.map(|submission| submission.items().len()).sum()
     }
 
     /// The items of all submissions. An item's position is its index here.

@@ -22,7 +22,7 @@ use crate::execution::Execution;
 use crate::ingress::{self, Ingress};
 use crate::job::Output;
 use crate::ledger::Ledger;
-use crate::mempool::{Broadcaster, FETCH_WINDOW, Mempool, SyncedBatch};
+use crate::mempool::{Mempool, SyncedBatch};
 use crate::peers::{OwnState, Peers};
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
@@ -46,7 +46,6 @@ pub struct Replica {
     pub(crate) ledger: Ledger,
     pub(crate) execution: Execution,
     ingress: Ingress,
-    pub(crate) broadcaster: Broadcaster,
 
     secrets: Secrets,
     pub(crate) approval: Approval,
@@ -102,7 +101,6 @@ impl Replica {
             ledger: Ledger::default(),
             execution,
             ingress: Ingress::default(),
-            broadcaster: Broadcaster::default(),
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
@@ -230,17 +228,7 @@ impl Replica {
                 self.mempool
                     .handle_acknowledgement(&mut self.context, peer, &message);
             }
-            Message::Fetch(mut ids) => {
-                ids.truncate(FETCH_WINDOW);
-                ids.retain(|id| !self.broadcaster.is_waiting(id));
-                // `Missing` makes the peer ask again soon, where no answer would cost it a timeout.
-                let (just_sent, ids): (Vec<_>, Vec<_>) =
-                    (ids.into_iter()).partition(|id| self.broadcaster.is_just_sent(context, id));
-                if !just_sent.is_empty() {
-                    context.send(peer, Message::Missing(just_sent));
-                }
-                mempool.handle_fetch(context, peer, &ids);
-            }
+            Message::Fetch(ids) => mempool.handle_fetch(context, peer, &ids),
             Message::Missing(ids) => mempool.handle_missing(peer, &ids),
             Message::Suspects(id, suspects) => execution.handle_suspects(peer, id, suspects),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
@@ -422,12 +410,11 @@ impl Replica {
 
     fn publish_batches(&mut self) {
         while let Some(batch) = self.ingress.take_due_batch(&mut self.context) {
-            self.broadcaster
-                .publish(&mut self.context, &mut self.mempool, batch);
+            self.mempool.publish_batch(&mut self.context, batch);
         }
         let cutoff = self.close.get_cutoff(&self.context);
-        self.broadcaster
-            .advance(&mut self.context, &mut self.mempool, &self.peers, cutoff);
+        self.mempool
+            .send_batches(&mut self.context, &self.peers, cutoff);
     }
 
     /// Execution, and this node's duties.
@@ -455,7 +442,7 @@ impl Replica {
                 context,
                 round,
                 decryption.result.as_ref(),
-                self.broadcaster.may_verify(),
+                !mempool.is_congested(),
             );
             if self.is_ready && decryption.result.is_none() {
                 decryption
@@ -494,12 +481,8 @@ impl Replica {
                     self.repair.advance(context, peers, keys);
                 }
             }
-            self.close.advance(
-                context,
-                mempool,
-                peers,
-                self.broadcaster.last_delayed_send(),
-            );
+            self.close
+                .advance(context, mempool, peers, mempool.last_delayed_send());
             self.checkpointer
                 .advance(context, ledger, execution, decryption);
         }

@@ -227,7 +227,7 @@ impl Consensus {
     fn run_height(
         &mut self,
         context: &mut Context,
-        mempool: &Mempool,
+        mempool: &mut Mempool,
         peers: &Peers,
     ) -> Option<Commit> {
         let Self {
@@ -288,7 +288,8 @@ impl Consensus {
                 match message {
                     _ if !is_authentic(environment.context, chain, engine, &message) => {}
                     ConsensusMessage::Proposal(proposal) => {
-                        _ = waiting_proposals.insert(proposal.statement.view, proposal)
+                        mempool.handle_proposal(environment.context, &proposal.statement.block);
+                        waiting_proposals.insert(proposal.statement.view, proposal);
                     }
                     message => engine.apply(environment, &Record::Message(message)),
                 }
@@ -300,7 +301,7 @@ impl Consensus {
                         parent: chain.last_id(),
                         author: environment.context.node,
                         unresponsive: peers.get_unresponsive(environment.context, height),
-                        batches: mempool.availability.get_orderable(),
+                        batches: mempool.select_block_batches(),
                     };
                     engine.propose(environment, block);
                 }

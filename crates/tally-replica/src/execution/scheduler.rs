@@ -23,8 +23,6 @@ const CLAIM_JOB_SIZE: usize = 32;
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
 /// How long a batch waits for its entry node's list of suspects.
 const SUSPECTS_DELAY: Duration = Duration::from_millis(25);
-/// The guess for a batch that an earlier run stored.
-const ASSUMED_ITEM_COUNT: usize = 32;
 
 /// From highest to lowest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,7 +101,7 @@ impl Scheduler {
         }
         let item_count = batch
             .as_ref()
-            .map_or(ASSUMED_ITEM_COUNT, |batch| batch.items().count());
+            .map_or(Batch::ASSUMED_ITEM_COUNT, |batch| batch.item_count());
         let batch = batch.filter(|_| self.cached_bytes < context.limits().max_cached_bytes);
         self.cached_bytes += batch.as_ref().map_or(0, |batch| batch.bytes().len());
         self.queued_item_count += item_count;

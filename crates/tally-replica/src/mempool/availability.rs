@@ -1,28 +1,30 @@
 //! Where each batch stands on its way into the log: whether it is in time, who has acknowledged it,
 //! and whether it can be or has been ordered. It knows batches only by their ids.
 //!
-//! The acknowledgements of a weak quorum (7) are a weak certificate: an honest node holds the batch.
-//! Those of a quorum (14) are an availability certificate, with which the batch can be ordered.
+//! A quorum of acknowledgements is a batch's availability certificate, and a weak quorum, which
+//! includes an honest node, is its weak certificate.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeId, NodeSet, Signed};
+use tally_protocol::{ItemKind, NodeId, NodeSet};
 
+use super::certificate::{PartialCertificate, SharedAcknowledgement};
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::{Acknowledgement, BatchId, Block, Message};
+use crate::{BatchId, Message};
+
+/// One relay starts no further certificate after this many batch ids, which take 132 KiB.
+const MAX_RELAYED_IDS: usize = 4_096;
+/// What a short acknowledgement counts for against [`MAX_RELAYED_IDS`], for its signature check.
+const MIN_RELAY_COST: usize = 16;
 
 /// A batch that is not ordered yet.
 #[derive(Default)]
 struct Unordered {
-    first_seen: Duration,
     /// Whether a peer named it in time. Its content was then fixed, however late it arrives.
     is_announced: bool,
-    acknowledgers: NodeSet,
-    /// One message per acknowledger.
-    acknowledgements: Vec<Arc<Signed<Acknowledgement>>>,
+    certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
 }
@@ -79,39 +81,18 @@ impl Availability {
     pub(super) fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
         self.unordered
             .get(id)
-            .map(|entry| entry.acknowledgers)
+            .map(|entry| entry.certificate.signers())
             .unwrap_or_default()
     }
 
-    /// Returns whether `id` is unordered and has 7 acknowledgements.
+    /// Returns whether `id` is unordered and a weak quorum has acknowledged it.
     pub fn has_weak_certificate(&self, context: &Context, id: &BatchId) -> bool {
         self.get_acknowledgers(id).len() >= context.committee().weak_quorum()
     }
 
-    pub(super) fn has_unordered(&self) -> bool {
-        !self.unordered.is_empty()
-    }
-
-    /// Returns the unordered batches that this node has acknowledged and has known for `min_age`.
-    pub(super) fn find_acknowledged(&self, context: &Context, min_age: Duration) -> Vec<BatchId> {
-        let entries = self.unordered.iter().filter(|(_, entry)| {
-            entry.acknowledgers.contains(context.node)
-                && entry.first_seen + min_age <= context.now.monotonic
-        });
-        entries.map(|(id, _)| *id).collect()
-    }
-
     /// Starts to track `id`, which is not settled.
-    pub(super) fn insert(&mut self, context: &Context, id: BatchId) {
-        self.get_entry(context, id);
-    }
-
-    fn get_entry(&mut self, context: &Context, id: BatchId) -> &mut Unordered {
-        let first_seen = context.now.monotonic;
-        self.unordered.entry(id).or_insert_with(|| Unordered {
-            first_seen,
-            ..Unordered::default()
-        })
+    pub(super) fn insert(&mut self, id: BatchId) {
+        self.unordered.entry(id).or_default();
     }
 
     fn remove(&mut self, id: &BatchId) {
@@ -124,28 +105,27 @@ impl Availability {
         }
     }
 
-    /// Counts `message` for `id`, which is not settled, and returns whether `id` is then weakly certified.
+    /// Counts `acknowledgement` for `id`, which is not settled, and returns whether that completes
+    /// the weak certificate of `id`.
     pub(super) fn count_acknowledgement(
         &mut self,
         context: &Context,
         id: BatchId,
-        message: &Arc<Signed<Acknowledgement>>,
+        acknowledgement: &Arc<SharedAcknowledgement>,
     ) -> bool {
-        let next_key = (id.kind.is_some(), self.orderable_count);
-        let is_timely = id.kind.is_some() && id.kind == self.timely_kind;
-        let entry = self.get_entry(context, id);
-        entry.is_announced |= is_timely;
-        let is_new = entry.acknowledgers.insert(message.signer);
-        let count = entry.acknowledgers.len();
-        if is_new {
-            entry.acknowledgements.push(message.clone());
-            if count == context.committee().threshold() {
-                entry.orderable_key = Some(next_key);
-                self.orderable.insert(next_key, id);
-                self.orderable_count += 1;
-            }
+        let entry = self.unordered.entry(id).or_default();
+        entry.is_announced |= id.kind.is_some() && id.kind == self.timely_kind;
+        if !entry.certificate.insert(acknowledgement) {
+            return false;
         }
-        count >= context.committee().weak_quorum()
+        let signer_count = entry.certificate.signers().len();
+        if signer_count == context.committee().threshold() {
+            let key = (id.kind.is_some(), self.orderable_count);
+            entry.orderable_key = Some(key);
+            self.orderable.insert(key, id);
+            self.orderable_count += 1;
+        }
+        signer_count == context.committee().weak_quorum()
     }
 
     /// Drops the acknowledgement of `node`, and returns whether that leaves `id` without any.
@@ -153,11 +133,8 @@ impl Availability {
         let Some(entry) = self.unordered.get_mut(id) else {
             return false;
         };
-        entry.acknowledgers.remove(node);
-        entry
-            .acknowledgements
-            .retain(|message| message.signer != node);
-        let is_empty = entry.acknowledgers.is_empty();
+        entry.certificate.remove(node);
+        let is_empty = entry.certificate.signers().is_empty();
         // After the expiry, a repeated acknowledgement cannot restore `is_announced`. No entry
         // gains it then either, so the number that is kept stays bounded.
         if is_empty && (!entry.is_announced || id.kind == self.timely_kind) {
@@ -170,13 +147,9 @@ impl Availability {
         !self.orderable.is_empty()
     }
 
-    /// Returns the content of the next block.
-    pub fn get_orderable(&self) -> Vec<BatchId> {
-        self.orderable
-            .values()
-            .take(Block::MAX_BATCHES)
-            .copied()
-            .collect()
+    /// Returns the unordered batches with an availability certificate: records, then oldest first.
+    pub(super) fn iterate_orderable(&self) -> impl Iterator<Item = BatchId> {
+        self.orderable.values().copied()
     }
 
     /// Returns whether a block may name `id`: it has a quorum, or the log will ignore it.
@@ -187,38 +160,44 @@ impl Availability {
             || self.is_settled(id)
     }
 
-    /// Returns the unordered batches that satisfy `predicate` and have 7 valid signatures.
+    /// Returns the unordered batches that satisfy `predicate` and have a weak certificate of valid
+    /// signatures.
     pub(super) fn find_with_valid_weak_certificate(
         &self,
         context: &Context,
         predicate: impl Fn(&BatchId) -> bool,
     ) -> Vec<BatchId> {
         let committee = context.committee();
-        let mut verdicts = HashMap::new();
-        let mut has_weak_certificate = |entry: &Unordered| {
-            let valid = entry.acknowledgements.iter().filter(|message| {
-                *verdicts
-                    .entry(Arc::as_ptr(message))
-                    .or_insert_with(|| message.verify(committee).is_ok())
-            });
-            valid.take(committee.weak_quorum()).count() == committee.weak_quorum()
-        };
-        let entries = self.unordered.iter();
-        entries
-            .filter(|(id, entry)| predicate(id) && has_weak_certificate(entry))
-            .map(|(id, _)| *id)
-            .collect()
+        let entries = self.unordered.iter().filter(|(id, entry)| {
+            predicate(id) && entry.certificate.find_weak_certificate(committee).is_some()
+        });
+        entries.map(|(id, _)| *id).collect()
     }
 
-    /// Relays the acknowledgements of `ids` to the live peers that have not acknowledged them.
+    /// Relays the weak certificates of the first unordered batches of `ids` to the live peers that
+    /// have not acknowledged them. The later ones get their turn once those are ordered.
     pub fn relay_acknowledgements(&self, context: &mut Context, peers: &Peers, ids: &[BatchId]) {
-        let mut relayed = HashSet::new();
-        for entry in ids.iter().filter_map(|id| self.unordered.get(id)) {
-            let lacking = peers.live().difference(entry.acknowledgers);
-            for message in &entry.acknowledgements {
-                let is_new = |peer: &NodeId| relayed.insert((*peer, Arc::as_ptr(message)));
-                let to: NodeSet = lacking.iter().filter(is_new).collect();
-                context.send(to, Message::Acknowledge(message.clone()));
+        let (mut recipients, mut cost) = (HashMap::<_, NodeSet>::new(), 0);
+        let entries = ids.iter().filter_map(|id| self.unordered.get(id));
+        for Unordered { certificate, .. } in entries.take(MAX_RELAYED_IDS) {
+            let lacking = peers.live().difference(certificate.signers());
+            if cost >= MAX_RELAYED_IDS {
+                return;
+            }
+            if lacking.is_empty() {
+                continue;
+            }
+            let acknowledgements = certificate.find_weak_certificate(context.committee());
+            for signed in acknowledgements.unwrap_or_default() {
+                let served = recipients.entry(Arc::as_ptr(signed)).or_insert_with(|| {
+                    cost += signed.statement.batches.len().max(MIN_RELAY_COST);
+                    signed.signer.into()
+                });
+                context.send(
+                    lacking.difference(*served),
+                    Message::Acknowledge(signed.clone()),
+                );
+                *served = served.union(lacking);
             }
         }
     }

@@ -14,13 +14,13 @@
 //! A verification backlog alone causes neither: it delays receipts, and makes no bid late. See
 //! `journal/overload-at-close.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::{Availability, Store};
 use crate::close::Cutoff;
 use crate::context::Context;
-use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{Batch, BatchId, Message};
@@ -48,8 +48,17 @@ struct InFlight {
     has_waited: bool,
 }
 
+/// The state of this node's links.
+pub(super) struct Links<'a> {
+    pub peers: &'a Peers,
+    /// How long batches wait on the inbound links.
+    pub inbound_delay: Duration,
+}
+
 #[derive(Default)]
-pub(crate) struct Broadcaster {
+pub(super) struct Broadcaster {
+    /// The batches of other nodes that this node answers for, and has not sent.
+    pub adopted: BTreeSet<BatchId>,
     is_congested: bool,
     /// Own batches that are stored and not sent, each with the time at which it was stored.
     waiting: VecDeque<(Duration, Arc<Batch>)>,
@@ -60,8 +69,8 @@ pub(crate) struct Broadcaster {
 }
 
 impl Broadcaster {
-    pub fn may_verify(&self) -> bool {
-        !self.is_congested
+    pub fn is_congested(&self) -> bool {
+        self.is_congested
     }
 
     /// When this node last sent a batch that had waited for the window.
@@ -84,29 +93,29 @@ impl Broadcaster {
         })
     }
 
-    /// Stores an own batch of submissions, and queues it for [`Self::advance`].
-    pub fn publish(&mut self, context: &mut Context, mempool: &mut Mempool, batch: Batch) {
-        if let Some(batch) = mempool.store_own(context, batch) {
-            self.waiting.push_back((context.now.monotonic, batch));
-        }
+    /// Queues an own batch, which is stored, for [`Self::advance`].
+    pub fn queue_batch(&mut self, context: &Context, batch: Arc<Batch>) {
+        self.waiting.push_back((context.now.monotonic, batch));
     }
 
     /// Sends the batches that the window allows.
     pub fn advance(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
-        peers: &Peers,
+        store: &Store,
+        availability: &Availability,
+        &Links {
+            peers,
+            inbound_delay,
+        }: &Links,
         cutoff: Cutoff,
     ) {
         let now = context.now.monotonic;
         let get_delay =
             |batch: &InFlight| now.saturating_sub(batch.sent_at + peers.quorum_round_trip());
         let has_left = |batch: &mut InFlight| {
-            mempool.availability.is_settled(&batch.id)
-                || mempool
-                    .availability
-                    .has_weak_certificate(context, &batch.id)
+            availability.is_settled(&batch.id)
+                || availability.has_weak_certificate(context, &batch.id)
                 || context.poll_deadline(Timer::BroadcastWindow, batch.sent_at + FLIGHT_TIMEOUT)
         };
         for batch in self.in_flight.extract_if(.., has_left) {
@@ -125,11 +134,16 @@ impl Broadcaster {
         // Earlier, peers have time to fetch an adopted batch. Clients resend when links are full, so
         // sending it at once would multiply the load when it is highest.
         if window.is_some() {
-            mempool.send_adopted(context, peers);
+            for id in std::mem::take(&mut self.adopted) {
+                let lacking = peers.live().difference(availability.get_acknowledgers(&id));
+                if !lacking.is_empty() && !availability.is_settled(&id) {
+                    store.send_batch(context, lacking, &id);
+                }
+            }
         }
         let outbound_delay = self.in_flight.first().map_or(Duration::ZERO, get_delay);
-        self.is_congested = window.is_some()
-            && outbound_delay.max(mempool.get_inbound_delay(context)) >= CONGESTED_DELAY;
+        self.is_congested =
+            window.is_some() && outbound_delay.max(inbound_delay) >= CONGESTED_DELAY;
         // The window ends the congestion, and sending all that waits would bring it back.
         let has_backlog = self.waiting.front().is_some_and(|(time, _)| *time < now);
         let window = window.filter(|_| self.is_congested || has_backlog);

@@ -1,4 +1,5 @@
-//! Spreads batches to every node's disk, apart from ordering them.
+//! Spreads batches to every node's disk, apart from ordering them (`docs/spec/replication.md`,
+//! section 2).
 //!
 //! The rules, for 21 nodes with a quorum of 14:
 //!
@@ -10,16 +11,27 @@
 //! 4. A batch with 14 acknowledgements can be ordered. Any 14 live honest nodes include 7 that
 //!    acknowledged it or one that can supply it, so by rules 1 to 3 all of them come to hold it.
 //!
-//! The link authenticates an acknowledgement, so its signature is checked only when it is relayed.
+//! | Module | What it knows or decides |
+//! |---|---|
+//! | `store` | Which batches are on this node's disk |
+//! | `broadcast` | When this node's own batches are sent |
+//! | `acknowledger` | When this node's acknowledgements are sent and repeated |
+//! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
+//! | `fetch`, `congestion` | When a missing batch is requested, and from whom |
+//! | `quota` | How much one peer can make this node store |
 
 mod acknowledger;
 mod availability;
 mod broadcast;
+mod certificate;
 mod congestion;
 mod fetch;
 mod quota;
+mod store;
+#[cfg(test)]
+mod tests;
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,32 +39,30 @@ use tally_protocol::{ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use self::acknowledger::Acknowledger;
 use self::availability::Availability;
-pub(crate) use self::broadcast::Broadcaster;
+use self::broadcast::Broadcaster;
+use self::certificate::SharedAcknowledgement;
 use self::fetch::Fetcher;
-pub(crate) use self::fetch::WINDOW as FETCH_WINDOW;
 use self::quota::{Account, Quotas};
-use crate::context::{Context, WriteTicket};
+use self::store::Store;
+pub(crate) use self::store::SyncedBatch;
+use crate::close::Cutoff;
+use crate::context::Context;
 use crate::peers::Peers;
-use crate::{Acknowledgement, Action, Batch, BatchId, Message, Write};
+use crate::{Acknowledgement, Batch, BatchId, Block, Message};
 
-/// A batch whose write has been synced, and the node that sent it.
-pub(crate) struct SyncedBatch {
-    pub batch: Arc<Batch>,
-    pub sender: NodeId,
-}
+/// A leader adds no further batch to a block with this many items. Receipts come when a whole block
+/// is executed, so this keeps them flowing while a backlog drains.
+const FULL_BLOCK_ITEMS: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct Mempool {
-    stored: HashMap<BatchId, WriteTicket>,
-    unsynced: VecDeque<(WriteTicket, SyncedBatch)>,
-    unsynced_bytes: usize,
+    store: Store,
     pub availability: Availability,
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
-    /// The batches of other nodes that this node answers for, and has not sent.
-    adopted: BTreeSet<BatchId>,
     last_timely_sync: Duration,
     acknowledger: Acknowledger,
+    broadcaster: Broadcaster,
     quotas: Quotas,
     fetcher: Fetcher,
 }
@@ -60,10 +70,12 @@ pub(crate) struct Mempool {
 impl Mempool {
     /// Starts with the batches on disk. Those that stay unordered are acknowledged again.
     pub fn new(stored: &[BatchId]) -> Self {
-        let mut mempool = Self::default();
+        let mut mempool = Self {
+            store: Store::new(stored),
+            ..Self::default()
+        };
         for id in stored {
-            mempool.stored.insert(*id, WriteTicket::default());
-            mempool.acknowledger.add_synced(*id);
+            mempool.acknowledger.add_synced(*id, Duration::ZERO);
         }
         mempool
     }
@@ -73,6 +85,7 @@ impl Mempool {
         for id in self.availability.close(kind) {
             self.quotas.release(&id);
         }
+        self.acknowledger.close(kind);
     }
 
     fn is_required_or_certified(&self, context: &Context, id: &BatchId) -> bool {
@@ -84,25 +97,47 @@ impl Mempool {
         self.last_timely_sync
     }
 
-    /// Returns how long batches wait on this node's inbound links.
-    pub fn get_inbound_delay(&self, context: &Context) -> Duration {
-        self.fetcher.congestion.get_lateness(context)
+    /// When this node last sent an own batch that congestion had delayed.
+    pub fn last_delayed_send(&self) -> Option<Duration> {
+        self.broadcaster.last_delayed_send()
+    }
+
+    /// Returns whether the links are full near a deadline, so that verification has to wait.
+    pub fn is_congested(&self) -> bool {
+        self.broadcaster.is_congested()
     }
 
     /// Returns whether this node can take more submissions from clients.
     pub fn has_capacity(&self, context: &Context) -> bool {
-        self.unsynced_bytes < context.limits().max_unsynced_bytes / 2
+        self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2
             && self
                 .quotas
                 .has_capacity(context.limits(), Account::SentItems(context.node))
     }
 
     /// Stores a batch of this node, and returns it if it is new. Its acknowledgement announces it.
-    pub fn store_own(&mut self, context: &mut Context, batch: Batch) -> Option<Arc<Batch>> {
-        let batch = Some(Arc::new(batch)).filter(|batch| !self.stored.contains_key(&batch.id()))?;
+    fn store_own(&mut self, context: &mut Context, batch: Batch) -> Option<Arc<Batch>> {
+        let batch = Some(Arc::new(batch)).filter(|batch| !self.store.contains(&batch.id()))?;
         let account = Account::select(&batch, context.node, false);
-        self.store(context, context.node, account, batch.clone());
+        self.store_batch(context, context.node, account, batch.clone());
         Some(batch)
+    }
+
+    /// Stores an own batch of submissions, and queues it for [`Self::send_batches`].
+    pub fn publish_batch(&mut self, context: &mut Context, batch: Batch) {
+        if let Some(batch) = self.store_own(context, batch) {
+            self.broadcaster.queue_batch(context, batch);
+        }
+    }
+
+    /// Sends the own and adopted batches that are due.
+    pub fn send_batches(&mut self, context: &mut Context, peers: &Peers, cutoff: Cutoff) {
+        let links = broadcast::Links {
+            peers,
+            inbound_delay: self.fetcher.congestion.get_lateness(context),
+        };
+        self.broadcaster
+            .advance(context, &self.store, &self.availability, &links, cutoff);
     }
 
     /// Signs and publishes a record of this node.
@@ -121,7 +156,7 @@ impl Mempool {
         let account = Account::select(&batch, sender, self.fetcher.is_awaited(sender, &id));
         self.fetcher.handle_arrival(context, sender, &id);
         let limits = context.limits();
-        if self.stored.contains_key(&id) || self.unsynced_bytes >= limits.max_unsynced_bytes {
+        if self.store.contains(&id) || self.store.unsynced_bytes() >= limits.max_unsynced_bytes {
             return;
         }
         let is_admissible = self.is_required_or_certified(context, &id)
@@ -130,11 +165,11 @@ impl Mempool {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };
         if is_admissible && batch.record().is_none_or(is_authentic) {
-            self.store(context, sender, account, batch);
+            self.store_batch(context, sender, account, batch);
         }
     }
 
-    fn store(
+    fn store_batch(
         &mut self,
         context: &mut Context,
         sender: NodeId,
@@ -144,27 +179,22 @@ impl Mempool {
         let id = batch.id();
         if !self.availability.is_settled(&id) && !self.is_required_or_certified(context, &id) {
             self.quotas.charge_batch(account, &batch);
-            self.availability.insert(context, id);
+            self.availability.insert(id);
         }
-        let ticket = context.write(Write::Batch(batch.clone()));
         self.required.remove(&id);
-        self.stored.insert(id, ticket);
-        self.unsynced_bytes += batch.bytes().len();
-        self.unsynced
-            .push_back((ticket, SyncedBatch { batch, sender }));
+        self.store.write_batch(context, sender, batch);
     }
 
     /// Returns the next batch whose write has been synced.
     pub fn take_synced(&mut self, context: &Context) -> Option<SyncedBatch> {
-        let (_, synced) = self
-            .unsynced
-            .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
-        self.unsynced_bytes -= synced.batch.bytes().len();
+        let synced = self.store.take_synced(context)?;
         let id = synced.batch.id();
         if id.kind.is_some() && self.availability.is_timely(&id) {
             self.last_timely_sync = context.now.monotonic;
         }
-        self.acknowledger.add_synced(id);
+        if !self.availability.is_settled(&id) {
+            self.acknowledger.add_synced(id, context.now.monotonic);
+        }
         Some(synced)
     }
 
@@ -174,11 +204,18 @@ impl Mempool {
         sender: NodeId,
         message: &Arc<Signed<Acknowledgement>>,
     ) {
-        let Acknowledgement { round, batches } = &message.statement;
-        let is_relayed = message.signer != sender;
-        if *round != context.round
-            || batches.len() > Acknowledgement::MAX_BATCHES
-            || is_relayed && message.verify(context.committee()).is_err()
+        let (Acknowledgement { round, batches }, signer) = (&message.statement, message.signer);
+        if *round != context.round || batches.len() > Acknowledgement::MAX_BATCHES {
+            return;
+        }
+        let shared = SharedAcknowledgement::new(message.clone());
+        let is_uncounted = |id: &BatchId| {
+            !self.availability.is_settled(id)
+                && !self.availability.get_acknowledgers(id).contains(signer)
+        };
+        // Every holder relays the same certificates, so most copies need no signature check.
+        if signer != sender
+            && !(batches.iter().any(is_uncounted) && shared.verify(context.committee()))
         {
             return;
         }
@@ -187,28 +224,32 @@ impl Mempool {
             if self.availability.is_settled(id) {
                 continue;
             }
-            if !self.stored.contains_key(id) {
-                let holders = self.availability.get_acknowledgers(id);
-                let is_new = !holders.contains(message.signer);
-                if is_new
-                    && let Some(displaced) = self.quotas.add_unknown_batch(message.signer, *id)
-                {
-                    self.forget_acknowledgement(context, message.signer, &displaced);
-                }
-                // A congested origin names a batch long before it sends it. The second holder shows that
-                // it is only now on its way.
-                if is_new && holders.len() == 1 && !self.required.contains(id) {
-                    self.fetcher.cancel_request(id);
-                }
-                self.fetcher.request_if_overdue(*id, context.now.monotonic);
+            if !self.store.contains(id) {
+                self.expect_batch(context, signer, *id);
             }
-            self.count_acknowledgement(context, *id, message);
+            self.count_acknowledgement(context, *id, &shared);
         }
+    }
+
+    /// Notes that `holder` has acknowledged batch `id`, which is not stored here.
+    fn expect_batch(&mut self, context: &Context, holder: NodeId, id: BatchId) {
+        let holders = self.availability.get_acknowledgers(&id);
+        if !holders.contains(holder) {
+            if let Some(displaced) = self.quotas.add_unknown_batch(holder, id) {
+                self.forget_acknowledgement(context, holder, &displaced);
+            }
+            // A congested origin names a batch long before it sends it. The second holder shows
+            // that it is only now on its way.
+            if holders.len() == 1 && !self.required.contains(&id) {
+                self.fetcher.cancel_request(&id);
+            }
+        }
+        self.fetcher.request_if_overdue(id, context.now.monotonic);
     }
 
     /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or weakly certified.
     fn forget_acknowledgement(&mut self, context: &Context, node: NodeId, id: &BatchId) {
-        if !self.stored.contains_key(id)
+        if !self.store.contains(id)
             && !self.is_required_or_certified(context, id)
             && self.availability.forget_acknowledgement(node, id)
         {
@@ -221,19 +262,25 @@ impl Mempool {
         &mut self,
         context: &Context,
         id: BatchId,
-        message: &Arc<Signed<Acknowledgement>>,
+        acknowledgement: &Arc<SharedAcknowledgement>,
     ) {
         if self
             .availability
-            .count_acknowledgement(context, id, message)
+            .count_acknowledgement(context, id, acknowledgement)
         {
             self.quotas.release(&id);
         }
     }
 
     pub fn handle_fetch(&mut self, context: &mut Context, peer: NodeId, ids: &[BatchId]) {
-        let is_missing = |id: &BatchId| !self.send_batch(context, peer.into(), id);
-        let missing: Vec<_> = ids.iter().copied().filter(is_missing).collect();
+        let ids = ids.iter().take(fetch::WINDOW).copied();
+        // `Missing` makes the peer ask again soon, where no answer would cost it a timeout.
+        let is_missing = |id: &BatchId| {
+            self.broadcaster.is_just_sent(context, id)
+                || !self.store.send_batch(context, peer.into(), id)
+        };
+        let requested = ids.filter(|id| !self.broadcaster.is_waiting(id));
+        let missing: Vec<_> = requested.filter(is_missing).collect();
         if !missing.is_empty() {
             context.send(peer, Message::Missing(missing));
         }
@@ -241,59 +288,55 @@ impl Mempool {
 
     pub fn handle_missing(&mut self, peer: NodeId, ids: &[BatchId]) {
         ids.iter()
-            .take(FETCH_WINDOW)
+            .take(fetch::WINDOW)
             .for_each(|id| self.fetcher.handle_reply(peer, id));
-    }
-
-    /// Sends a batch, and returns whether this node has it.
-    fn send_batch(&self, context: &mut Context, to: NodeSet, id: &BatchId) -> bool {
-        let Some(ticket) = self.stored.get(id) else {
-            return false;
-        };
-        if context.is_synced(*ticket) {
-            context.push_action(Action::SendStored(to, *id));
-        } else if let Some((_, synced)) = self
-            .unsynced
-            .iter()
-            .find(|(_, synced)| synced.batch.id() == *id)
-        {
-            context.send(to, Message::Batch(synced.batch.clone()));
-        }
-        true
     }
 
     /// Takes responsibility for another node's batch. Returns `false` if it is unordered and this
     /// node no longer has it.
     pub fn adopt(&mut self, id: BatchId) -> bool {
-        let is_held = self.stored.contains_key(&id);
+        let is_held = self.store.contains(&id);
         if is_held && !self.availability.is_settled(&id) {
-            self.adopted.insert(id);
+            self.broadcaster.adopted.insert(id);
         }
         is_held || self.availability.is_settled(&id)
     }
 
-    /// Sends the adopted batches to the live peers that have not acknowledged them.
-    pub fn send_adopted(&mut self, context: &mut Context, peers: &Peers) {
-        for id in std::mem::take(&mut self.adopted) {
-            let to = peers
-                .live()
-                .difference(self.availability.get_acknowledgers(&id));
-            if !to.is_empty() && !self.availability.is_settled(&id) {
-                self.send_batch(context, to, &id);
-            }
-        }
+    /// Returns the content of the next block: records, then the batches that were certified first.
+    pub fn select_block_batches(&self) -> Vec<BatchId> {
+        let mut item_count = 0;
+        let has_room = |id: &BatchId| {
+            let size = self.store.get_item_count(id);
+            let has_room = item_count < FULL_BLOCK_ITEMS;
+            item_count += size.unwrap_or(Batch::ASSUMED_ITEM_COUNT);
+            has_room
+        };
+        let orderable = self.availability.iterate_orderable();
+        (orderable.take(Block::MAX_BATCHES).take_while(has_room)).collect()
+    }
+
+    /// Notes the `block` of an authentic proposal for the next height.
+    pub fn handle_proposal(&mut self, context: &mut Context, block: &Block) {
+        self.acknowledger.handle_proposal(context, block);
+        self.acknowledge_proposed(context);
+    }
+
+    fn acknowledge_proposed(&mut self, context: &mut Context) {
+        let ids = self.acknowledger.take_proposed(context);
+        self.acknowledge(context, context.peers(), &ids);
     }
 
     /// Marks `id` as ordered, and returns whether this is its first occurrence in the log.
     pub fn mark_ordered(&mut self, id: BatchId) -> bool {
         self.quotas.release(&id);
-        self.adopted.remove(&id);
+        self.broadcaster.adopted.remove(&id);
+        self.acknowledger.remove(&id);
         self.availability.mark_ordered(id)
     }
 
     /// Fetches `id` from any peer unless it is stored.
     pub fn require(&mut self, context: &Context, id: BatchId) {
-        if !self.stored.contains_key(&id) {
+        if !self.store.contains(&id) {
             self.required.insert(id);
             self.fetcher.request(id, context.now.monotonic);
         }
@@ -301,23 +344,19 @@ impl Mempool {
 
     /// Fetches a stored batch again, because the disk did not return it.
     pub fn handle_unreadable(&mut self, context: &Context, id: BatchId) {
-        if self
-            .stored
-            .get(&id)
-            .is_some_and(|ticket| context.is_synced(*ticket))
-        {
+        if self.store.remove_synced(context, &id) {
             tracing::warn!(batch = %id.digest, "a stored batch is unreadable; fetching it again");
-            self.stored.remove(&id);
             self.require(context, id);
         }
     }
 
     /// Returns the stored, unordered batches of `kind` for which this node can show 7 valid
-    /// signatures. Only those can it get ordered whatever the other nodes have seen.
+    /// signatures, oldest first. Only those can it get ordered whatever the others have seen.
     pub fn find_weakly_certified(&self, context: &Context, kind: ItemKind) -> Vec<BatchId> {
-        let is_held = |id: &BatchId| id.kind == Some(kind) && self.stored.contains_key(id);
-        self.availability
-            .find_with_valid_weak_certificate(context, is_held)
+        let is_held = |id: &BatchId| id.kind == Some(kind) && self.store.contains(id);
+        let mut ids = (self.availability).find_with_valid_weak_certificate(context, is_held);
+        ids.sort_by_cached_key(|id| self.acknowledger.get_age_rank(id));
+        ids
     }
 
     /// Sends the acknowledgements that are due. `reconnected` are the peers that were silent until now.
@@ -327,19 +366,18 @@ impl Mempool {
         peers: &Peers,
         reconnected: NodeSet,
     ) {
-        let ids = self.acknowledger.take_new(context, &self.availability);
-        self.acknowledge(context, context.peers(), &ids);
-        if let Some((to, ids)) =
-            self.acknowledger
-                .take_repeats(context, peers, &self.availability, reconnected)
-        {
+        for (to, ids) in (self.acknowledger).take_repeats(context, peers.live(), reconnected) {
             self.acknowledge(context, to, &ids);
         }
+        self.acknowledge_proposed(context);
+        let is_log_busy = self.availability.has_orderable();
+        let ids = self.acknowledger.take_new(context, is_log_busy);
+        self.acknowledge(context, context.peers(), &ids);
     }
 
     /// Sends the requests that are due, unless the disk is behind.
     pub fn fetch_missing(&mut self, context: &mut Context, peers: &Peers) {
-        if self.unsynced_bytes < context.limits().max_unsynced_bytes / 2 {
+        if self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2 {
             let mut fetcher = std::mem::take(&mut self.fetcher);
             let all_peers = context.peers();
             let weak_quorum = context.committee().weak_quorum();
@@ -348,7 +386,7 @@ impl Mempool {
                     return Some(all_peers);
                 }
                 let holders = self.availability.get_acknowledgers(id);
-                let is_needed = !self.stored.contains_key(id)
+                let is_needed = !self.store.contains(id)
                     && !holders.is_empty()
                     && (self.availability.is_timely(id) || holders.len() >= weak_quorum);
                 is_needed.then_some(holders)
@@ -364,9 +402,10 @@ impl Mempool {
                 batches: batches.to_vec(),
             };
             let message = Arc::new(context.sign(statement));
-            batches
-                .iter()
-                .for_each(|id| self.count_acknowledgement(context, *id, &message));
+            let shared = SharedAcknowledgement::new(message.clone());
+            for id in batches {
+                self.count_acknowledgement(context, *id, &shared);
+            }
             context.send(to, Message::Acknowledge(message));
         }
     }

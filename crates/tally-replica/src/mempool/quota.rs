@@ -68,7 +68,7 @@ impl Quotas {
 
     pub fn charge_batch(&mut self, account: Account, batch: &Batch) {
         self.release(&batch.id());
-        let min_amount = MIN_ENTRY_SIZE * batch.items().count().max(1);
+        let min_amount = MIN_ENTRY_SIZE * batch.item_count().max(1);
         let amount = batch.bytes().len().max(min_amount);
         let usage = self.usages.entry(account).or_default();
         usage.uncertified_bytes += amount;

@@ -125,3 +125,53 @@ fn delayed_batch_that_a_partition_dropped_is_fetched() {
     }
     assert!(delayed_bid_count > 50);
 }
+
+/// Each side freezes thousands of batches that the other lacks. Relaying all their acknowledgements
+/// would fill the links, which the votes share.
+#[test]
+fn backlog_of_a_long_split_drains_steadily_from_the_heal_on() {
+    const HEAL_MS: u64 = 10_000;
+    let mut scenario = Scenario::new(3, 7, 5);
+    scenario.enlarge_first_round();
+    scenario.rounds[0] = RoundPlan {
+        bidding_period_ms: 30_000,
+        burst_period_ms: 24_000,
+        max_submission_size: 1,
+        carrier_count: 70,
+        ..scenario.rounds[0]
+    };
+    let (start, heal) = (-24_000, Milestone::Close.offset_by(HEAL_MS as i64));
+    let links = Fault::LimitedBandwidth {
+        nodes: scenario.nodes(),
+        bytes_per_second: 1_000_000,
+        buffer_ms: UNBOUNDED_BUFFER_MS,
+    };
+    let split = Fault::Partition(select_nodes(1..=4));
+    let scenario = scenario
+        .with_fault(Milestone::Close.offset_by(start), FaultEnd::At(heal), split)
+        .with_fault(heal, end_at(Milestone::Shares), links);
+    let report = run_to_result(&scenario);
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+
+    let get_time = |milestone| report.get_time(milestone).expect("the round has a result");
+    let heal_time = get_time(Milestone::Close) + Duration::from_millis(HEAL_MS);
+    let drain = heal_time..get_time(Milestone::Shares);
+    let commit_times = report
+        .commit_times
+        .iter()
+        .filter(|time| drain.contains(time));
+    let times: Vec<_> = [&heal_time].into_iter().chain(commit_times).collect();
+    let max_gap = times.windows(2).map(|pair| *pair[1] - *pair[0]).max();
+    println!(
+        "{times:?} {drain:?} {:?} {}",
+        report.max_link_backlog, report.message_count
+    );
+    assert!(
+        max_gap.is_some_and(|gap| gap < Duration::from_secs(2)),
+        "{times:?}"
+    );
+    assert!(
+        drain.end - drain.start < Duration::from_secs(5),
+        "{drain:?}"
+    );
+}

@@ -22,9 +22,7 @@ fn publish_batch(node: &mut Harness, lane: u32) -> BatchId {
     };
     let batch = Batch::from_submissions(ItemKind::Bid, (100..104).map(create_submission).collect());
     let (id, replica) = (batch.id(), &mut node.replica);
-    replica
-        .broadcaster
-        .publish(&mut replica.context, &mut replica.mempool, batch);
+    replica.mempool.publish_batch(&mut replica.context, batch);
     node.poll();
     id
 }
@@ -59,7 +57,7 @@ fn window_applies_only_to_congestion_near_the_expiry() {
     ] {
         let (node, _) = publish_burst(wall, delay);
         assert_eq!(count_sent_batches(&node), expected_count);
-        assert_eq!(node.replica.broadcaster.may_verify(), expected_count == 20);
+        assert_eq!(node.replica.mempool.is_congested(), expected_count == 1);
     }
 }
 
@@ -81,7 +79,7 @@ fn window_outlasts_the_congestion_and_follows_the_delay() {
     node.acknowledge(2..=6, ids[0]);
     assert_eq!(count_sent_batches(&node), 1);
     node.acknowledge(7..=7, ids[0]);
-    assert!(node.replica.broadcaster.may_verify());
+    assert!(!node.replica.mempool.is_congested());
     let mut acknowledge_after = |index: usize, delay: Duration| {
         node.advance_time(delay.as_millis() as u64);
         node.acknowledge(2..=7, ids[index]);
@@ -98,18 +96,10 @@ fn lost_batch_leaves_the_window_and_can_be_fetched() {
     let (mut node, ids) = publish_burst(NEAR, CONGESTED_DELAY);
     node.advance_time(FLIGHT_TIMEOUT.as_millis() as u64);
     assert_eq!(count_sent_batches(&node), 2);
-    let crate::Replica {
-        broadcaster,
-        context,
-        ..
-    } = &node.replica;
+    let (broadcaster, context) = (&node.replica.mempool.broadcaster, &node.replica.context);
     assert!(broadcaster.is_just_sent(context, &ids[1]));
     node.advance_time(RESEND_DELAY.as_millis() as u64);
-    let crate::Replica {
-        broadcaster,
-        context,
-        ..
-    } = &node.replica;
+    let (broadcaster, context) = (&node.replica.mempool.broadcaster, &node.replica.context);
     assert!(!broadcaster.is_just_sent(context, &ids[1]) && !broadcaster.is_waiting(&ids[1]));
 }
 

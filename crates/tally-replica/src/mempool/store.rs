@@ -1,0 +1,90 @@
+//! Which batches this node has written to disk, and which of those writes are synced.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+
+use tally_protocol::{NodeId, NodeSet};
+
+use crate::context::{Context, WriteTicket};
+use crate::{Action, Batch, BatchId, Message, Write};
+
+/// A batch whose write has been synced, and the node that sent it.
+pub(crate) struct SyncedBatch {
+    pub batch: Arc<Batch>,
+    pub sender: NodeId,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Stored {
+    ticket: WriteTicket,
+    /// `None` for a batch that an earlier run stored.
+    item_count: Option<u16>,
+}
+
+#[derive(Default)]
+pub(super) struct Store {
+    batches: HashMap<BatchId, Stored>,
+    unsynced: VecDeque<(WriteTicket, SyncedBatch)>,
+    unsynced_bytes: usize,
+}
+
+impl Store {
+    /// Starts with the batches that an earlier run synced.
+    pub fn new(ids: &[BatchId]) -> Self {
+        Self {
+            batches: ids.iter().map(|id| (*id, Stored::default())).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn contains(&self, id: &BatchId) -> bool {
+        self.batches.contains_key(id)
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    pub fn get_item_count(&self, id: &BatchId) -> Option<usize> {
+        self.batches.get(id)?.item_count.map(usize::from)
+    }
+
+    pub fn write_batch(&mut self, context: &mut Context, sender: NodeId, batch: Arc<Batch>) {
+        let ticket = context.write(Write::Batch(batch.clone()));
+        let item_count = Some(batch.item_count() as u16);
+        self.batches
+            .insert(batch.id(), Stored { ticket, item_count });
+        self.unsynced_bytes += batch.bytes().len();
+        self.unsynced
+            .push_back((ticket, SyncedBatch { batch, sender }));
+    }
+
+    /// Returns the next batch whose write has been synced.
+    pub fn take_synced(&mut self, context: &Context) -> Option<SyncedBatch> {
+        let (_, synced) = self
+            .unsynced
+            .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
+        self.unsynced_bytes -= synced.batch.bytes().len();
+        Some(synced)
+    }
+
+    /// Forgets batch `id` if its write was synced, and returns whether it was.
+    pub fn remove_synced(&mut self, context: &Context, id: &BatchId) -> bool {
+        let is_synced = |stored: &Stored| context.is_synced(stored.ticket);
+        self.batches.get(id).is_some_and(is_synced) && self.batches.remove(id).is_some()
+    }
+
+    /// Sends batch `id` to the nodes in `to`, and returns whether this node has it.
+    pub fn send_batch(&self, context: &mut Context, to: NodeSet, id: &BatchId) -> bool {
+        let Some(stored) = self.batches.get(id) else {
+            return false;
+        };
+        let mut unsynced = self.unsynced.iter().map(|(_, entry)| &entry.batch);
+        if context.is_synced(stored.ticket) {
+            context.push_action(Action::SendStored(to, *id));
+        } else if let Some(batch) = unsynced.find(|batch| batch.id() == *id) {
+            context.send(to, Message::Batch(batch.clone()));
+        }
+        true
+    }
+}

@@ -1,0 +1,153 @@
+//! What a node sends and proposes while it has a backlog of unordered batches.
+
+use tally_protocol::{Item, LaneIndex, SigningKey, Submission};
+
+use super::*;
+use crate::harness::{Harness, ROUND, create_digest};
+use crate::{Limits, StoredState};
+
+/// Returns a node with `batch_count` unordered batches on its disk, and their ids, oldest first.
+fn start_with_backlog(batch_count: u32) -> (Harness, Vec<BatchId>) {
+    let create_id = |number| BatchId {
+        kind: Some(ItemKind::Bid),
+        digest: create_digest(number),
+    };
+    let ids: Vec<_> = (0..batch_count).map(create_id).collect();
+    let stored = StoredState {
+        batches: ids.clone(),
+        ..StoredState::default()
+    };
+    let mut node = Harness::new(Limits::default(), stored);
+    node.advance_time(20);
+    node.sent
+        .retain(|message| !matches!(message, Message::Acknowledge(_)));
+    (node, ids)
+}
+
+fn sign_acknowledgement(node: &Harness, signer: u8, ids: &[BatchId]) -> Signed<Acknowledgement> {
+    let (round, batches) = (ROUND, ids.to_vec());
+    node.sign(signer, Acknowledgement { round, batches })
+}
+
+/// Has nodes 2 to 7 acknowledge `ids`, in messages of `chunk_size`.
+fn receive_acknowledgements(node: &mut Harness, ids: &[BatchId], chunk_size: usize) {
+    for (peer, chunk) in (2..=7).flat_map(|peer| ids.chunks(chunk_size).map(move |ids| (peer, ids)))
+    {
+        let signed = sign_acknowledgement(node, peer, chunk);
+        node.receive(peer, Message::Acknowledge(Arc::new(signed)));
+    }
+}
+
+/// Removes the sent messages, and returns the ids in the acknowledgements among them.
+fn take_acknowledged_ids(node: &mut Harness) -> Vec<BatchId> {
+    let get_ids = |message| match message {
+        Message::Acknowledge(signed) => signed.statement.batches.clone(),
+        _ => Vec::new(),
+    };
+    node.sent.drain(..).flat_map(get_ids).collect()
+}
+
+/// Runs for `duration_ms` while node 8, which acknowledges nothing, is live.
+fn run_with_live_peer(node: &mut Harness, duration_ms: u64) -> Vec<BatchId> {
+    for _ in 0..duration_ms / 5 {
+        node.receive(8, Message::Missing(Vec::new()));
+        node.advance_time(5);
+    }
+    take_acknowledged_ids(node)
+}
+
+fn relay_frozen(node: &mut Harness, frozen: &[BatchId]) {
+    node.receive(8, Message::Missing(Vec::new()));
+    node.sent.clear();
+    let replica = &mut node.replica;
+    (replica.mempool.availability).relay_acknowledgements(
+        &mut replica.context,
+        &replica.peers,
+        frozen,
+    );
+    node.poll();
+}
+
+fn freeze_bids(node: &Harness) -> Vec<BatchId> {
+    let replica = &node.replica;
+    (replica.mempool).find_weakly_certified(&replica.context, ItemKind::Bid)
+}
+
+#[test]
+fn repeats_cover_the_backlog_oldest_first_at_a_rate_that_does_not_depend_on_it() {
+    for batch_count in [6_000, 24_000] {
+        let (mut node, ids) = start_with_backlog(batch_count);
+        let mut repeated = run_with_live_peer(&mut node, 100);
+        assert_eq!(repeated.len(), 7 * Acknowledgement::MAX_BATCHES);
+        repeated.extend(run_with_live_peer(&mut node, 1_900));
+        assert_eq!(repeated[..ids.len()], ids);
+
+        let seconds: Vec<_> = (0..21)
+            .map(|_| run_with_live_peer(&mut node, 1_000))
+            .collect();
+        assert!(seconds.iter().all(|ids| ids.len() <= 1_536));
+        let distinct: HashSet<_> = seconds.concat().into_iter().collect();
+        assert_eq!(distinct.len(), ids.len());
+    }
+}
+
+#[test]
+fn relay_is_bounded_and_starts_with_the_oldest_batch() {
+    for (batch_count, chunk_size, max_message_count) in [(600, 2, 270), (20_000, 256, 21)] {
+        let (mut node, ids) = start_with_backlog(batch_count);
+        receive_acknowledgements(&mut node, &ids, chunk_size);
+        let frozen = freeze_bids(&node);
+        assert_eq!(frozen, ids);
+        relay_frozen(&mut node, &frozen);
+        assert!(node.sent.len() <= max_message_count, "{}", node.sent.len());
+        let relayed = take_acknowledged_ids(&mut node);
+        assert_eq!(relayed.iter().filter(|id| **id == ids[0]).count(), 7);
+        assert!(!relayed.contains(&ids[ids.len() - 1]));
+    }
+}
+
+#[test]
+fn forged_repeat_does_not_replace_a_signature_of_a_frozen_batch() {
+    let (mut node, ids) = start_with_backlog(2);
+    receive_acknowledgements(&mut node, &ids[..1], 1);
+    let frozen = freeze_bids(&node);
+    let mut forged = sign_acknowledgement(&node, 2, &ids);
+    forged.signature.0[0] ^= 1;
+    node.receive(2, Message::Acknowledge(Arc::new(forged)));
+    relay_frozen(&mut node, &frozen);
+    let is_valid = |message: &&Message| matches!(message, Message::Acknowledge(signed) if signed.verify(&node.committee).is_ok());
+    assert_eq!(node.sent.iter().filter(is_valid).count(), 7);
+}
+
+#[test]
+fn old_batches_of_a_stalled_proposal_are_acknowledged_again_at_once() {
+    let (mut node, ids) = start_with_backlog(20_000);
+    node.receive_reports(2..=14);
+    let parent = node.commit_blocks(&[(4, NodeSet::default()), (5, NodeSet::default())]);
+    node.advance_time(1_000);
+    run_with_live_peer(&mut node, 10);
+    node.receive(6, Message::Missing(Vec::new()));
+    node.sent.clear();
+    node.propose(6, 3, parent, ids[19_000..19_100].to_vec());
+    assert_eq!(take_acknowledged_ids(&mut node), []);
+    node.propose(6, 3, parent, ids[19_000..19_100].to_vec());
+    assert_eq!(take_acknowledged_ids(&mut node), ids[19_000..19_100]);
+}
+
+#[test]
+fn block_is_bounded_by_its_items() {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    let key = SigningKey::from_seed(&[99; 32]);
+    let mut ids = Vec::new();
+    for lane in (0..70).map(LaneIndex) {
+        let bytes = bytes::Bytes::new();
+        let items = vec![Item { lane, bytes }; Submission::MAX_ITEMS];
+        let submission = Submission::sign(&node.committee, &key, ItemKind::Bid, ROUND, &items);
+        let submissions = vec![submission.expect("the items are within the limits")];
+        let batch = Arc::new(Batch::from_submissions(ItemKind::Bid, submissions));
+        ids.push(batch.id());
+        node.acknowledge(2..=15, batch.id());
+        node.receive(2, Message::Batch(batch));
+    }
+    assert_eq!(node.replica.mempool.select_block_batches(), ids[..64]);
+}
