@@ -54,7 +54,21 @@ pub(crate) fn check_result(
     {
         return Err(report("its seed is not the one that the shares give".to_owned()).into());
     }
-    let histograms = chunks.into_iter().flat_map(|chunk| chunk.histograms);
+    // Checking the published counts of a hard element replaces the committee's search for them.
+    let plaintexts = chunks.into_iter().flat_map(|chunk| chunk.lanes);
+    let mut histograms = Vec::new();
+    for (lane, plaintext) in closed_set.chunks.iter().flatten().zip(plaintexts) {
+        let index = lane.0 as usize;
+        let supply = &result.lanes[index].supply;
+        let steps = supply.iter().zip([&0].into_iter().chain(supply));
+        let claimed: Vec<_> = steps
+            .map(|(count, previous)| count.wrapping_sub(*previous))
+            .collect();
+        let histogram = plaintext.complete_histogram(&claimed);
+        histograms.push(
+            histogram.map_err(|error| report_lane(&manifest.lanes[index], error.to_string()))?,
+        );
+    }
     for ((lane, published), computed) in lanes().zip(closed_set.clear_lanes(manifest, histograms)) {
         compare_clearing(lane, published, &computed).map_err(|cause| report_lane(lane, cause))?;
     }

@@ -1,4 +1,4 @@
-//! Proving, verifying and decoding bids of 256 steps on one core, with `elastic-elgamal` at 256
+//! Proving and verifying bids of 256 steps on one core, with `elastic-elgamal` at 256
 //! options for comparison. Run with `cargo bench -p tally-crypto --bench bids`. The environment
 //! variable `TALLY_BENCH_BACKEND` selects the backend: `auto` (the default), `ifma`, `avx2` or
 //! `portable`. Verification is that of a node, with decompression hints and short weights, unless
@@ -6,12 +6,12 @@
 
 mod backend;
 
-use curve25519_dalek::{RistrettoPoint, Scalar};
+use curve25519_dalek::RistrettoPoint;
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use rand_chacha::ChaCha20Rng;
 use rand_core::{Rng, SeedableRng};
-use tally_crypto::bid::{self, BidInput, BidLayout, BidSecret, Decoder, EncryptionKey, LaneTotal};
+use tally_crypto::bid::{self, BidInput, BidLayout, BidSecret, EncryptionKey, LaneTotal};
 use tally_crypto::{Backend, Context};
 
 use crate::backend::get_backend;
@@ -263,74 +263,6 @@ mod claim {
         bencher.bench(|| {
             bid::verify_claim(&key, &CONTEXT, bytes, clearing_step, &proof).expect("valid claim");
         });
-    }
-}
-
-/// Every sample starts with a new decoder, so the times include building its tables.
-mod decode {
-    use super::*;
-
-    fn time_lanes(bencher: Bencher, steps_per_element: u8, carrier_count: u32, lanes: &[Vec<u32>]) {
-        let layout = BidLayout::new(256, steps_per_element, carrier_count).expect("valid layout");
-        let base = u64::from(carrier_count) + 1;
-        let encode_element = |counts: &[u32]| {
-            let plaintext = counts
-                .iter()
-                .rfold(0, |sum, &count| sum * base + u64::from(count));
-            RistrettoPoint::mul_base(&Scalar::from(plaintext))
-        };
-        let encode_lane = |lane: &Vec<u32>| {
-            let elements: Vec<_> = lane
-                .chunks(steps_per_element.into())
-                .map(encode_element)
-                .collect();
-            get_backend().import_points(&elements)
-        };
-        let totals: Vec<_> = lanes.iter().map(encode_lane).collect();
-        bencher.bench(|| {
-            let decoder = Decoder::with_backend(layout, get_backend());
-            for (elements, lane) in totals.iter().zip(lanes) {
-                assert_eq!(
-                    decoder.decode_lane(elements, lane.iter().sum()).as_ref(),
-                    Ok(lane)
-                );
-            }
-        });
-    }
-
-    /// 800,000 bids on 3,000 lanes whose popularity is `1 / (rank + 4)`, so the busiest has 30,000.
-    /// Prices are bell-shaped with the given standard deviation in steps.
-    #[divan::bench(args = [8, 20], sample_count = 3)]
-    fn ordinary_lanes(bencher: Bencher, deviation: u32) {
-        let mut rng = create_rng();
-        let get_popularity = |rank: u32| 1.0 / f64::from(rank + 4);
-        let scale = 800_000.0 / (0..3_000).map(get_popularity).sum::<f64>();
-        let generate_lane = |rank| {
-            let lowest_step = rng.next_u32() % (256 - 6 * deviation);
-            let mut histogram = vec![0; 256];
-            for _ in 0..(scale * get_popularity(rank)).round() as u32 {
-                let offset: u32 = (0..3).map(|_| rng.next_u32() % (2 * deviation)).sum();
-                histogram[(lowest_step + offset) as usize] += 1;
-            }
-            histogram
-        };
-        time_lanes(
-            bencher,
-            3,
-            40_000,
-            &(0..3_000).map(generate_lane).collect::<Vec<_>>(),
-        );
-    }
-
-    /// Every carrier bids on the top digit of one element, which the search reaches last.
-    #[divan::bench(
-        args = [(2, 400_000), (2, 10_000_000), (3, 40_000), (3, 70_000), (4, 6_000)],
-        sample_count = 1,
-    )]
-    fn worst_lane(bencher: Bencher, (steps_per_element, carrier_count): (u8, u32)) {
-        let mut histogram = vec![0; 256];
-        histogram[usize::from(steps_per_element) - 1] = carrier_count;
-        time_lanes(bencher, steps_per_element, carrier_count, &[histogram]);
     }
 }
 

@@ -1,7 +1,6 @@
 //! Operations that treat each point of a sequence independently.
 
 use crate::cpu::{Cpu, Mask};
-use crate::power::invert_all;
 use crate::rows::{Rows, list_blocks, load_affine, load_extended, store_completed};
 
 /// Adds or subtracts `addends[i]` to or from `rows[i]`. The lengths must be equal.
@@ -45,38 +44,4 @@ pub(crate) fn get_identity_flags<C: Cpu>(cpu: C, rows: &Rows<'_>) -> Vec<bool> {
         },
     );
     flags
-}
-
-/// The fingerprint is 64 bits of |x·y|. Adding a 4-torsion point maps (x, y) to (−x, −y) or
-/// ±(y, x)·√−1, which changes only the sign of x·y, so it is the same for all four representatives.
-pub(crate) fn compute_fingerprints<C: Cpu>(
-    cpu: C,
-    rows: &Rows<'_>,
-    addends: &Rows<'_>,
-) -> Vec<u64> {
-    let block_count = rows.len().div_ceil(C::LANE_COUNT);
-    let mut fingerprints = Vec::with_capacity(block_count * C::LANE_COUNT);
-    cpu.run(
-        #[inline(always)]
-        || {
-            let mut numerators = Vec::with_capacity(block_count);
-            let mut denominators = Vec::with_capacity(block_count);
-            for indices in list_blocks::<C>(rows.len()) {
-                let addend = addends.load(cpu, &indices);
-                let sum = rows
-                    .load(cpu, &indices)
-                    .add_projective(addend.to_addend(), addend.z.reduce(), 0)
-                    .to_extended();
-                numerators.push(sum.t.reduce());
-                denominators.push(sum.z.reduce());
-            }
-            invert_all(cpu, &mut denominators);
-            for (numerator, inverse) in numerators.into_iter().zip(denominators) {
-                let products = numerator.multiply(inverse).abs().to_rows();
-                fingerprints.extend(products[..C::LANE_COUNT].iter().map(|row| row.0[0][1]));
-            }
-        },
-    );
-    fingerprints.truncate(rows.len());
-    fingerprints
 }

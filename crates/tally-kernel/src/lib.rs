@@ -25,11 +25,13 @@
 mod backend;
 mod chain;
 mod combination;
+mod coordinates;
 mod cpu;
 mod curve;
 mod elementwise;
 mod encoding;
 mod field;
+mod fingerprint;
 mod hints;
 mod multiscalar;
 mod points;
@@ -46,6 +48,7 @@ extern crate self as tally_kernel;
 use tests::main;
 
 pub use backend::{Backend, BackendError, InvalidPoint, Terms};
+pub use coordinates::Coordinates;
 pub use hints::{HINT_GROUP_SIZE, Hint, MISSING_HINT};
 pub use points::{PointBatch, Points};
 pub use scalar::{ProductSum, PublicScalar};

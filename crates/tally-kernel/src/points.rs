@@ -8,7 +8,7 @@ use curve25519_dalek::ristretto::CompressedRistretto;
 
 use crate::backend::dispatch;
 use crate::rows::Rows;
-use crate::{Backend, PointBytes, elementwise, encoding};
+use crate::{Backend, PointBytes, elementwise, encoding, fingerprint};
 
 /// An owned or borrowed sequence of ristretto255 points, with the backend that computes on them.
 #[derive(Clone)]
@@ -141,8 +141,28 @@ impl Points<'_> {
             "operands must have equal lengths"
         );
         dispatch!(self.backend, |cpu| {
-            elementwise::compute_fingerprints(cpu, &self.rows, &addends.rows)
+            fingerprint::compute_fingerprints(cpu, &self.rows, &addends.rows)
         })
+    }
+
+    /// Takes `step_count` steps of a pseudorandom walk from every point. A step passes the
+    /// fingerprints of all points to `visit`, then adds `jumps[fingerprint % jumps.len()]` to each.
+    ///
+    /// # Panics
+    /// If the number of `jumps` is not a power of two.
+    pub fn advance_walks(
+        &mut self,
+        jumps: &Points<'_>,
+        step_count: u64,
+        visit: &mut dyn FnMut(&[u64]),
+    ) {
+        assert!(
+            jumps.len().is_power_of_two(),
+            "jump count must be a power of two"
+        );
+        dispatch!(self.backend, |cpu| {
+            fingerprint::advance_walks(cpu, &mut self.rows, &jumps.rows, step_count, visit)
+        });
     }
 }
 

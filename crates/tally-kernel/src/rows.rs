@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::cpu::{Cpu, Indices, Limbs, Row, Vector};
-use crate::curve::{Completed, Extended};
+use crate::curve::{Addend, Completed, Extended};
 use crate::field::{Field, Unreduced};
 use crate::power::invert_all;
 
@@ -143,6 +143,36 @@ fn store_coordinate<C: Cpu>(
         .get_cpu()
         .scatter(lower_limbs, rows, indices, group);
     top_limb
+}
+
+/// The canonical words of each field of an [`Addend`]: 96 bytes.
+pub(crate) type AddendRow = Row<3>;
+
+/// Appends the addend of each of `rows` to `table`.
+pub(crate) fn append_addends<C: Cpu>(cpu: C, rows: &[AffineRow], table: &mut Vec<AddendRow>) {
+    let start = table.len();
+    table.resize(start + rows.len(), Row([[0; 4]; 3]));
+    let output = &mut table[start..];
+    cpu.run(
+        #[inline(always)]
+        || {
+            for indices in list_blocks::<C>(rows.len()) {
+                let addend = load_affine(cpu, rows, &indices).to_addend();
+                cpu.scatter(addend.sum.to_words(), output, &indices, 0);
+                cpu.scatter(addend.difference.to_words(), output, &indices, 1);
+                cpu.scatter(addend.scaled_t.to_words(), output, &indices, 2);
+            }
+        },
+    );
+}
+
+#[inline(always)]
+pub(crate) fn load_addend<C: Cpu>(cpu: C, table: &[AddendRow], indices: &Indices) -> Addend<C> {
+    Addend {
+        sum: Field::from_words(cpu.gather(table, indices, 0)),
+        difference: Field::from_words(cpu.gather(table, indices, 1)),
+        scaled_t: Field::from_words(cpu.gather(table, indices, 2)),
+    }
 }
 
 impl Rows<'_> {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tally_crypto::Backend;
 use tally_protocol::{Committee, Manifest, Motion, SigningKey, Timestamp};
 
+use crate::SearchLimits;
+
 /// What a replica is created from, besides its stored state.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -158,6 +160,9 @@ pub struct Limits {
     /// Verify the bids that this node admits first, and tell the other nodes which are invalid, so
     /// that their batch checks do not fail. See `journal/entry-screening.md`.
     pub screen_proofs: bool,
+    /// Not part of a node's configuration file.
+    #[serde(skip)]
+    pub search: SearchLimits,
 }
 
 impl Default for Limits {
@@ -173,6 +178,7 @@ impl Default for Limits {
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
             screen_proofs: true,
+            search: SearchLimits::default(),
         }
     }
 }

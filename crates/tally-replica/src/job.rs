@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
+use tally_crypto::bid::Walks;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::Digest;
 
@@ -47,4 +48,5 @@ pub(crate) enum Output {
     Repair(RepairOutput),
     PartialDecryption(PartialDecryptionOutput),
     Decryption(DecryptionOutput),
+    Walks(Walks),
 }

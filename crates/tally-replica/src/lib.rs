@@ -49,6 +49,7 @@ pub use config::{Config, Limits, Policy};
 pub use consensus::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
+pub use decryption::SearchLimits;
 pub use host::{
     Action, BatchSource, Directory, Event, Now, Request, RequestId, StoredState, Write,
     get_current_round,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_crypto::PointBytes;
+use tally_crypto::bid::{Solution, Trail};
 use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use tally_protocol::{
     Certificate, Checkpoint, ItemKind, NodeId, RoundId, Signature, Signed, Statement, Timestamp,
@@ -102,6 +103,10 @@ pub enum Message {
         /// The blinded contribution.
         contribution: Vec<u8>,
     },
+    /// The sender's latest work in the search for the hard elements of the totals.
+    Trails(Vec<Trail>),
+    /// The reply to [`Message::Trails`] of elements that the sender has solved.
+    Solutions(Vec<Solution>),
     /// The end of a round, for a peer that is still in it or in an earlier one.
     Checkpoint(Certificate<Checkpoint>),
 }
@@ -137,7 +142,7 @@ impl Envelope {
     /// Whether the message can be large, and so belongs on another connection than votes.
     pub fn is_bulk(&self) -> bool {
         match &self.message {
-            Message::Batch(_) | Message::RecoveryReport(_) => true,
+            Message::Batch(_) | Message::RecoveryReport(_) | Message::Trails(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,
         }

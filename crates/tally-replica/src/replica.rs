@@ -271,6 +271,8 @@ impl Replica {
             } => self
                 .repair
                 .handle_contribution(peer, transport_key, contribution),
+            Message::Trails(trails) => self.decryption.search.handle_trails(context, peer, trails),
+            Message::Solutions(solutions) => self.decryption.search.handle_solutions(solutions),
             Message::Checkpoint(_) => {}
         }
     }
@@ -300,6 +302,7 @@ impl Replica {
                 .partial
                 .handle_output(context, mempool, output),
             Output::Decryption(output) => self.decryption.handle_output(context, mempool, output),
+            Output::Walks(walks) => self.decryption.search.handle_walks(context, walks),
             Output::Records(batches) => {
                 self.is_loading_records = false;
                 for (id, batch) in batches {

@@ -7,7 +7,7 @@ use tally_crypto::Backend;
 use tally_protocol::{NodeId, NodeSet, RoundId};
 use tally_replica::{
     Action, BatchSource, Config, Directory, Envelope, Event, Job, Limits, Message, Now, Policy,
-    Replica, get_current_round,
+    Replica, SearchLimits, get_current_round,
 };
 
 use crate::checker::{ObservedNode, require};
@@ -115,6 +115,14 @@ impl Simulation<'_> {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
             key_generation_timeout_ms: KEY_GENERATION_TIMEOUT_MS,
             screen_proofs: self.scenario.screen_proofs,
+            search: if self.scenario.has_shared_search {
+                SearchLimits {
+                    max_local_candidates: 0,
+                    walk_count: 1,
+                }
+            } else {
+                SearchLimits::default()
+            },
             ..if self.scenario.has_tight_limits {
                 create_tight_limits()
             } else {

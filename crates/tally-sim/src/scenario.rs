@@ -30,6 +30,8 @@ pub struct Scenario {
     pub screen_proofs: bool,
     /// Whether the nodes cache no batch, and their quotas hold only a few.
     pub has_tight_limits: bool,
+    /// Whether every element with a bid counts as hard, so that the nodes search for it together.
+    pub has_shared_search: bool,
     /// The nodes on the portable backend. The others use the fastest of the processor.
     pub portable_nodes: NodeSet,
     /// The manifests' `grace_ms`.
@@ -301,6 +303,7 @@ impl Scenario {
             encoding_probability: 0.1,
             screen_proofs: true,
             has_tight_limits: false,
+            has_shared_search: false,
             portable_nodes: (2..=node_count).step_by(2).map(NodeId).collect(),
             grace_ms: 2_000,
             clock_offsets_ms: Vec::new(),

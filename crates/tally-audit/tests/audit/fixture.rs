@@ -460,7 +460,7 @@ impl Fixture {
             let inputs: Vec<_> = (1..).zip(share_sets.iter().map(Vec::as_slice)).collect();
             let decryption = decrypt_totals(&self.keys, &decoder, &context, &totals, &inputs)
                 .expect("the shares are valid");
-            histograms.extend(decryption.histograms);
+            histograms.extend(decryption.get_histograms().expect("no element is hard"));
             seed = Digest(decryption.seed);
             let sign_shares =
                 |(node, shares)| sign_record(node, RecordBody::Shares { chunk, shares });

@@ -7,9 +7,9 @@ use super::one_of_many::Shape;
 
 const MAX_STEP_COUNT: u16 = 256;
 
-/// The largest roster for 1, 2, 3 and 4 steps per element. Up to these sizes the worst lane takes
-/// fewer than 2^25 giant steps to decode, which is under 60 core-seconds (journal/decoding.md).
-const MAX_CARRIER_COUNTS: [u32; 4] = [u32::MAX, 10_000_000, 70_000, 6_000];
+/// The largest roster for 1, 2, 3 and 4 steps per element. Up to these sizes the worst lane has
+/// fewer than 2^59 candidates, and the search's offsets fit in 64 bits (journal/shared-search.md).
+const MAX_CARRIER_COUNTS: [u32; 4] = [u32::MAX, 10_000_000, 500_000, 60_000];
 
 /// Parameters that [`BidLayout::new`] refuses.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -135,6 +135,30 @@ impl BidLayout {
     /// The packing base `B`. No digit of a lane total reaches it.
     pub(super) fn base(&self) -> u64 {
         u64::from(self.carrier_count.max(1)) + 1
+    }
+
+    /// Returns the plaintext element with the first `k` of `digits`, lowest first.
+    pub(super) fn pack_digits(&self, digits: impl IntoIterator<Item = u64>) -> u64 {
+        self.digit_weights()
+            .zip(digits)
+            .map(|(weight, digit)| weight * digit)
+            .sum()
+    }
+
+    /// Counts the digit vectors of an element with at most `bid_count` bids.
+    pub(super) fn count_candidates(&self, bid_count: u64) -> u128 {
+        (1..=self.steps_per_element.into()).fold(1, |count, index: u128| {
+            count * (u128::from(bid_count) + index) / index
+        })
+    }
+
+    /// Returns a layout for decoding one element of `digit_count` digits, in the same base.
+    pub(super) fn to_single_element(self, digit_count: u8) -> Self {
+        Self {
+            step_count: digit_count.into(),
+            steps_per_element: digit_count,
+            ..self
+        }
     }
 
     /// `1, B, …, B^(k-1)`.

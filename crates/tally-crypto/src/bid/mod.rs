@@ -27,7 +27,7 @@ mod total;
 mod verify;
 
 pub use claim::{ClaimError, prove_claim, verify_claim};
-pub use decode::{DecodeError, Decoder};
+pub use decode::{CollisionSearch, DecodeError, Decoder, LanePlaintext, Solution, Trail, Walks};
 pub use encrypt::{BidSecret, SecretError, StepError, encrypt_bid};
 pub use key::{EncryptionKey, KeyError};
 pub use layout::{BidLayout, LayoutError};

@@ -61,6 +61,29 @@ impl LaneTotal {
         self.points.compress().into_flattened()
     }
 
+    /// Encodes the total for this node's own disk, in twice the size of [`Self::to_bytes`] and a
+    /// fraction of its time. Equal totals may have different encodings.
+    pub fn to_cache_bytes(&self) -> Vec<u8> {
+        self.points
+            .export_coordinates()
+            .into_flattened()
+            .into_flattened()
+    }
+
+    /// Adds an output of [`Self::to_cache_bytes`], which must not come from another party. An error
+    /// leaves the total unchanged.
+    pub fn add_cache_bytes(&mut self, bytes: &[u8]) -> Result<(), BidError> {
+        if bytes.len() != 2 * self.layout.ciphertext_size() {
+            return Err(BidError::Malformed);
+        }
+        let points = self
+            .points
+            .get_backend()
+            .import_coordinates(bytes.as_chunks().0.as_chunks().0);
+        self.points.add_each(&points.ok_or(BidError::Malformed)?);
+        Ok(())
+    }
+
     fn parse_ciphertext(&self, bid: &[u8]) -> Result<PointBatch, BidError> {
         let ciphertext_size = self.layout.ciphertext_size();
         if bid.len() != ciphertext_size && bid.len() != self.layout.bid_size() {

@@ -19,7 +19,7 @@ use super::fields::{FIELD_SIZE, Field, parse_points, split_fields};
 use super::sampling::{compute_inner_product, derive_coefficients, vartime_sum_products};
 use super::{KeyShare, MessageFault, PublicKeySet, ThresholdError};
 use crate::Context;
-use crate::bid::Decoder;
+use crate::bid::{DecodeError, Decoder, LanePlaintext};
 use crate::encoding::parse_point;
 use crate::transcript::Transcript;
 
@@ -39,9 +39,19 @@ pub struct EncodedTotal {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Decryption {
     /// The output of [`Decoder::decode_lane`] for each total.
-    pub histograms: Vec<Vec<u32>>,
+    pub lanes: Vec<LanePlaintext>,
     /// The round's public seed, which is the same for every chunk and every set of nodes.
     pub seed: [u8; 32],
+}
+
+impl Decryption {
+    /// Returns [`LanePlaintext::get_histogram`] of every lane, which fails if an element is hard.
+    pub fn get_histograms(&self) -> Result<Vec<Vec<u32>>, DecodeError> {
+        self.lanes
+            .iter()
+            .map(LanePlaintext::get_histogram)
+            .collect()
+    }
 }
 
 /// Computes one node's share set for a chunk, in constant time with respect to `key_share`.
@@ -81,7 +91,7 @@ pub fn verify_decryption_shares(
 }
 
 /// Verifies exactly `threshold` share sets of distinct nodes, in any order, then combines them and
-/// decodes every total.
+/// decodes every total, except for its hard elements.
 ///
 /// # Errors
 ///
@@ -105,18 +115,17 @@ pub fn decrypt_totals(
     let plaintexts = vartime_unblind(elements, &nodes, share_sets);
     let seed_point = -plaintexts.select([seed_index]).export_points()[0];
 
-    let mut histograms = Vec::with_capacity(totals.len());
+    let mut lanes = Vec::with_capacity(totals.len());
     for (index, total) in totals.iter().enumerate() {
         let elements = plaintexts.slice(index * element_count..(index + 1) * element_count);
-        let histogram = decoder.decode_lane(&elements, total.bid_count);
-        histograms
-            .push(histogram.map_err(|source| ThresholdError::UndecodableTotal { index, source })?);
+        let lane = decoder.decode_lane(&elements, total.bid_count);
+        lanes.push(lane.map_err(|source| ThresholdError::UndecodableTotal { index, source })?);
     }
     let seed = Transcript::new("tally v1 public seed")
         .append(&keys.context)
         .append(seed_point.compress().as_bytes())
         .derive_digest("seed");
-    Ok(Decryption { histograms, seed })
+    Ok(Decryption { lanes, seed })
 }
 
 /// Decompresses the points at `field_range` of every total, whose lengths were checked.

@@ -139,7 +139,8 @@ fn full_size_round_decrypts_after_a_complaint_disqualifies_a_dealer() {
         round
             .decrypt(&round.create_shares(8..=21))
             .unwrap()
-            .histograms,
+            .get_histograms()
+            .unwrap(),
         round.histograms
     );
 }
@@ -152,7 +153,7 @@ fn any_threshold_subset_gives_the_same_histograms_and_seed() {
         let round = Round::new(Committee::generate(node_count, threshold, 2));
         let mut shares = round.create_shares(1..=node_count);
         let expected = round.decrypt(&shares[..threshold.into()]).unwrap();
-        assert_eq!(expected.histograms, round.histograms);
+        assert_eq!(expected.get_histograms().unwrap(), round.histograms);
         let rng = &mut create_rng(1);
         for _ in 0..subset_count {
             shares.shuffle(rng);
@@ -350,11 +351,12 @@ fn empty_and_full_chunks_give_the_same_seed() {
     };
     for lane_count in [0, MAX_CHUNK_LANES] {
         round.totals = vec![identity_total.clone(); lane_count];
-        let expected = Decryption {
-            histograms: vec![vec![0; 6]; lane_count],
-            seed,
-        };
-        assert_eq!(round.decrypt(&round.create_shares(2..=4)), Ok(expected));
+        let decryption = round.decrypt(&round.create_shares(2..=4)).unwrap();
+        assert_eq!(
+            decryption.get_histograms(),
+            Ok(vec![vec![0; 6]; lane_count])
+        );
+        assert_eq!(decryption.seed, seed);
     }
     let other_round = Round::new(Committee::generate(5, 4, 2));
     assert_ne!(

@@ -185,11 +185,8 @@ fn decrypt_chunk(committee: &Committee) -> Value {
         &borrow_messages(&share_sets),
     );
     assert_eq!(
-        decryption,
-        Ok(Decryption {
-            histograms: histograms.map(Vec::from).into(),
-            seed
-        })
+        decryption.map(|decryption| (decryption.get_histograms(), decryption.seed)),
+        Ok((Ok(histograms.map(Vec::from).into()), seed))
     );
     json!({
         "chunk_context": hex::encode(context),

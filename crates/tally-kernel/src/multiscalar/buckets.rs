@@ -6,43 +6,12 @@
 //! in different lanes, so the running sums wait in a queue until all lanes can add one.
 
 use super::schedule::{LOOKAHEAD, Schedule};
-use crate::cpu::{Cpu, Indices, MAX_LANE_COUNT, Mask, Row, Vector};
-use crate::curve::{Addend, Extended};
-use crate::field::Field;
-use crate::rows::{AffineRow, list_blocks, load_affine};
+use crate::cpu::{Cpu, MAX_LANE_COUNT, Mask, Vector};
+use crate::curve::Extended;
+use crate::rows::{AddendRow, load_addend};
 
 /// The number of buckets by which one lane can be ahead of another at no extra cost.
 const QUEUE_CAPACITY: usize = 8;
-
-/// The canonical words of each field of an [`Addend`]: 96 bytes.
-pub(super) type AddendRow = Row<3>;
-
-/// Appends the addend of each of `rows` to `table`.
-pub(super) fn append_addends<C: Cpu>(cpu: C, rows: &[AffineRow], table: &mut Vec<AddendRow>) {
-    let start = table.len();
-    table.resize(start + rows.len(), Row([[0; 4]; 3]));
-    let output = &mut table[start..];
-    cpu.run(
-        #[inline(always)]
-        || {
-            for indices in list_blocks::<C>(rows.len()) {
-                let addend = load_affine(cpu, rows, &indices).to_addend();
-                cpu.scatter(addend.sum.to_words(), output, &indices, 0);
-                cpu.scatter(addend.difference.to_words(), output, &indices, 1);
-                cpu.scatter(addend.scaled_t.to_words(), output, &indices, 2);
-            }
-        },
-    );
-}
-
-#[inline(always)]
-fn load_addend<C: Cpu>(cpu: C, table: &[AddendRow], indices: &Indices) -> Addend<C> {
-    Addend {
-        sum: Field::from_words(cpu.gather(table, indices, 0)),
-        difference: Field::from_words(cpu.gather(table, indices, 1)),
-        scaled_t: Field::from_words(cpu.gather(table, indices, 2)),
-    }
-}
 
 /// A sum in each lane, whose addends arrive one lane at a time.
 struct QueuedSum<C: Cpu> {

@@ -10,14 +10,14 @@ mod schedule;
 use std::borrow::Cow;
 use std::cell::RefCell;
 
-use self::buckets::{AddendRow, append_addends, sum_windows};
+use self::buckets::sum_windows;
 use self::schedule::{MAX_TERM_COUNT, MAX_WIDTH, Pass, Schedule};
 use crate::PublicScalar;
 use crate::cpu::Cpu;
 use crate::curve::Extended;
 use crate::rows::{
-    AffineRow, EXTENDED_IDENTITY, ExtendedRow, LANES, Rows, list_blocks, load_extended,
-    store_extended,
+    AddendRow, AffineRow, EXTENDED_IDENTITY, ExtendedRow, LANES, Rows, append_addends, list_blocks,
+    load_extended, store_extended,
 };
 
 /// The cost of one bucket, in tenths of the cost of adding a point.

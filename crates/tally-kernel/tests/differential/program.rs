@@ -76,13 +76,14 @@ pub fn run_program(backend: Backend, program: &[u8]) {
         expected,
     };
     while !input.0.is_empty() {
-        match input.read_below(8) {
+        match input.read_below(9) {
             0 | 1 => state.decompress(input),
             2 => state.add_points(input),
             3 => state.sum_products(input),
             4 => state.combine_columns(input),
             5 => state.compare_fingerprints(input),
             6 => state.multiply_secrets(input),
+            7 => state.advance_walks(input),
             _ => compare_scalars(input),
         }
         state.compare_points();
@@ -100,6 +101,13 @@ impl State {
             .map(|point| point.compress().0)
             .collect();
         assert_eq!(self.actual.compress(), encodings);
+        let mut coordinates = self.actual.export_coordinates();
+        assert_eq!(
+            self.backend.import_coordinates(&coordinates).as_ref(),
+            Some(&self.actual)
+        );
+        coordinates[encodings.len() / 2][1][9] ^= 1;
+        assert_eq!(self.backend.import_coordinates(&coordinates), None);
         let flags: Vec<_> = encodings
             .iter()
             .map(|encoding| *encoding == [0; 32])
@@ -249,6 +257,24 @@ impl State {
         }
         let expected: Vec<_> = sums.into_iter().map(encode_double).collect();
         assert_eq!(table.encode_doubled_sums(&secret, &addend), expected);
+    }
+
+    fn advance_walks(&mut self, input: &mut Input<'_>) {
+        let indices = input.read_indices(4, self.expected.len());
+        let jumps: Vec<_> = indices.iter().map(|&index| self.expected[index]).collect();
+        let zeros = self.backend.create_identities(self.expected.len());
+        let visit = &mut |fingerprints: &[u64]| {
+            let points = self.backend.import_points(&self.expected);
+            assert_eq!(fingerprints, points.compute_fingerprints(&zeros));
+            for (point, fingerprint) in self.expected.iter_mut().zip(fingerprints) {
+                *point += jumps[*fingerprint as usize % jumps.len()];
+            }
+        };
+        self.actual.advance_walks(
+            &self.actual.select(indices),
+            input.read_below(4) as u64,
+            visit,
+        );
     }
 
     fn compare_fingerprints(&mut self, input: &mut Input<'_>) {

@@ -4,6 +4,7 @@
 //! they are used as soon as they are synced. The log only makes sure that every node gets them.
 
 mod partial;
+mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use tally_protocol::{
 };
 
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
+pub use self::search::SearchLimits;
+use self::search::SharedSearch;
 use crate::context::Context;
 use crate::mempool::Mempool;
 
@@ -63,6 +66,7 @@ impl Chunk {
 #[derive(Default)]
 pub(crate) struct Decryption {
     pub partial: PartialDecryption,
+    pub search: SharedSearch,
     decoder: Option<Arc<Decoder>>,
     chunks: BTreeMap<usize, Chunk>,
     running_job_count: usize,
@@ -152,8 +156,7 @@ impl Decryption {
                 }
             }
             Err(Failure::Undecodable(error)) => {
-                // Valid shares of a sum of valid bids always decode. Publishing nothing is safe.
-                tracing::error!(%error, chunk = output.chunk, "a total cannot be decoded; this node signs no result");
+                report_undecodable(&format_args!("chunk {}: {error}", output.chunk));
                 chunk.is_running = true;
             }
         }
@@ -208,7 +211,8 @@ impl Decryption {
     ) {
         let threshold = context.committee().threshold();
         let decoder = self.decoder.get_or_insert_with(|| {
-            Arc::new(Decoder::with_backend(round.layout(), key_set.get_backend()))
+            let decoder = Decoder::with_backend(round.layout(), key_set.get_backend());
+            Arc::new(decoder.with_candidate_limit(context.limits().search.max_local_candidates))
         });
         for (&index, chunk) in self.chunks.range_mut(..set.chunks.len()) {
             if self.running_job_count + self.partial.running_job_count >= context.worker_count() {
@@ -251,19 +255,30 @@ impl Decryption {
     }
 
     /// Computes the result once every chunk is decrypted from synced shares.
-    fn compute_result(&mut self, context: &Context, round: &VerifiedRound, set: &ClosedSet) {
+    fn compute_result(&mut self, context: &mut Context, round: &VerifiedRound, set: &ClosedSet) {
         let decryptions = (0..set.chunks.len())
             .map(|index| Some(&self.chunks.get(&index)?.plaintext.as_ref()?.0));
         let Some(decryptions) = decryptions.collect::<Option<Vec<_>>>() else {
             return;
         };
-        let histograms = decryptions
-            .iter()
-            .flat_map(|decryption| decryption.histograms.iter().cloned());
+        if !self.search.is_started()
+            && let Some(decoder) = &self.decoder
+        {
+            let lanes = decryptions.iter().flat_map(|decryption| &decryption.lanes);
+            self.search.start(decoder, lanes.cloned().collect());
+        }
+        let Some(histograms) = self.search.poll_histograms(context) else {
+            return;
+        };
         let lanes = set.clear_lanes(round.manifest(), histograms);
         let summary = set.summarize(context.round, &lanes, Digest(decryptions[0].seed));
         self.own_result = Some((summary, lanes));
     }
+}
+
+/// Valid shares of a sum of valid bids always decode. Otherwise, publishing nothing is safe.
+fn report_undecodable(error: &dyn std::fmt::Display) {
+    tracing::error!(%error, "a total cannot be decoded; this node signs no result");
 }
 
 fn decrypt_chunk(

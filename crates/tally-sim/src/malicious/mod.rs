@@ -15,6 +15,7 @@ mod equivocating_voter;
 mod false_complaint;
 mod false_endorsement;
 mod false_refusal;
+mod false_search_results;
 mod forged_round_keys;
 mod late_bid_injection;
 mod mutated_messages;
@@ -25,6 +26,7 @@ mod reference;
 mod shares_for_another_set;
 mod trickled_batches;
 mod withheld_batch;
+mod withheld_search_results;
 
 use tally_protocol::{Answers, CertifiedRound, NodeId, NodeSet};
 use tally_replica::{Envelope, Message, Request};
@@ -126,6 +128,10 @@ define_behaviours! {
     mutated_messages::MutatedMessages,
     /// Never seals, and announces batches in time that it sends slowly after the close.
     trickled_batches::TrickledBatches,
+    /// Sends wrong trails and solutions in the search for hard elements.
+    false_search_results::FalseSearchResults,
+    /// Takes the others' work in that search, and contributes none.
+    withheld_search_results::WithheldSearchResults,
 }
 
 impl Simulation<'_> {

@@ -107,3 +107,20 @@ fn batch_announced_late_to_paused_nodes_is_not_counted() {
         assert!(run_to_result(&scenario).malicious_action_count > 0);
     }
 }
+
+/// Node 1 restarts after the others have finished the search, and gets the solutions from them.
+#[test]
+fn lying_and_withholding_nodes_do_not_change_or_stop_the_shared_search() {
+    for behaviour in [
+        MaliciousBehaviour::FalseSearchResults,
+        MaliciousBehaviour::WithheldSearchResults,
+    ] {
+        let mut scenario = create_scenario(behaviour).with_fault(
+            Milestone::Shares.offset_by(0),
+            crate::end_at(Milestone::Result),
+            tally_sim::Fault::crash(select_nodes([1])),
+        );
+        scenario.has_shared_search = true;
+        run_attack(&scenario);
+    }
+}

@@ -1,18 +1,24 @@
 //! Recovers a lane's histogram from its decrypted elements `μ_j·G` (section 7.2).
 //!
-//! This is a baby-step giant-step search over the digits of `μ_j`. All its inputs are public.
+//! This is a baby-step giant-step search over the digits of `μ_j`. It leaves the few elements with
+//! very many bids to a [`CollisionSearch`]. All inputs are public.
 
+mod collision;
+mod lane;
 mod multiples;
 mod search;
 mod table;
 
 use std::fmt;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use tally_kernel::{Backend, Points};
 
 use super::BidLayout;
+pub use collision::{CollisionSearch, Solution, Trail, Walks};
+pub use lane::LanePlaintext;
+use lane::count_solved_bids;
 use multiples::BaseMultiples;
 use search::LaneSearch;
 use table::BabyTable;
@@ -21,7 +27,7 @@ use table::BabyTable;
 /// as much as a giant step, so a table is built once that many giant steps have been taken.
 const TABLE_SIZES: [u64; 5] = [1 << 8, 1 << 12, 1 << 15, 1 << 18, 1 << 21];
 
-/// Why decrypted elements are not a lane's histogram. Valid bids never cause these errors.
+/// Why decrypted elements give no histogram.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     /// The number of elements differs from the layout's.
@@ -43,18 +49,34 @@ pub enum DecodeError {
     /// No histogram of this many bids gives the elements.
     #[error("the decrypted total is not a sum of {0} valid bids")]
     NoSolution(u32),
+    /// A hard element has been neither searched nor checked.
+    #[error("an element of the decrypted total is not decoded yet")]
+    Unsolved,
+    /// The claimed counts of a hard element are not its plaintext.
+    #[error("the counts at steps {first_step} to {last_step} are not those that the bids give")]
+    WrongCounts {
+        /// The first step of the element.
+        first_step: usize,
+        /// Its last step.
+        last_step: usize,
+    },
 }
 
 /// Decodes the lanes of one round. Its tables are built on demand, are shared between threads, and
 /// take at most 37 MiB.
 pub struct Decoder {
     layout: BidLayout,
-    base_multiples: BaseMultiples,
+    /// An element with this many bids or more may be left unsolved.
+    max_bid_count: u64,
+    base_multiples: Arc<BaseMultiples>,
     tables: [OnceLock<BabyTable>; TABLE_SIZES.len()],
     giant_step_count: AtomicU64,
 }
 
 impl Decoder {
+    /// About 950 bids on an element of four steps, and 5,900 on one of three.
+    pub const DEFAULT_CANDIDATE_LIMIT: u64 = 1 << 35;
+
     /// Returns a decoder that has no baby-step tables yet.
     pub fn new(layout: BidLayout) -> Self {
         Self::with_backend(layout, Backend::detect())
@@ -64,10 +86,26 @@ impl Decoder {
     pub fn with_backend(layout: BidLayout, backend: Backend) -> Self {
         Self {
             layout,
-            base_multiples: BaseMultiples::new(backend),
+            max_bid_count: 0,
+            base_multiples: Arc::new(BaseMultiples::new(backend)),
             tables: Default::default(),
             giant_step_count: AtomicU64::new(0),
         }
+        .with_candidate_limit(Self::DEFAULT_CANDIDATE_LIMIT)
+    }
+
+    /// Sets the number of digit vectors after which [`Self::decode_lane`] leaves an element unsolved.
+    #[must_use]
+    pub fn with_candidate_limit(mut self, limit: u64) -> Self {
+        self.max_bid_count = (0..=u32::BITS).rfold(0, |count, bit| {
+            let larger = (count | 1 << bit).min(self.layout.base());
+            if self.layout.count_candidates(larger) <= limit.into() {
+                larger
+            } else {
+                count
+            }
+        });
+        self
     }
 
     /// The layout of the lanes that this decoder accepts.
@@ -75,13 +113,12 @@ impl Decoder {
         self.layout
     }
 
-    /// Returns the number of bids at each step, given the decrypted elements `μ_j·G` of a total of
-    /// `bid_count` bids. Bids that say no at every step are not in the histogram.
+    /// Solves all but the hard ones of the decrypted elements `μ_j·G` of a total of `bid_count` bids.
     pub fn decode_lane(
         &self,
         elements: &Points<'_>,
         bid_count: u32,
-    ) -> Result<Vec<u32>, DecodeError> {
+    ) -> Result<LanePlaintext, DecodeError> {
         let (expected, carrier_count) = (self.layout.element_count(), self.layout.carrier_count());
         if elements.len() != expected {
             return Err(DecodeError::ElementCount {
@@ -100,16 +137,20 @@ impl Decoder {
         let mut table = self.get_table();
         let mut shell = 0;
         loop {
-            let solved = search.plaintexts.iter().flatten();
-            let unsolved_count = (expected - solved.clone().count()) as u64;
-            let counts = solved.flat_map(|&plaintext| self.unpack_digits(plaintext));
-            let min_bid_count = counts.clone().sum::<u64>() + unsolved_count * shell * table.side();
+            let unsolved_count = (expected - search.plaintexts.iter().flatten().count()) as u64;
+            let min_bid_count = count_solved_bids(self.layout, &search.plaintexts)
+                + unsolved_count * shell * table.side();
             if min_bid_count > bid_count.into() {
                 return Err(DecodeError::NoSolution(bid_count));
             }
-            if unsolved_count == 0 {
-                let histogram = counts.take(self.layout.step_count().into());
-                return Ok(histogram.map(|count| count as u32).collect());
+            if unsolved_count == 0 || shell * table.side() >= self.max_bid_count {
+                let kept_count = if unsolved_count == 0 { 0 } else { expected };
+                return Ok(LanePlaintext {
+                    layout: self.layout,
+                    bid_count,
+                    plaintexts: search.plaintexts,
+                    elements: elements.select(0..kept_count),
+                });
             }
 
             let newest_table = self.get_table();
@@ -135,23 +176,6 @@ impl Decoder {
             .unwrap_or(0);
         self.tables[index]
             .get_or_init(|| BabyTable::build(self.layout, &self.base_multiples, TABLE_SIZES[index]))
-    }
-
-    /// Splits `plaintext` into its digits, lowest first. The top digit is not reduced, so a
-    /// plaintext that is too large exceeds the lane's bid count.
-    fn unpack_digits(&self, plaintext: u64) -> impl Iterator<Item = u64> + Clone + use<> {
-        let base = self.layout.base();
-        let top_digit = usize::from(self.layout.steps_per_element()) - 1;
-        self.layout
-            .digit_weights()
-            .enumerate()
-            .map(move |(digit, weight)| {
-                if digit == top_digit {
-                    plaintext / weight
-                } else {
-                    plaintext / weight % base
-                }
-            })
     }
 }
 

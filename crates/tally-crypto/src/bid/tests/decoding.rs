@@ -4,7 +4,7 @@ use proptest::prelude::*;
 
 use super::*;
 
-fn encode_histogram(layout: BidLayout, histogram: &[u32]) -> Vec<RistrettoPoint> {
+pub(super) fn encode_histogram(layout: BidLayout, histogram: &[u32]) -> Vec<RistrettoPoint> {
     let encode_element = |counts: &[u32]| {
         let terms = counts.iter().zip(layout.digit_weights());
         let plaintext: u64 = terms
@@ -18,14 +18,19 @@ fn encode_histogram(layout: BidLayout, histogram: &[u32]) -> Vec<RistrettoPoint>
         .collect()
 }
 
-/// Decodes `elements`, and checks that every backend gives the same result.
+/// Decodes all of `elements` locally, and checks that every backend gives the same result.
 fn decode_elements(
     layout: BidLayout,
     elements: &[RistrettoPoint],
     bid_count: u32,
 ) -> Result<Vec<u32>, DecodeError> {
     let elements = Backend::detect().import_points(elements);
-    let decode = |backend| Decoder::with_backend(layout, backend).decode_lane(&elements, bid_count);
+    let decode = |backend| {
+        Decoder::with_backend(layout, backend)
+            .with_candidate_limit(u64::MAX)
+            .decode_lane(&elements, bid_count)?
+            .get_histogram()
+    };
     let mut results: Vec<_> = Backend::list_supported().into_iter().map(decode).collect();
     results.dedup();
     assert_eq!(results.len(), 1, "backends disagree: {results:?}");

@@ -2,6 +2,7 @@
 
 mod batching;
 mod claims;
+mod collision;
 mod decoding;
 mod forgery;
 mod reference;

@@ -24,7 +24,10 @@ fn bids_verify_and_sum_to_their_histogram() {
             }
             let elements = round.decrypt_elements(&total.to_bytes());
             assert_eq!(
-                Decoder::new(round.layout).decode_lane(&elements, 6),
+                Decoder::new(round.layout)
+                    .decode_lane(&elements, 6)
+                    .unwrap()
+                    .get_histogram(),
                 Ok(expected)
             );
         }
@@ -68,7 +71,10 @@ fn every_step_encrypts_to_its_own_slot() {
         assert_eq!(verified.get_verdict(step), Ok(()));
         let elements = round.decrypt_elements(&bid[..round.layout.ciphertext_size()]);
         let expected: Vec<u32> = (0..256).map(|other| u32::from(other == step)).collect();
-        assert_eq!(decoder.decode_lane(&elements, 1), Ok(expected));
+        assert_eq!(
+            decoder.decode_lane(&elements, 1).unwrap().get_histogram(),
+            Ok(expected)
+        );
     }
 }
 
@@ -101,10 +107,10 @@ fn layouts_out_of_range_are_refused() {
         Err(LayoutError::StepsPerElement(5))
     );
     for (carrier_count, expected) in [
-        (6_000, 4),
-        (6_001, 3),
-        (40_000, 3),
-        (400_000, 2),
+        (60_000, 4),
+        (60_001, 3),
+        (500_000, 3),
+        (500_001, 2),
         (u32::MAX, 1),
     ] {
         assert_eq!(BidLayout::choose_steps_per_element(carrier_count), expected);
@@ -201,4 +207,17 @@ fn repeated_rng_output_repeats_no_field_across_steps_or_contexts() {
             assert!(fields.insert(*field));
         }
     }
+}
+
+#[test]
+fn a_cached_total_is_restored_unless_it_is_corrupt() {
+    let mut round = TestRound::new(8, 3, 6);
+    let [mut total, mut restored] = [(); 2].map(|()| LaneTotal::new(round.layout));
+    total.add_encoded(&round.encrypt_step(Some(2)).0).unwrap();
+    let bytes = total.to_cache_bytes();
+    for corrupt in [&bytes[1..], &replace_field(&bytes, 3, [1; FIELD_SIZE])] {
+        assert_eq!(restored.add_cache_bytes(corrupt), Err(BidError::Malformed));
+    }
+    restored.add_cache_bytes(&bytes).unwrap();
+    assert_eq!(restored.to_bytes(), total.to_bytes());
 }

@@ -60,7 +60,7 @@ fn describe_round(mut round: TestRound) -> Value {
         "invalid_bids": list_invalid_bids(&mut round, &bids[1].0),
         "total": hex::encode(total.to_bytes()),
         "decrypted_elements": encode_points(&elements.export_points()),
-        "histogram": Decoder::new(layout).decode_lane(&elements, 4).unwrap(),
+        "histogram": Decoder::new(layout).decode_lane(&elements, 4).unwrap().get_histogram().unwrap(),
         "claims": list_claims(&mut round, &bids[1]),
     })
 }

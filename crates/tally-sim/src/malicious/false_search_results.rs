@@ -1,0 +1,48 @@
+//! Lies in the search for hard elements: it changes its own trails and solutions, contradicts the
+//! trails of others, and answers them with invented solutions.
+
+use tally_crypto::bid::Solution;
+use tally_protocol::{NodeId, NodeSet};
+use tally_replica::Message;
+
+use super::{Behaviour, Context};
+
+#[derive(Default)]
+pub(super) struct FalseSearchResults;
+
+impl Behaviour for FalseSearchResults {
+    fn accept_message(&mut self, context: &mut Context, sender: NodeId, message: &Message) -> bool {
+        if let Message::Trails(trails) = message
+            && context.honest_nodes.contains(sender)
+        {
+            let elements = trails
+                .iter()
+                .filter_map(|trail| trail.element)
+                .chain([u32::MAX]);
+            let solutions = elements
+                .flat_map(|element| [0, u64::MAX].map(|plaintext| Solution { element, plaintext }));
+            context.send_forgery(sender.into(), Message::Solutions(solutions.collect()));
+            self.send_message(context, context.honest_nodes, message.clone());
+        }
+        true
+    }
+
+    fn send_message(&mut self, context: &mut Context, recipients: NodeSet, mut message: Message) {
+        match &mut message {
+            Message::Trails(trails) => {
+                for trail in trails {
+                    trail.offset = trail
+                        .offset
+                        .wrapping_add(1 + u64::from(trail.element.is_some()));
+                }
+            }
+            Message::Solutions(solutions) => {
+                for solution in solutions {
+                    solution.plaintext ^= 1;
+                }
+            }
+            _ => return context.forward_message(recipients, message),
+        }
+        context.send_forgery(recipients, message);
+    }
+}
