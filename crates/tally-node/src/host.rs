@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Action, Config, Directory, Event, Now, Replica, RequestId};
+use tally_replica::{Action, CacheWrite, Config, Directory, Event, Now, Replica, RequestId};
 
 use crate::clock::get_now;
 use crate::inbox::{Inbox, Input, Responder};
@@ -25,6 +25,7 @@ pub(crate) struct CurrentRound {
     pub batches: Arc<RoundBatches>,
     data_writer: Writer,
     key_writer: Writer,
+    cache_writer: Writer<CacheWrite>,
     /// Dropping a responder tells its client to retry.
     responders: HashMap<RequestId, Responder>,
     request_count: u64,
@@ -67,16 +68,26 @@ impl Host {
         let round = replica.round();
         tracing::info!(%round, batch_count, commit_count, "opened the round's storage");
         let (index, inbox) = (stored.batches, self.inbox.clone());
+        let cache = Arc::new(stored.cache);
+        let cache_writer = Writer::start(|writes| {
+            let cache = cache.clone();
+            spawn_thread("cache-writer", &self.inbox, move || {
+                cache.run_writer(&writes);
+                Ok(())
+            })
+        })?;
         Ok(CurrentRound {
             replica,
             batches: Arc::new(RoundBatches {
                 round,
                 index,
+                cache,
                 inbox,
                 has_ended: AtomicBool::new(false),
             }),
             data_writer: self.start_writer(round, Directory::Data, stored.data_store)?,
             key_writer: self.start_writer(round, Directory::Key, stored.key_store)?,
+            cache_writer,
             responders: HashMap::new(),
             request_count: 0,
         })
@@ -161,6 +172,7 @@ impl Host {
                 Directory::Data => current.data_writer.queue_write(write),
                 Directory::Key => current.key_writer.queue_write(write),
             },
+            Action::WriteCache(write) => current.cache_writer.queue_write(write),
             Action::Run(job) => self.workers.queue_job(&current.batches, job),
             Action::Respond(id, response) => {
                 if let Some(responder) = current.responders.remove(&id) {

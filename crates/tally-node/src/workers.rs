@@ -6,15 +6,16 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded, unbounded};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
 use tally_protocol::{NodeSet, RoundId};
-use tally_replica::{Batch, BatchId, BatchSource, Envelope, Event, Job, Message};
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Envelope, Event, Job, Message};
 
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::storage::BatchIndex;
+use crate::storage::{BatchIndex, Cache};
 use crate::transport::Transport;
 
 /// At this niceness a worker gets about a tenth of a core that an I/O thread also wants.
@@ -49,11 +50,16 @@ pub(crate) fn spawn_thread(
 pub(crate) struct RoundBatches {
     pub round: RoundId,
     pub index: Arc<BatchIndex>,
+    pub cache: Arc<Cache>,
     pub inbox: Arc<Inbox>,
     pub has_ended: AtomicBool,
 }
 
 impl BatchSource for RoundBatches {
+    fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
+        self.cache.read(key)
+    }
+
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
         let batch = self.index.read_batch(id);
         if batch.is_none() {

@@ -59,7 +59,7 @@ impl Checkpointer {
         };
         if let (None, Some(result)) = (&self.plan, &decryption.result) {
             let (bids, shares) = (
-                execution.outcomes.bids.batches.clone(),
+                execution.outcomes.bids.get_batches(),
                 decryption.get_share_records(),
             );
             self.plan = Some(Arc::new(ArchivePlan {
@@ -79,7 +79,7 @@ impl Checkpointer {
                 if execution.is_complete(ItemKind::Claim) =>
             {
                 let (claim_batches, claims) = (
-                    execution.outcomes.claims.batches.clone(),
+                    execution.outcomes.claims.get_batches(),
                     execution.outcomes.get_sorted_claims(),
                 );
                 let conclusion =

@@ -153,6 +153,10 @@ pub struct Limits {
     pub max_unsynced_bytes: usize,
     /// The bytes of batches kept in memory until verification. Others are read back from disk.
     pub max_cached_bytes: usize,
+    /// The newly verified bids after which the totals are saved. A restart verifies unsaved bids again.
+    pub snapshot_bid_count: usize,
+    /// The longest pause between two such snapshots. The shortest is half of it.
+    pub snapshot_interval_ms: u64,
     /// The items that this node admits from one carrier in a round, beyond four per lane.
     pub carrier_spare_items: u32,
     /// The invalid items, beyond one per lane, after which this node admits none from a carrier.
@@ -175,6 +179,8 @@ impl Default for Limits {
             max_origin_bytes: 64 << 30,
             max_unsynced_bytes: 256 << 20,
             max_cached_bytes: 512 << 20,
+            snapshot_bid_count: 4096,
+            snapshot_interval_ms: 6_000,
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
             screen_proofs: true,

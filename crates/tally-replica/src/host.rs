@@ -58,6 +58,29 @@ impl Write {
     }
 }
 
+/// A change to data that the replica can compute again. The host may lose it, but must never return it
+/// altered.
+#[derive(Clone)]
+pub enum CacheWrite {
+    /// Appends to the outcome log.
+    Outcomes(Bytes),
+    /// Stores the certificate of the block with this index. All have the same length.
+    Certificate(u32, Bytes),
+    /// Replaces the snapshot of the totals. It is useless without the earlier writes.
+    Snapshot(Bytes),
+}
+
+/// What [`BatchSource::read_cache`] reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CacheKey {
+    /// Every [`CacheWrite::Outcomes`], in order. A replica reads them once, before its first write.
+    Outcomes,
+    /// One [`CacheWrite::Certificate`].
+    Certificate(u32),
+    /// The last [`CacheWrite::Snapshot`].
+    Snapshot,
+}
+
 /// What earlier runs stored. All of it must be durable; any of it may be old or missing.
 #[derive(Clone, Default)]
 pub struct StoredState {
@@ -86,10 +109,15 @@ pub fn get_current_round(
         .max(committee.file().first_round)
 }
 
-/// Reads batches whose writes are synced.
+/// Reads batches whose writes are synced, and the caches.
 pub trait BatchSource {
     /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>>;
+
+    /// Returns the intact records under `key`. A source need not have any.
+    fn read_cache(&self, _key: CacheKey) -> Vec<Bytes> {
+        Vec::new()
+    }
 }
 
 /// The host's name for a client's request.
@@ -150,6 +178,8 @@ pub enum Action {
     /// Write and sync, in order per directory, then report [`Event::Synced`]. After a failed write
     /// or sync the host must stop without reporting it.
     Write(Write),
+    /// Write in order, without delaying [`Self::Write`] and without a report.
+    WriteCache(CacheWrite),
     /// Run a job on any thread, at lower priority than I/O, then report [`Event::JobDone`].
     Run(Job),
     /// Answer a client.

@@ -9,7 +9,7 @@ use tally_protocol::Digest;
 
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
-use crate::execution::VerifiedBatch;
+use crate::execution::{ExecutionOutput, VerifiedBatch};
 use crate::{Batch, BatchId, BatchSource};
 
 type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send>;
@@ -44,6 +44,7 @@ pub(crate) enum Output {
     Dealing(Option<Arc<Dealing>>),
     /// A proposal's digest, and why its manifest is invalid.
     ManifestCheck(Digest, Option<String>),
+    Execution(ExecutionOutput),
     Keys(KeyOutput),
     Repair(RepairOutput),
     PartialDecryption(PartialDecryptionOutput),

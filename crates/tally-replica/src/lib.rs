@@ -50,9 +50,10 @@ pub use consensus::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
 pub use decryption::SearchLimits;
+pub use execution::{CertifiedOutcomes, StoredOutcomes};
 pub use host::{
-    Action, BatchSource, Directory, Event, Now, Request, RequestId, StoredState, Write,
-    get_current_round,
+    Action, BatchSource, CacheKey, CacheWrite, Directory, Event, Now, Request, RequestId,
+    StoredState, Write, get_current_round,
 };
 pub use job::{Job, JobOutput};
 pub use message::{Acknowledgement, Deadline, Envelope, Heartbeat, Message};

@@ -11,7 +11,7 @@ use tally_protocol::{
     Certificate, Checkpoint, ItemKind, NodeId, RoundId, Signature, Signed, Statement, Timestamp,
 };
 
-use crate::{Batch, BatchId, Commit, ConsensusMessage, RecoveryReport};
+use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
 
 /// A close of bidding or of claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -109,6 +109,10 @@ pub enum Message {
     Solutions(Vec<Solution>),
     /// The end of a round, for a peer that is still in it or in an earlier one.
     Checkpoint(Certificate<Checkpoint>),
+    /// Asks for certified outcomes, from this index among the blocks whose items count.
+    GetOutcomes(u32),
+    /// The reply to [`Message::GetOutcomes`]: consecutive blocks, or none.
+    Outcomes(Vec<CertifiedOutcomes>),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -142,7 +146,10 @@ impl Envelope {
     /// Whether the message can be large, and so belongs on another connection than votes.
     pub fn is_bulk(&self) -> bool {
         match &self.message {
-            Message::Batch(_) | Message::RecoveryReport(_) | Message::Trails(_) => true,
+            Message::Batch(_)
+            | Message::RecoveryReport(_)
+            | Message::Trails(_)
+            | Message::Outcomes(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,
         }

@@ -85,13 +85,13 @@ impl Replica {
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
-        let mut execution = Execution::default();
+        let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =
             stored.batches.into_iter().partition(|id| id.kind.is_none());
         records.reverse();
         items
             .into_iter()
-            .for_each(|id| execution.add_batch(&context, id, None));
+            .for_each(|id| execution.add_batch(&context, &mempool, id, None));
         Self {
             context,
             checkpoints: stored.checkpoints,
@@ -152,8 +152,8 @@ impl Replica {
         let outcomes = &self.execution.outcomes;
         let batches =
             [&outcomes.bids, &outcomes.claims].map(|accepted| accepted.list_batches(carrier));
-        let is_behind =
-            self.ledger.is_closed(ItemKind::Bid) && !self.execution.is_complete(ItemKind::Bid);
+        let is_behind = !self.execution.has_verified_outcomes(ItemKind::Claim)
+            || self.ledger.is_closed(ItemKind::Bid) && !self.execution.is_complete(ItemKind::Bid);
         (self.is_ready && !is_behind).then(|| batches.into_iter().flatten().cloned().collect())
     }
 
@@ -248,6 +248,8 @@ impl Replica {
             Message::GetOutcomeSignatures(heights) => {
                 execution.receipts.send_signatures(context, peer, &heights)
             }
+            Message::GetOutcomes(index) => execution.importer.handle_request(peer, index),
+            Message::Outcomes(blocks) => execution.importer.handle_reply(context, peer, blocks),
             Message::GetRepair {
                 helpers,
                 transport_key,
@@ -289,6 +291,7 @@ impl Replica {
             Output::Verdicts(verdicts) => {
                 self.execution.handle_verdicts(context, mempool, verdicts)
             }
+            Output::Execution(output) => self.execution.handle_output(context, mempool, output),
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)
@@ -326,6 +329,7 @@ impl Replica {
             self.publish_batches();
             self.advance_round();
             self.serve_clients(Ingress::advance);
+            self.execution.receipts.start_read(&mut self.context);
             let state = OwnState {
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
@@ -360,8 +364,12 @@ impl Replica {
                 self.add_record(&batch);
             } else {
                 self.ingress.index_batch(&batch);
-                self.execution
-                    .add_batch(&self.context, batch.id(), Some((batch, sender)));
+                self.execution.add_batch(
+                    &self.context,
+                    &self.mempool,
+                    batch.id(),
+                    Some((batch, sender)),
+                );
             }
         }
     }
@@ -443,6 +451,8 @@ impl Replica {
         ) {
             execution.advance(
                 context,
+                mempool,
+                peers,
                 round,
                 decryption.result.as_ref(),
                 !mempool.is_congested(),
@@ -465,7 +475,7 @@ impl Replica {
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
             self.approval.advance(context, ledger);
-            self.is_resuming &= !execution.is_caught_up();
+            self.is_resuming &= !execution.is_caught_up(context);
             let keys = ledger.key_generation.keys.as_ref();
             let has_share = keys
                 .is_some_and(|keys| secrets.get_key_share(keys.statement.dealers).is_some())

@@ -90,6 +90,11 @@ impl Replica {
                 "waiting for {what}: {count} of the {threshold} needed"
             ))
         };
+        if let Some(height) = self.execution.diverged_height {
+            return Some(format!(
+                "this node has halted: its verdicts on block {height} differ from the recorded outcomes"
+            ));
+        }
         let live_count = self.peers.live().len() + 1;
         if live_count < threshold {
             return describe("live nodes", live_count);

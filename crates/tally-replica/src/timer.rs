@@ -36,6 +36,10 @@ pub(crate) enum Timer {
     Verification,
     /// Missing signatures on outcome roots are requested.
     OutcomeSignatureRequest,
+    /// Certified outcomes are requested from a peer, sent to one, or applied.
+    OutcomeImport,
+    /// A snapshot of the totals is taken.
+    Snapshot,
 
     /// A phase of key generation times out.
     DkgPhase,

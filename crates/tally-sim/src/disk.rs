@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::RngExt;
+use rand::seq::IteratorRandom;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Batch, BatchId, BatchSource, Commit, Directory, StoredState, Write};
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Commit, Directory, StoredState, Write};
 use zeroize::Zeroizing;
 
+use crate::cache::Cache;
 use crate::{Damage, Random, Trigger};
 
 pub(crate) const DIRECTORIES: [Directory; 2] = [Directory::Data, Directory::Key];
@@ -27,6 +29,7 @@ pub(crate) struct RoundFiles {
     batches: BTreeMap<BatchId, Arc<Batch>>,
     corrupt_batches: BTreeSet<BatchId>,
     commits: Vec<Bytes>,
+    pub(crate) cache: Cache,
     pub(crate) archive_plan: Option<Bytes>,
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,
@@ -69,6 +72,10 @@ impl RoundFiles {
 }
 
 impl BatchSource for RoundFiles {
+    fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
+        self.cache.read(key)
+    }
+
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
         self.batches
             .get(id)
@@ -120,6 +127,19 @@ impl Disk {
     /// The files of the round that was opened last.
     pub(crate) fn current_files(&self) -> &RoundFiles {
         &self.rounds[&self.round]
+    }
+
+    pub(crate) fn current_cache(&mut self) -> &mut Cache {
+        &mut self.rounds.entry(self.round).or_default().cache
+    }
+
+    /// Returns the cache of a random round.
+    pub(crate) fn choose_cache(&self, random: &mut Random) -> Cache {
+        self.rounds
+            .values()
+            .choose(random)
+            .map(|files| files.cache.clone())
+            .unwrap_or_default()
     }
 
     pub(crate) fn get_files(&self, round: RoundId) -> Option<&RoundFiles> {
@@ -223,7 +243,19 @@ impl Disk {
             Damage::Old => history.truncate(random.random_range(0..=history.len())),
         }
         self.checkpoints.clear();
-        self.rounds = BTreeMap::from([(self.round, RoundFiles::default())]);
+        // The caches stay, so they can be ahead of the log, as in a backup that was not atomic.
+        for files in self.rounds.values_mut() {
+            let is_emptied = (directory, damage) == (Directory::Data, Damage::Empty);
+            let cache = if is_emptied {
+                Cache::default()
+            } else {
+                std::mem::take(&mut files.cache)
+            };
+            *files = RoundFiles {
+                cache,
+                ..RoundFiles::default()
+            };
+        }
         let changes: Vec<_> = self
             .logs
             .iter()

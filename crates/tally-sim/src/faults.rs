@@ -168,6 +168,8 @@ impl Simulation<'_> {
         } else {
             Damage::Intact
         };
+        let other_index = self.random.random_range(0..self.hosts.len());
+        let foreign_cache = self.hosts[other_index].disk.choose_cache(&mut self.random);
         let host = &mut self.hosts[usize::from(node.0) - 1];
         let was_running = host.replica.is_some();
         host.stop_replica();
@@ -176,6 +178,9 @@ impl Simulation<'_> {
             .apply_damage(Directory::Data, data, &mut self.random);
         host.disk
             .apply_damage(Directory::Key, key, &mut self.random);
+        host.disk
+            .current_cache()
+            .apply_damage(&foreign_cache, &mut self.random);
         self.checker.observe_durable_batches(node, &mut host.disk);
         self.fail_requests(node);
         // A killed process closes its connections. A machine that loses power does not.

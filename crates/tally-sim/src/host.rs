@@ -22,6 +22,7 @@ const MAX_POLL_DELAY: Duration = Duration::from_millis(2);
 /// That of the production host's timers.
 pub(crate) const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 const HEARTBEAT_INTERVAL_MS: u64 = 300;
+const SNAPSHOT_INTERVAL_MS: u64 = 1_000;
 const KEY_GENERATION_TIMEOUT_MS: u64 = 1_500;
 
 /// Something that happens to one node. `generation` discards what an earlier replica started.
@@ -114,6 +115,8 @@ impl Simulation<'_> {
         let limits = Limits {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
             key_generation_timeout_ms: KEY_GENERATION_TIMEOUT_MS,
+            snapshot_bid_count: 1,
+            snapshot_interval_ms: SNAPSHOT_INTERVAL_MS,
             screen_proofs: self.scenario.screen_proofs,
             search: if self.scenario.has_shared_search {
                 SearchLimits {
@@ -295,6 +298,7 @@ impl Simulation<'_> {
                 self.checker.observe_write(observed, round, &write)?;
                 self.host_mut(node).disk.queue_write(write);
             }
+            Action::WriteCache(write) => self.host_mut(node).disk.current_cache().write(write),
             Action::Run(job) => self.start_job(node, job),
             Action::Respond(id, response) => self.respond_to_client(node, id, response)?,
             Action::EndRound(certificate) => {
@@ -404,6 +408,7 @@ impl Simulation<'_> {
         {
             return self.host_mut(node).backlog.push(job);
         }
+        *self.report.job_counts.entry(job.name()).or_default() += 1;
         let files = self.hosts[usize::from(node.0) - 1].disk.current_files();
         let output = job.run(files, &mut self.random);
         self.queue_event(node, Event::JobDone(output));

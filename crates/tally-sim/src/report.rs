@@ -30,6 +30,8 @@ pub struct Report {
     pub message_count: u64,
     /// The number of syncs of all nodes.
     pub sync_count: u64,
+    /// The finished jobs of each name.
+    pub job_counts: BTreeMap<&'static str, u64>,
     /// The number of faults that started.
     pub fault_count: u64,
     /// The number of key directories that were restored or emptied.

@@ -23,43 +23,66 @@ pub(super) struct Log {
     file_size: u64,
     /// Records that the next sync writes.
     buffer: Vec<u8>,
+    /// Whether bytes of an earlier run follow `length`.
+    has_old_tail: bool,
+    /// Whether the file has changed since its last sync.
+    is_dirty: bool,
 }
 
 impl Log {
     /// Opens or creates the log, and returns its intact records, which are durable.
     pub fn open(path: &Path, codec: RecordCodec) -> Result<(Self, Vec<Bytes>)> {
+        Self::open_tail(path, codec, 0)
+    }
+
+    /// Like [`Self::open`], but skips the records before `offset`, which is the end of one.
+    pub fn open_tail(path: &Path, codec: RecordCodec, offset: u64) -> Result<(Self, Vec<Bytes>)> {
         let file = open_or_create(path)?;
-        let (mut payloads, mut length) = (Vec::new(), 0);
-        if file.metadata().with_path("read", path)?.len() > 0 {
-            sync_and_evict(&file, path)?;
-            for record in codec.scan_records(&file, path)? {
-                let Some(payload) = record.read_checked_payload(&file).with_path("read", path)?
-                else {
-                    let offset = record.offset;
-                    tracing::warn!(path = %path.display(), offset, "skipped a damaged record");
-                    continue;
-                };
-                payloads.push(payload.into());
-                length = record.end();
-            }
-            // A torn record's header must not outlive the records that overwrite its payload.
-            file.set_len(length)
-                .and_then(|()| file.sync_data())
-                .with_path("truncate", path)?;
-        }
+        sync_and_evict(&file, path)?;
+        let (mut log, payloads) = Self::read(file, path, codec, offset)?;
+        log.truncate().and_then(|()| log.sync())?;
         sync_parent(path)?;
-        let path = path.to_owned();
-        Ok((
-            Self {
-                file,
-                path,
-                codec,
-                length,
-                file_size: length,
-                buffer: Vec::new(),
-            },
-            payloads,
-        ))
+        Ok((log, payloads))
+    }
+
+    /// Like [`Self::open`], but the records need not be durable. The file changes only with the first write.
+    pub fn open_cache(path: &Path, codec: RecordCodec) -> Result<(Self, Vec<Bytes>)> {
+        Self::read(open_or_create(path)?, path, codec, 0)
+    }
+
+    fn read(
+        file: File,
+        path: &Path,
+        codec: RecordCodec,
+        offset: u64,
+    ) -> Result<(Self, Vec<Bytes>)> {
+        let file_size = file.metadata().with_path("read", path)?.len();
+        let mut bytes = vec![0; file_size.saturating_sub(offset) as usize];
+        file.read_exact_at(&mut bytes, offset)
+            .with_path("read", path)?;
+        let (payloads, length) = codec.parse_records(&bytes.into(), offset, path);
+        let log = Self {
+            file,
+            path: path.to_owned(),
+            codec,
+            length,
+            file_size,
+            buffer: Vec::new(),
+            has_old_tail: file_size > length,
+            is_dirty: false,
+        };
+        Ok((log, payloads))
+    }
+
+    /// A torn record's header must not outlive the records that overwrite its payload.
+    fn truncate(&mut self) -> Result<()> {
+        if self.has_old_tail {
+            self.file
+                .set_len(self.length)
+                .with_path("truncate", &self.path)?;
+            (self.file_size, self.has_old_tail, self.is_dirty) = (self.length, false, true);
+        }
+        Ok(())
     }
 
     /// Adds a record, which is durable after the next [`sync`](Self::sync).
@@ -74,9 +97,19 @@ impl Log {
 
     /// Makes the appended records durable, with one write and one `fdatasync`.
     pub fn sync(&mut self) -> Result<()> {
+        self.flush()?;
+        if std::mem::take(&mut self.is_dirty) {
+            self.file.sync_data().with_path("sync", &self.path)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the appended records, which then survive the process but not a power loss.
+    pub fn flush(&mut self) -> Result<()> {
         if self.buffer.is_empty() {
             return Ok(());
         }
+        self.truncate()?;
         let mut buffer = std::mem::take(&mut self.buffer);
         let end = self.length + buffer.len() as u64;
         if end > self.file_size {
@@ -86,8 +119,7 @@ impl Log {
         self.file
             .write_all_at(&buffer, self.length)
             .with_path("write", &self.path)?;
-        self.file.sync_data().with_path("sync", &self.path)?;
-        self.length = end;
+        (self.length, self.is_dirty) = (end, true);
         Ok(())
     }
 }

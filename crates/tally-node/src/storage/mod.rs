@@ -2,6 +2,7 @@
 
 mod appender;
 mod batches;
+mod cache;
 mod files;
 mod keys;
 mod log;
@@ -24,6 +25,7 @@ use tally_replica::{ArchivePlan, StoredState, get_current_round};
 
 pub(crate) use self::batches::BatchIndex;
 use self::batches::BatchWriter;
+pub(crate) use self::cache::Cache;
 use self::files::{PathContext, Series, create_directory, sync_directory};
 use self::keys::{KeyStore, erase_round};
 use self::log::Log;
@@ -55,6 +57,7 @@ impl Ending {
 pub(crate) struct OpenRound {
     pub state: StoredState,
     pub batches: Arc<BatchIndex>,
+    pub cache: Cache,
     pub data_store: DataStore,
     pub key_store: KeyStore,
 }
@@ -192,6 +195,7 @@ impl Storage {
             codec: self.codec,
         };
         Ok(OpenRound {
+            cache: Cache::open(&directory, self.codec, &self.committee)?,
             state,
             batches,
             data_store,

@@ -10,6 +10,7 @@ use std::path::Path;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tally_protocol::SigningKey;
 
 use super::files::{PathContext, allow_missing, replace_file, sync_and_evict};
@@ -138,6 +139,43 @@ impl RecordCodec {
             records.extend((offset <= end).then_some(record));
         }
         Ok(records)
+    }
+
+    /// Returns the intact payloads in `bytes`, which start at `start` in the file at `path`, and the
+    /// offset after the last one.
+    pub fn parse_records(&self, bytes: &Bytes, start: u64, path: &Path) -> (Vec<Bytes>, u64) {
+        let (mut payloads, mut position, mut end) = (Vec::new(), 0, start);
+        while let Some(candidate) = bytes.get(position..position + HEADER_SIZE) {
+            let Some(record) = self.decode_header(candidate, start + position as u64) else {
+                position += 1;
+                continue;
+            };
+            let range = position + HEADER_SIZE..(record.end() - start) as usize;
+            position = range.end;
+            if bytes
+                .get(range.clone())
+                .is_some_and(|payload| blake3::hash(payload) == record.header.digest)
+            {
+                if record.offset > end {
+                    tracing::warn!(path = %path.display(), offset = end, byte_count = record.offset - end, "skipped damaged bytes");
+                }
+                payloads.push(bytes.slice(range));
+                end = record.end();
+            }
+        }
+        (payloads, end)
+    }
+
+    /// Reads the record at exactly `offset`. Returns `None` if it is missing or damaged.
+    pub fn read_record_at(&self, file: &File, offset: u64) -> io::Result<Option<Vec<u8>>> {
+        let read = || match self.find_header(file, offset, offset + HEADER_SIZE as u64)? {
+            Some(record) => record.read_checked_payload(file),
+            None => Ok(None),
+        };
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+            result => result,
+        }
     }
 
     /// Durably replaces `path` with a file of one record.

@@ -85,9 +85,10 @@ impl Storage {
             if !stored.is_exported || stored.batch_bytes == 0 || now < stored.end_time + period {
                 continue;
             }
-            let commits = self.data_rounds.get_path(stored.round.0).join("commits");
-            for path in [commits]
-                .into_iter()
+            let directory = self.data_rounds.get_path(stored.round.0);
+            let names = ["commits"].into_iter().chain(super::cache::FILE_NAMES);
+            for path in names
+                .map(|name| directory.join(name))
                 .chain(self.list_segments(stored.round)?)
             {
                 allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use prometheus_client::metrics::histogram::Histogram;
-use tally_replica::{Directory, Write};
+use tally_replica::{CacheWrite, Directory, Write};
 
 use super::batches::BatchWriter;
 use super::keys::KeyStore;
@@ -77,16 +77,27 @@ impl Store for KeyStore {
     }
 }
 
-/// The queue of a thread that runs [`run_writer`]. Dropping it waits for the queued writes.
-pub(crate) struct Writer(Option<(Sender<Write>, JoinHandle<()>)>);
+/// The queue of a writing thread. Dropping it waits for the queued writes.
+pub(crate) struct Writer<W = Write>(Option<(Sender<W>, JoinHandle<()>)>);
 
-impl Writer {
+impl<W> Writer<W> {
     /// `spawn` starts the thread on the other end of the queue.
-    pub fn start(spawn: impl FnOnce(Receiver<Write>) -> Result<JoinHandle<()>>) -> Result<Self> {
+    pub fn start(spawn: impl FnOnce(Receiver<W>) -> Result<JoinHandle<()>>) -> Result<Self> {
         let (sender, writes) = unbounded();
         Ok(Self(Some((sender, spawn(writes)?))))
     }
+}
 
+impl Writer<CacheWrite> {
+    pub fn queue_write(&self, write: CacheWrite) {
+        if let Some((sender, _)) = &self.0 {
+            // This fails only after the thread has panicked, which stops the node.
+            let _ = sender.send(write);
+        }
+    }
+}
+
+impl Writer {
     pub fn queue_write(&self, write: Write) {
         let Some((sender, thread)) = &self.0 else {
             return;
@@ -100,7 +111,7 @@ impl Writer {
     }
 }
 
-impl Drop for Writer {
+impl<W> Drop for Writer<W> {
     fn drop(&mut self) {
         if let Some((sender, thread)) = self.0.take() {
             drop(sender);

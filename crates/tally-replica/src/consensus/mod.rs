@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{NodeId, NodeSet, Signed};
+use tally_protocol::{Digest, NodeId, NodeSet, Signed};
 
 use self::catch_up::CatchUp;
 use self::chain::{Chain, is_valid_commit};
@@ -42,6 +42,7 @@ const REBROADCAST_INTERVAL: Duration = Duration::from_millis(200);
 /// The batches that a block orders for the first time.
 pub(crate) struct OrderedBlock {
     pub height: u64,
+    pub id: Digest,
     pub batches: Vec<BatchId>,
     /// The write of the block's commit.
     pub ticket: WriteTicket,
@@ -116,6 +117,11 @@ impl Consensus {
             .map(|engine| engine.get_leader(engine.view()))
     }
 
+    /// Returns the ids of the blocks that [`Self::take_ordered_blocks`] would return.
+    pub fn get_ordered_block_ids(&self) -> Vec<Digest> {
+        self.ordered_blocks.iter().map(|block| block.id).collect()
+    }
+
     pub fn take_ordered_blocks(&mut self) -> Vec<OrderedBlock> {
         std::mem::take(&mut self.ordered_blocks)
     }
@@ -187,7 +193,12 @@ impl Consensus {
         commit: Commit,
         ticket: WriteTicket,
     ) {
-        for block in &commit.blocks {
+        let parents = commit.blocks.iter().skip(1).map(|block| block.parent);
+        for (block, id) in commit
+            .blocks
+            .iter()
+            .zip(parents.chain(commit.certificate.statement.block))
+        {
             let batches = block
                 .batches
                 .iter()
@@ -196,6 +207,7 @@ impl Consensus {
                 .collect();
             self.ordered_blocks.push(OrderedBlock {
                 height: block.height,
+                id,
                 batches,
                 ticket,
             });

@@ -1,66 +1,127 @@
-//! Verifies bids and claims, and executes them in log order.
+//! Verifies bids and claims, and executes them in log order (`docs/spec/replication.md`, "Execution").
 //!
-//! Only synced batches get here, and a block is executed only after its commit is synced. That is
+//! A block gets its outcomes in one of three ways:
+//!
+//! | Way | When | The node signs them |
+//! |---|---|---|
+//! | Executed | Its batches are verified | At once |
+//! | Restored | An earlier run stored them | At once, if that run had verified the block |
+//! | Imported | A peer has their certificate first | Once the [`Backlog`] has verified the block |
+//!
+//! Only synced batches are verified, and a root is signed only after its commit is synced. That is
 //! why a receipt means that the bid is on its signers' disks.
 
+mod backlog;
+mod import;
 mod outcomes;
 mod receipts;
+mod restore;
 mod scheduler;
+mod stored;
 mod totals;
 mod verify;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    ClosedSet, ClosedSetBuilder, ItemKind, NodeId, PublishedResult, Receipt, VerifiedRound,
+    Certificate, ClosedSet, ClosedSetBuilder, Digest, ItemKind, NodeId, OutcomeRoot,
+    PublishedResult, Receipt, VerifiedRound,
 };
 
+use self::backlog::Backlog;
+use self::import::Importer;
 use self::outcomes::Outcomes;
 use self::receipts::Receipts;
+use self::restore::{Restored, RestoredBlock, Snapshotter};
 use self::scheduler::Scheduler;
+use self::stored::OutcomeRecord;
+pub use self::stored::{CertifiedOutcomes, StoredOutcomes};
 pub(crate) use self::totals::Totals;
 pub(crate) use self::verify::VerifiedBatch;
 use self::verify::Verifier;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::mempool::Mempool;
-use crate::{Batch, BatchId};
+use crate::peers::Peers;
+use crate::timer::Timer;
+use crate::{AcceptedItems, Action, Batch, BatchId, CacheWrite};
 
 /// The number of hints that can wait for the sync of their batch.
 const MAX_EARLY_HINTS: usize = 256;
+/// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
+/// fetching theirs would delay the batches that no quorum has verified.
+const PREFETCHED_BATCH_COUNT: usize = 256;
+/// The outcomes after which one poll imports no further block.
+const MAX_IMPORTS_PER_POLL: usize = 8192;
+
+pub(crate) enum ExecutionOutput {
+    Restored(Box<Restored>),
+    Snapshot(Option<Bytes>),
+    /// The stored certificate of each block index.
+    Certificates(Vec<(u32, Option<Certificate<OutcomeRoot>>)>),
+    /// The reply to a peer's request.
+    Exported(NodeId, Vec<CertifiedOutcomes>),
+    /// The valid prefix of a peer's reply.
+    Imported(Vec<CertifiedOutcomes>),
+    BacklogVerdicts(Vec<(BatchId, Option<VerifiedBatch>)>),
+}
 
 #[derive(Default)]
 pub(crate) struct Execution {
     scheduler: Scheduler,
-    /// Present once bidding is open.
+    /// The ids of the blocks that earlier runs committed, until the restore job takes them.
+    stored_block_ids: Option<Vec<Digest>>,
+    /// Present once bidding is open and the stored outcomes are restored.
     state: Option<(Verifier, ClosedSetBuilder)>,
-    /// The blocks that count and are not executed yet.
-    blocks: VecDeque<OrderedBlock>,
+    /// The blocks that were added before `state`.
+    early_blocks: Vec<OrderedBlock>,
+    /// The blocks with restored outcomes that the ledger has not added yet.
+    restored_blocks: VecDeque<RestoredBlock>,
+    /// The blocks that count and have no outcomes yet, each with the time of its arrival.
+    blocks: VecDeque<(OrderedBlock, Duration)>,
+    /// The number of leading `blocks` whose batches are being fetched, and of those batches.
+    prefetched: (usize, usize),
     closed_kinds: Vec<ItemKind>,
     early_hints: VecDeque<(NodeId, BatchId, Vec<u32>)>,
+    backlog: Backlog,
+    snapshotter: Snapshotter,
+    /// The height of a block whose verification contradicts its imported or restored outcomes.
+    pub diverged_height: Option<u64>,
+    pub importer: Importer,
     pub outcomes: Outcomes,
     pub receipts: Receipts,
 }
 
 impl Execution {
+    /// `stored_block_ids` are the ids of the committed blocks, from height 1.
+    pub fn new(stored_block_ids: Vec<Digest>) -> Self {
+        Self {
+            stored_block_ids: Some(stored_block_ids),
+            ..Self::default()
+        }
+    }
+
+    /// The number of items that wait for verification.
     pub fn backlog(&self) -> usize {
-        self.scheduler.backlog()
+        self.scheduler.backlog() + self.backlog.item_count()
     }
 
     /// Takes a synced batch. `content` is the batch and its sender, if it has just arrived.
     pub fn add_batch(
         &mut self,
         context: &Context,
+        mempool: &Mempool,
         id: BatchId,
         content: Option<(Arc<Batch>, NodeId)>,
     ) {
-        if self.scheduler.is_known(&id)
-            || id
-                .kind
-                .is_some_and(|kind| !self.closed_kinds.contains(&kind))
-        {
+        if self.scheduler.is_known(&id) || !mempool.availability.is_settled(&id) {
             self.scheduler.add_batch(context, id, content);
+        } else {
+            self.backlog.handle_synced();
         }
         for (sender, _, suspects) in self
             .early_hints
@@ -82,12 +143,35 @@ impl Execution {
         }
     }
 
-    pub fn add_block(&mut self, context: &Context, mempool: &mut Mempool, block: OrderedBlock) {
-        for id in &block.batches {
-            mempool.require(context, *id);
-            self.scheduler.mark_ordered(*id);
+    pub fn add_block(&mut self, context: &mut Context, mempool: &Mempool, block: OrderedBlock) {
+        if self.state.is_none() {
+            return self.early_blocks.push(block);
         }
-        self.blocks.push_back(block);
+        if let Some(restored) = self.restored_blocks.pop_front() {
+            let is_stored = context.is_synced(block.ticket)
+                && block
+                    .batches
+                    .iter()
+                    .all(|id| mempool.is_synced(context, id));
+            if is_stored && restored.is_verified {
+                self.receipts.allow_signing(context, restored.index);
+            }
+            if !(is_stored && restored.is_summed) {
+                self.backlog.push(
+                    restored.index,
+                    self.receipts.get_range(restored.index).len(),
+                    block,
+                );
+            }
+            return;
+        }
+        for id in &block.batches {
+            self.scheduler.mark_ordered(*id);
+            if mempool.is_synced(context, id) {
+                self.scheduler.add_batch(context, *id, None);
+            }
+        }
+        self.blocks.push_back((block, context.now.monotonic));
     }
 
     /// Notes that every block with items of `kind` has been added, and returns whether that is new.
@@ -100,18 +184,35 @@ impl Execution {
         is_new
     }
 
-    /// Returns whether every item of `kind` that will ever have an outcome has it.
+    /// Returns whether every item of `kind` that will ever have an outcome has it, and this node has
+    /// verified them all.
     pub fn is_complete(&self, kind: ItemKind) -> bool {
         self.closed_kinds.contains(&kind)
+            && self.has_verified_outcomes(kind)
             && self
                 .blocks
                 .front()
-                .is_none_or(|block| block.batches[0].kind > Some(kind))
+                .is_none_or(|(block, _)| block.batches[0].kind > Some(kind))
     }
 
-    /// Returns whether no block waits for execution.
-    pub fn is_caught_up(&self) -> bool {
-        self.blocks.is_empty()
+    /// Returns whether this node has verified every block that arrived before the last moments.
+    pub fn is_caught_up(&self, context: &Context) -> bool {
+        let is_recent =
+            |(_, arrival): &(_, Duration)| context.now.monotonic < *arrival + import::DELAY;
+        self.has_verified_outcomes(ItemKind::Claim)
+            && self.blocks.len() <= 2
+            && self.blocks.iter().all(is_recent)
+    }
+
+    /// Returns whether every block with outcomes of `kind`, or of an earlier kind, is verified.
+    pub fn has_verified_outcomes(&self, kind: ItemKind) -> bool {
+        self.early_blocks.is_empty()
+            && self.restored_blocks.is_empty()
+            && self
+                .backlog
+                .front()
+                .is_none_or(|block| block.batches[0].kind > Some(kind))
+            && self.diverged_height.is_none()
     }
 
     /// Returns whether no block waits for execution, and no batch for a verification job.
@@ -119,16 +220,18 @@ impl Execution {
         self.blocks.is_empty() && self.backlog() == 0
     }
 
-    /// Returns the set of the bids accepted so far, and the totals that they are added to.
+    /// Returns the set of the bids accepted so far and their totals, unless a bid is not in the totals.
     pub fn get_accepted_set(&self) -> Option<(ClosedSet, Arc<Totals>)> {
-        let (verifier, builder) = self.state.as_ref()?;
+        let (verifier, builder) = self
+            .state
+            .as_ref()
+            .filter(|_| self.has_verified_outcomes(ItemKind::Bid))?;
         Some((builder.build(&verifier.round), verifier.totals.clone()))
     }
 
     /// Returns the receipt for the outcome at `index`, once a quorum has signed it.
-    pub fn get_receipt(&mut self, context: &Context, index: u32) -> Option<Receipt> {
-        self.receipts
-            .get_receipt(context, &self.outcomes.list, index)
+    pub fn get_receipt(&mut self, index: u32) -> Option<Receipt> {
+        self.receipts.get_receipt(&self.outcomes.list, index)
     }
 
     pub fn handle_verdicts(
@@ -142,42 +245,197 @@ impl Execution {
         }
     }
 
+    pub fn handle_output(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        output: ExecutionOutput,
+    ) {
+        match output {
+            ExecutionOutput::Restored(restored) => {
+                self.state = Some((restored.verifier, restored.closed_set));
+                (self.outcomes, self.restored_blocks) = (restored.outcomes, restored.blocks);
+                self.receipts.restore(restored.roots, restored.uncertified);
+                self.snapshotter.last_block_id = restored.last_block_id;
+                for block in std::mem::take(&mut self.early_blocks) {
+                    self.add_block(context, mempool, block);
+                }
+                self.restored_blocks.shrink_to_fit();
+            }
+            ExecutionOutput::Snapshot(bytes) => self.snapshotter.handle_output(context, bytes),
+            ExecutionOutput::Certificates(certificates) => {
+                self.receipts.handle_stored(context, certificates)
+            }
+            ExecutionOutput::Exported(peer, blocks) => {
+                self.importer.send_reply(context, peer, blocks)
+            }
+            ExecutionOutput::Imported(blocks) => self.importer.handle_checked(context, blocks),
+            ExecutionOutput::BacklogVerdicts(verdicts) => {
+                self.backlog.handle_verdicts(context, mempool, verdicts)
+            }
+        }
+    }
+
     pub fn advance(
         &mut self,
         context: &mut Context,
+        mempool: &mut Mempool,
+        peers: &Peers,
         round: &Arc<VerifiedRound>,
         result: Option<&Arc<PublishedResult>>,
         may_verify: bool,
     ) {
-        let (verifier, closed_set) = self.state.get_or_insert_with(|| {
-            self.outcomes.reserve(round.manifest().carriers.len());
-            let lane_count = round.manifest().lanes.len();
-            let totals = Arc::new(Totals::new(round.encryption_key(), lane_count));
-            (
-                Verifier {
-                    round: round.clone(),
-                    totals,
-                    result: None,
-                },
-                ClosedSetBuilder::new(lane_count),
-            )
-        });
-        verifier.result = result.cloned();
-        if may_verify {
-            self.scheduler.start_jobs(context, verifier);
+        if let Some(block_ids) = self.stored_block_ids.take() {
+            restore::start_job(context, round.clone(), block_ids);
         }
-        while let Some(block) = self.blocks.front()
+        let (Some((verifier, _)), None) = (&mut self.state, self.diverged_height) else {
+            return;
+        };
+        verifier.result = result.cloned();
+        let verifier = verifier.clone();
+        self.execute_blocks(context, &verifier.totals);
+        self.confirm_blocks(context, &verifier.totals);
+        self.prefetch_batches(context, mempool);
+        if may_verify {
+            self.scheduler.start_jobs(context, &verifier);
+            self.backlog.start_jobs(
+                context,
+                mempool,
+                &verifier,
+                self.scheduler.running_job_count(),
+            );
+        }
+        if let Some((_, arrival)) = self.blocks.front() {
+            self.importer
+                .send_request(context, peers, self.receipts.block_count(), *arrival);
+        }
+        self.importer
+            .start_exports(context, &self.receipts, &self.outcomes.list);
+        self.receipts.advance(context);
+        self.snapshotter.advance(
+            context,
+            &verifier.totals,
+            &self.receipts,
+            self.outcomes.list.len(),
+        );
+    }
+
+    fn prefetch_batches(&mut self, context: &Context, mempool: &mut Mempool) {
+        let (block_count, batch_count) = &mut self.prefetched;
+        while *batch_count < PREFETCHED_BATCH_COUNT
+            && let Some((block, _)) = self.blocks.get(*block_count)
+        {
+            block
+                .batches
+                .iter()
+                .for_each(|id| mempool.require(context, *id));
+            *block_count += 1;
+            *batch_count += block.batches.len();
+        }
+    }
+
+    /// Gives outcomes to the next blocks, from their verdicts or else from a peer.
+    fn execute_blocks(&mut self, context: &mut Context, totals: &Totals) {
+        let import_limit = self.outcomes.list.len() + MAX_IMPORTS_PER_POLL;
+        while let Some((block, _)) = self.blocks.front()
             && context.is_synced(block.ticket)
             && let Some(kind) = block.batches[0].kind
-            && let Some(batches) = self.scheduler.take_verified(&block.batches)
         {
-            for batch in batches {
-                self.outcomes.execute(batch, &verifier.totals, closed_set);
+            let start = self.outcomes.list.len();
+            let (root, accepted) =
+                if let Some(batches) = self.scheduler.take_verified(&block.batches) {
+                    let accepted = self.outcomes.execute(kind, batches, totals);
+                    let root = self.receipts.compute_root(
+                        context,
+                        kind,
+                        block.height,
+                        &self.outcomes.list[start..],
+                    );
+                    (root, Some(accepted))
+                } else if start >= import_limit {
+                    context.schedule(Timer::OutcomeImport, Duration::ZERO);
+                    return;
+                } else if let Some(imported) = self.importer.take_block(block.height) {
+                    imported
+                        .outcomes
+                        .into_iter()
+                        .for_each(|outcome| self.outcomes.push(kind, outcome));
+                    let root = imported.certificate.statement.clone();
+                    self.receipts.store_certificate(
+                        context,
+                        self.receipts.block_count(),
+                        imported.certificate,
+                    );
+                    (root, None)
+                } else {
+                    return;
+                };
+            if let (ItemKind::Bid, Some((_, closed_set))) = (kind, &mut self.state) {
+                outcomes::add_accepted_bids(closed_set, &self.outcomes.list[start..]);
             }
-            self.receipts
-                .add_block(context, kind, block.height, &self.outcomes.list);
-            self.blocks.pop_front();
+            let (block, _) = self.blocks.pop_front().expect("the loop has read it");
+            if let (block_count @ 1.., batch_count) = self.prefetched {
+                self.prefetched = (block_count - 1, batch_count - block.batches.len());
+            }
+            self.snapshotter.last_block_id = Some(block.id);
+            let index = self.receipts.add_block(root);
+            if accepted.is_some() {
+                self.receipts.allow_signing(context, index);
+                self.store_outcomes(context, index, block.id, accepted);
+            } else {
+                self.store_outcomes(context, index, block.id, None);
+                block
+                    .batches
+                    .iter()
+                    .for_each(|id| self.scheduler.remove(id));
+                self.backlog
+                    .push(index, self.outcomes.list.len() - start, block);
+            }
         }
-        self.receipts.advance(context);
+    }
+
+    /// Compares the verdicts of the backlog with the outcomes that its blocks already have.
+    fn confirm_blocks(&mut self, context: &mut Context, totals: &Totals) {
+        while let Some((index, block, batches)) = self.backlog.take_verified(context) {
+            let (kind, range) = (
+                self.receipts.get_root(index).kind,
+                self.receipts.get_range(index),
+            );
+            let accepted = self.outcomes.confirm(kind, range, batches, totals);
+            if accepted.is_none() {
+                tracing::error!(
+                    height = block.height,
+                    "a block's verdicts differ from its recorded outcomes; execution has halted"
+                );
+                self.diverged_height = Some(block.height);
+                return;
+            }
+            self.receipts.allow_signing(context, index);
+            self.store_outcomes(context, index, block.id, accepted);
+        }
+    }
+
+    fn store_outcomes(
+        &mut self,
+        context: &mut Context,
+        index: u32,
+        block: Digest,
+        accepted: Option<Vec<AcceptedItems>>,
+    ) {
+        let root = self.receipts.get_root(index).clone();
+        if accepted.is_some() && root.kind == ItemKind::Bid {
+            self.snapshotter.new_bid_count += root.leaf_count as usize;
+        }
+        let outcomes = self.outcomes.list[self.receipts.get_range(index)].to_vec();
+        let record = OutcomeRecord {
+            index,
+            block,
+            root,
+            outcomes,
+            accepted,
+        };
+        context.push_action(Action::WriteCache(CacheWrite::Outcomes(
+            encode_versioned(&record).into(),
+        )));
     }
 }

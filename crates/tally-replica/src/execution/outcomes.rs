@@ -4,6 +4,7 @@
 //! and all of them at the same block.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, Outcome, Reason,
@@ -18,9 +19,8 @@ use crate::AcceptedItems;
 pub(crate) struct Accepted {
     /// The index in [`Outcomes::list`] of the item of each carrier on each lane.
     indices: BTreeMap<(CarrierIndex, LaneIndex), u32>,
-    pub batches: Vec<AcceptedItems>,
-    /// For each of `batches`, the length of [`Outcomes::list`] after it.
-    batch_ends: Vec<u32>,
+    /// The verified batches, by the index of their first accepted item.
+    batches: BTreeMap<u32, AcceptedItems>,
 }
 
 impl Accepted {
@@ -28,17 +28,24 @@ impl Accepted {
         self.indices.len()
     }
 
-    /// Returns the batches with an accepted item of `carrier`, in log order.
+    /// Returns the verified batches with an accepted item, in log order.
+    pub fn get_batches(&self) -> Vec<AcceptedItems> {
+        self.batches.values().cloned().collect()
+    }
+
+    /// Returns the batches with an accepted item of `carrier`, in log order. The list is complete
+    /// only if every block with outcomes is verified.
     pub fn list_batches(&self, carrier: CarrierIndex) -> impl Iterator<Item = &AcceptedItems> {
         let own = self
             .indices
             .range((carrier, LaneIndex(0))..=(carrier, LaneIndex(u32::MAX)));
-        let find_batch =
-            |(_, index): (_, &u32)| self.batch_ends.partition_point(|end| end <= index);
-        let positions = BTreeSet::from_iter(own.map(find_batch));
-        positions
-            .into_iter()
-            .map(|position| &self.batches[position])
+        let find_batch = |(_, index): (_, &u32)| Some(self.batches.range(..=index).next_back()?.0);
+        let keys = BTreeSet::from_iter(own.filter_map(find_batch));
+        keys.into_iter().map(|key| &self.batches[key])
+    }
+
+    fn find(&self, outcome: &Outcome) -> Option<u32> {
+        self.indices.get(&(outcome.carrier, outcome.lane)).copied()
     }
 }
 
@@ -52,14 +59,58 @@ pub(crate) struct Outcomes {
     invalid_counts: HashMap<CarrierIndex, u32>,
 }
 
-/// A little above the usual number of bids of a carrier.
-const EXPECTED_OUTCOMES_PER_CARRIER: usize = 32;
+pub(super) fn add_accepted_bids(closed_set: &mut ClosedSetBuilder, outcomes: &[Outcome]) {
+    for outcome in outcomes.iter().filter(|outcome| outcome.refusal.is_none()) {
+        closed_set.add_bid(outcome.lane, &outcome.id);
+    }
+}
+
+fn count_invalid(counts: &mut HashMap<CarrierIndex, u32>, outcome: &Outcome) {
+    if outcome
+        .refusal
+        .is_some_and(|reason| reason != Reason::Duplicate)
+    {
+        *counts.entry(outcome.carrier).or_default() += 1;
+    }
+}
 
 impl Outcomes {
-    /// Makes room for a usual round, so that the list is not copied during the closing burst.
-    pub(super) fn reserve(&mut self, carrier_count: usize) {
-        self.list
-            .reserve(carrier_count * EXPECTED_OUTCOMES_PER_CARRIER);
+    /// Indexes `list`, whose first `bid_count` outcomes are of bids. Building the trees from sorted
+    /// keys is several times faster than [`Self::push`].
+    pub(super) fn from_list(list: Vec<Outcome>, bid_count: usize) -> Self {
+        let index_accepted = |range: Range<usize>| Accepted {
+            indices: range
+                .filter(|index| list[*index].refusal.is_none())
+                .map(|index| ((list[index].carrier, list[index].lane), index as u32))
+                .collect(),
+            batches: BTreeMap::new(),
+        };
+        let mut invalid_counts = HashMap::new();
+        list.iter()
+            .for_each(|outcome| count_invalid(&mut invalid_counts, outcome));
+        Self {
+            indices: list.iter().map(|outcome| outcome.id).zip(0..).collect(),
+            bids: index_accepted(0..bid_count),
+            claims: index_accepted(bid_count..list.len()),
+            invalid_counts,
+            list,
+        }
+    }
+
+    fn get_accepted(&self, kind: ItemKind) -> &Accepted {
+        if kind == ItemKind::Bid {
+            &self.bids
+        } else {
+            &self.claims
+        }
+    }
+
+    fn get_accepted_mut(&mut self, kind: ItemKind) -> &mut Accepted {
+        if kind == ItemKind::Bid {
+            &mut self.bids
+        } else {
+            &mut self.claims
+        }
     }
 
     /// Returns the position in log order of the outcome of `id`.
@@ -70,15 +121,8 @@ impl Outcomes {
     /// Returns the position of the accepted item that the one at `index` is a duplicate of.
     pub fn find_first(&self, index: u32, kind: ItemKind) -> Option<u32> {
         let outcome = &self.list[index as usize];
-        let accepted = if kind == ItemKind::Bid {
-            &self.bids
-        } else {
-            &self.claims
-        };
-        let first = accepted.indices.get(&(outcome.carrier, outcome.lane));
-        first
-            .filter(|_| outcome.refusal == Some(Reason::Duplicate))
-            .copied()
+        let is_duplicate = outcome.refusal == Some(Reason::Duplicate);
+        is_duplicate.then(|| self.get_accepted(kind).find(outcome))?
     }
 
     pub fn refused_count(&self) -> usize {
@@ -101,69 +145,133 @@ impl Outcomes {
         claims
     }
 
-    /// Appends the outcomes of `batch`. An item that has one already gets no second one.
+    /// Adds `batches`, which hold the accepted items from index `start` on, and returns the index
+    /// after their last one. Returns `None` if the list ends before that.
+    pub(super) fn index_batches(
+        &mut self,
+        kind: ItemKind,
+        mut start: usize,
+        batches: impl Iterator<Item = AcceptedItems>,
+    ) -> Option<usize> {
+        for batch in batches {
+            let mut accepted = (start..self.list.len())
+                .filter(|index| self.list[*index].refusal.is_none())
+                .peekable();
+            let first_index = *accepted.peek()? as u32;
+            start = accepted.nth(
+                batch
+                    .1
+                    .iter()
+                    .filter(|flag| **flag)
+                    .count()
+                    .checked_sub(1)?,
+            )? + 1;
+            self.get_accepted_mut(kind)
+                .batches
+                .insert(first_index, batch);
+        }
+        Some(start)
+    }
+
+    /// Appends the outcome of an item that has none.
+    pub(super) fn push(&mut self, kind: ItemKind, outcome: Outcome) {
+        let index = self.list.len() as u32;
+        self.indices.insert(outcome.id, index);
+        if outcome.refusal.is_none() {
+            self.get_accepted_mut(kind)
+                .indices
+                .insert((outcome.carrier, outcome.lane), index);
+        }
+        count_invalid(&mut self.invalid_counts, &outcome);
+        self.list.push(outcome);
+    }
+
+    /// Returns the outcome of `item` after the first `index` outcomes, unless it is among them.
+    fn decide_item(&self, kind: ItemKind, index: u32, item: VerifiedItem) -> Option<Outcome> {
+        let VerifiedItem {
+            mut outcome,
+            claimed_bid,
+        } = item;
+        let is_earlier = |other: Option<u32>| other.is_some_and(|other| other < index);
+        if is_earlier(self.find(&outcome.id)) {
+            return None;
+        }
+        let get_accepted_bid = || Some(self.list[self.bids.find(&outcome)? as usize].id);
+        if claimed_bid.is_some() && claimed_bid != get_accepted_bid() {
+            outcome.refusal = Some(Reason::UnknownBid);
+        }
+        if outcome.refusal.is_none() && is_earlier(self.get_accepted(kind).find(&outcome)) {
+            outcome.refusal = Some(Reason::Duplicate);
+        }
+        Some(outcome)
+    }
+
+    /// Appends the outcomes of the next block, and returns its batches with an accepted item.
     pub(super) fn execute(
         &mut self,
-        batch: VerifiedBatch,
+        kind: ItemKind,
+        batches: Vec<VerifiedBatch>,
         totals: &Totals,
-        closed_set: &mut ClosedSetBuilder,
-    ) {
-        let is_bid = batch.id.kind == Some(ItemKind::Bid);
-        let mut accepted_flags = vec![false; batch.items.len()];
-        for (position, item) in batch.items.into_iter().enumerate() {
-            let Some(VerifiedItem {
-                mut outcome,
-                claimed_bid,
-            }) = item
-            else {
-                continue;
-            };
-            let index = self.list.len() as u32;
-            if *self.indices.entry(outcome.id).or_insert(index) != index {
-                continue;
-            }
-            let slot = (outcome.carrier, outcome.lane);
-            let get_accepted_bid = || {
-                self.bids
-                    .indices
-                    .get(&slot)
-                    .map(|index| self.list[*index as usize].id)
-            };
-            if claimed_bid.is_some() && claimed_bid != get_accepted_bid() {
-                outcome.refusal = Some(Reason::UnknownBid);
-            }
-            let accepted = if is_bid {
-                &mut self.bids
-            } else {
-                &mut self.claims
-            };
-            if outcome.refusal.is_some() {
-                *self.invalid_counts.entry(outcome.carrier).or_default() += 1;
-            } else if *accepted.indices.entry(slot).or_insert(index) != index {
-                outcome.refusal = Some(Reason::Duplicate);
-            } else {
-                accepted_flags[position] = true;
-                if is_bid {
-                    totals.accept(
-                        &outcome,
-                        Location {
+    ) -> Vec<AcceptedItems> {
+        let result = self.apply_block(kind, self.list.len(), batches, totals);
+        result.expect("no outcome follows the end of the list").1
+    }
+
+    /// Like [`Self::execute`] for a block whose outcomes are already at `range`. Returns `None` if
+    /// they differ from those of `batches`.
+    pub(super) fn confirm(
+        &mut self,
+        kind: ItemKind,
+        range: Range<usize>,
+        batches: Vec<VerifiedBatch>,
+        totals: &Totals,
+    ) -> Option<Vec<AcceptedItems>> {
+        let (end, accepted) = self.apply_block(kind, range.start, batches, totals)?;
+        (end == range.end).then_some(accepted)
+    }
+
+    /// Decides the items of `batches` from index `start` on. It appends the outcomes that are past
+    /// the end of the list, and compares the others.
+    fn apply_block(
+        &mut self,
+        kind: ItemKind,
+        start: usize,
+        batches: Vec<VerifiedBatch>,
+        totals: &Totals,
+    ) -> Option<(usize, Vec<AcceptedItems>)> {
+        let (mut index, mut accepted) = (start as u32, Vec::new());
+        for batch in batches {
+            let (mut flags, mut first_index) = (vec![false; batch.items.len()], None);
+            for (position, item) in batch.items.into_iter().enumerate() {
+                let Some(outcome) = item.and_then(|item| self.decide_item(kind, index, item))
+                else {
+                    continue;
+                };
+                match self.list.get(index as usize) {
+                    None => self.push(kind, outcome),
+                    Some(recorded) if *recorded == outcome => {}
+                    Some(_) => return None,
+                }
+                if outcome.refusal.is_none() {
+                    flags[position] = true;
+                    first_index.get_or_insert(index);
+                    if kind == ItemKind::Bid {
+                        let location = Location {
                             batch: batch.id.clone(),
                             position: position as u32,
-                        },
-                    );
-                    closed_set.add_bid(outcome.lane, &outcome.id);
+                        };
+                        totals.accept(&outcome, index, location);
+                    }
                 }
+                index += 1;
             }
-            self.list.push(outcome);
+            if let Some(first_index) = first_index {
+                self.get_accepted_mut(kind)
+                    .batches
+                    .insert(first_index, (*batch.id, flags.clone()));
+                accepted.push((*batch.id, flags));
+            }
         }
-        if accepted_flags.contains(&true) {
-            let accepted = if is_bid {
-                &mut self.bids
-            } else {
-                &mut self.claims
-            };
-            accepted.batches.push((*batch.id, accepted_flags));
-            accepted.batch_ends.push(self.list.len() as u32);
-        }
+        Some((index as usize, accepted))
     }
 }

@@ -1,122 +1,217 @@
 //! Signs each block's outcomes, collects the peers' signatures, and builds receipts.
 //!
-//! Signatures are checked only when a client waits for them. They are not stored: a node asks its
-//! peers to sign again when a client needs an old receipt.
+//! Every block's certificate goes to disk. Memory holds only the recently used ones.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{
     Certificate, ItemKind, NodeId, Outcome, OutcomeRoot, Receipt, Signature, Statement,
 };
 
-use crate::Message;
+use super::ExecutionOutput;
+use super::stored::{Roots, build_tree, get_tree_root, read_certificate};
 use crate::context::Context;
+use crate::job::Output;
 use crate::timer::Timer;
+use crate::{Action, CacheWrite, Message};
 
 const CACHED_TREE_COUNT: usize = 16;
-const MAX_HEIGHTS_PER_MESSAGE: usize = 256;
+const CACHED_CERTIFICATE_COUNT: usize = 8192;
+const MAX_HEIGHTS_PER_MESSAGE: usize = 128;
 /// How far past this node's log a peer's signatures are kept.
 const MAX_HEIGHTS_AHEAD: u64 = 64;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(400);
 
-/// A block with at least one outcome.
-struct ExecutedBlock {
-    /// Its outcomes' positions in log order.
-    range: Range<u32>,
-    root: OutcomeRoot,
-    signature: Signature,
-}
-
-enum Signatures {
-    /// One unchecked signature per node.
-    Collecting(Vec<(NodeId, Signature)>),
-    Certified(Arc<Certificate<OutcomeRoot>>),
-}
-
 #[derive(Default)]
 pub(crate) struct Receipts {
-    blocks: Vec<ExecutedBlock>,
-    signatures: BTreeMap<u64, Signatures>,
+    roots: Roots,
+    /// For each block, whether this node has verified and stored it.
+    is_signable: Vec<bool>,
+    /// The indices of the blocks without a certificate.
+    uncertified: BTreeSet<u32>,
+    /// By height, one unchecked signature per node, for uncertified and future blocks.
+    signatures: BTreeMap<u64, Vec<(NodeId, Signature)>>,
+    certificates: BTreeMap<u32, Arc<Certificate<OutcomeRoot>>>,
+    /// The keys of `certificates`, oldest first.
+    certificate_order: VecDeque<u32>,
+    /// The blocks whose stored certificate a client waits for.
+    unread: BTreeSet<u32>,
+    is_reading: bool,
     /// The most recently built trees, by height.
     trees: VecDeque<(u64, MerkleTree)>,
     unsent: Vec<(u64, Signature)>,
-    /// The heights for which a client has been waiting since the last request, and before it.
-    awaited_heights: [BTreeSet<u64>; 2],
-    next_request: Duration,
+    /// When signatures are requested next, and for the blocks below which index.
+    next_request: Option<(Duration, u32)>,
+    /// The time before which each peer's requests are ignored, since each costs signatures.
+    next_replies: BTreeMap<NodeId, Duration>,
     /// Whether a receipt may have become available since [`Self::take_progress`].
     has_progress: bool,
 }
 
-fn build_tree(outcomes: &[Outcome], range: &Range<u32>) -> MerkleTree {
-    MerkleTree::new(
-        outcomes[range.start as usize..range.end as usize]
-            .iter()
-            .map(Outcome::get_leaf)
-            .collect(),
-    )
-}
-
 impl Receipts {
-    /// Signs the outcomes that the block at `height` appended to `outcomes`. The caller has made
-    /// sure that the block and its batches are synced.
-    pub(super) fn add_block(
+    pub(super) fn restore(&mut self, roots: Roots, uncertified: BTreeSet<u32>) {
+        self.is_signable = vec![false; roots.count() as usize];
+        self.signatures = self.signatures.split_off(&(roots.last_height() + 1));
+        self.next_request = Some((Duration::ZERO, roots.count()));
+        (self.roots, self.uncertified, self.has_progress) = (roots, uncertified, true);
+    }
+
+    /// The number of blocks with outcomes.
+    pub(super) fn block_count(&self) -> u32 {
+        self.roots.count()
+    }
+
+    /// The number of leading blocks whose certificates have been written.
+    pub(super) fn certified_count(&self) -> u32 {
+        self.uncertified
+            .first()
+            .copied()
+            .unwrap_or(self.block_count())
+    }
+
+    pub(super) fn get_root(&self, index: u32) -> &OutcomeRoot {
+        self.roots.get(index)
+    }
+
+    pub(super) fn get_range(&self, index: u32) -> Range<usize> {
+        self.roots.get_range(index)
+    }
+
+    pub(super) fn compute_root(
         &mut self,
         context: &Context,
         kind: ItemKind,
         height: u64,
         outcomes: &[Outcome],
-    ) {
-        let range = self.blocks.last().map_or(0, |block| block.range.end)..outcomes.len() as u32;
-        let tree = build_tree(outcomes, &range);
-        let Some(root) = tree.root() else { return };
-        let signed = context.sign(OutcomeRoot {
+    ) -> OutcomeRoot {
+        OutcomeRoot {
             round: context.round,
             kind,
             height,
-            leaf_count: range.len() as u32,
-            root,
-        });
-        self.blocks.push(ExecutedBlock {
-            range,
-            root: signed.statement,
-            signature: signed.signature,
-        });
-        self.cache_tree(height, tree);
-        self.unsent.push((height, signed.signature));
-        self.add_signature(context, context.node, height, signed.signature);
+            leaf_count: outcomes.len() as u32,
+            root: get_tree_root(self.get_tree(height, outcomes)),
+        }
     }
 
-    fn cache_tree(&mut self, height: u64, tree: MerkleTree) {
-        self.trees.push_front((height, tree));
-        self.trees.truncate(CACHED_TREE_COUNT);
+    fn get_tree(&mut self, height: u64, outcomes: &[Outcome]) -> &MerkleTree {
+        let position = self.trees.iter().position(|(cached, _)| *cached == height);
+        if position.is_none() {
+            self.trees.push_front((height, build_tree(outcomes)));
+            self.trees.truncate(CACHED_TREE_COUNT);
+        }
+        &self.trees[position.unwrap_or(0)].1
+    }
+
+    /// Appends a block, and returns its index.
+    pub(super) fn add_block(&mut self, root: OutcomeRoot) -> u32 {
+        let index = self.block_count();
+        let is_certified = self.certificates.contains_key(&index);
+        let obsolete = self.roots.last_height() + 1..root.height + u64::from(is_certified);
+        self.signatures
+            .extract_if(obsolete, |_, _| true)
+            .for_each(drop);
+        if !is_certified {
+            self.uncertified.insert(index);
+        }
+        self.roots.push(root);
+        self.is_signable.push(false);
+        index
+    }
+
+    /// The caller has verified the block, and has made sure that it and its batches are synced.
+    pub(super) fn allow_signing(&mut self, context: &mut Context, index: u32) {
+        self.is_signable[index as usize] = true;
+        if self.uncertified.contains(&index) {
+            let signed = context.sign(self.roots.get(index).clone());
+            self.unsent
+                .push((signed.statement.height, signed.signature));
+            self.add_signature(
+                context,
+                context.node,
+                signed.statement.height,
+                signed.signature,
+            );
+        }
+    }
+
+    fn find_signature(&self, node: NodeId, height: u64) -> Option<Signature> {
+        let mut signatures = self.signatures.get(&height)?.iter();
+        signatures.find_map(|(signer, signature)| (*signer == node).then_some(*signature))
     }
 
     fn add_signature(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         node: NodeId,
         height: u64,
         signature: Signature,
     ) {
-        let entry = self
-            .signatures
-            .entry(height)
-            .or_insert(Signatures::Collecting(Vec::new()));
-        if let Signatures::Collecting(signatures) = entry
-            && signatures.iter().all(|(signer, _)| *signer != node)
+        let index = self
+            .roots
+            .find_height(height)
+            .filter(|index| self.uncertified.contains(index));
+        if index.is_none() && height <= self.roots.last_height()
+            || self.find_signature(node, height).is_some()
         {
-            signatures.push((node, signature));
-            self.has_progress |= signatures.len() >= context.committee().threshold();
+            return;
         }
+        let (committee, signatures) = (
+            context.committee(),
+            self.signatures.entry(height).or_default(),
+        );
+        signatures.push((node, signature));
+        let Some(index) = index.filter(|_| signatures.len() >= committee.threshold()) else {
+            return;
+        };
+        let root = self.roots.get(index);
+        if let Some(certificate) =
+            Certificate::assemble(committee, root.clone(), signatures.iter().copied())
+        {
+            self.signatures.remove(&height);
+            self.store_certificate(context, index, certificate);
+        } else {
+            let digest = root.get_digest(committee);
+            signatures
+                .retain(|(node, signature)| committee.verify(*node, &digest, signature).is_ok());
+        }
+    }
+
+    pub(super) fn store_certificate(
+        &mut self,
+        context: &mut Context,
+        index: u32,
+        certificate: Certificate<OutcomeRoot>,
+    ) {
+        let bytes = encode_versioned(&certificate).into();
+        context.push_action(Action::WriteCache(CacheWrite::Certificate(index, bytes)));
+        self.uncertified.remove(&index);
+        self.cache_certificate(index, certificate);
+    }
+
+    fn cache_certificate(&mut self, index: u32, certificate: Certificate<OutcomeRoot>) {
+        if self
+            .certificates
+            .insert(index, Arc::new(certificate))
+            .is_none()
+        {
+            self.certificate_order.push_back(index);
+        }
+        if self.certificates.len() > CACHED_CERTIFICATE_COUNT
+            && let Some(oldest) = self.certificate_order.pop_front()
+        {
+            self.certificates.remove(&oldest);
+        }
+        self.has_progress = true;
     }
 
     pub fn handle_signatures(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         peer: NodeId,
         signatures: &[(u64, Signature)],
         committed_height: u64,
@@ -128,18 +223,27 @@ impl Receipts {
         }
     }
 
-    pub fn send_signatures(&self, context: &mut Context, peer: NodeId, heights: &[u64]) {
-        let find = |height: &u64| {
+    pub fn send_signatures(&mut self, context: &mut Context, peer: NodeId, heights: &[u64]) {
+        let next_reply = self.next_replies.entry(peer).or_default();
+        if context.now.monotonic < *next_reply {
+            return;
+        }
+        *next_reply = context.now.monotonic + REQUEST_INTERVAL / 2;
+        let sign = |&height: &u64| {
             let index = self
-                .blocks
-                .binary_search_by_key(height, |block| block.root.height)
-                .ok()?;
-            Some((*height, self.blocks[index].signature))
+                .roots
+                .find_height(height)
+                .filter(|index| self.is_signable[*index as usize])?;
+            let signature = self.find_signature(context.node, height);
+            Some((
+                height,
+                signature.unwrap_or_else(|| context.sign(self.roots.get(index).clone()).signature),
+            ))
         };
         let signatures: Vec<_> = heights
             .iter()
             .take(MAX_HEIGHTS_PER_MESSAGE)
-            .filter_map(find)
+            .filter_map(sign)
             .collect();
         if !signatures.is_empty() {
             context.send(peer, Message::OutcomeSignatures(signatures));
@@ -150,97 +254,96 @@ impl Receipts {
         std::mem::take(&mut self.has_progress)
     }
 
-    /// Sends new signatures, and asks for those that clients have awaited for a whole interval.
+    /// Sends new signatures, and asks for those that have been missing for a whole interval.
     pub(super) fn advance(&mut self, context: &mut Context) {
         for signatures in std::mem::take(&mut self.unsent).chunks(MAX_HEIGHTS_PER_MESSAGE) {
             context.broadcast(Message::OutcomeSignatures(signatures.to_vec()));
         }
-        if self
-            .awaited_heights
+        if self.uncertified.is_empty() {
+            self.next_request = None;
+            return;
+        }
+        let next_request = (context.now.monotonic + REQUEST_INTERVAL, self.block_count());
+        let (deadline, end) = *self.next_request.get_or_insert(next_request);
+        if !context.poll_deadline(Timer::OutcomeSignatureRequest, deadline) {
+            return;
+        }
+        self.next_request = Some(next_request);
+        for peer in context.peers().iter() {
+            let heights = self
+                .uncertified
+                .range(..end)
+                .map(|index| self.roots.get(*index).height);
+            let missing = heights.filter(|height| self.find_signature(peer, *height).is_none());
+            let heights: Vec<_> = missing.take(MAX_HEIGHTS_PER_MESSAGE).collect();
+            if !heights.is_empty() {
+                context.send(peer, Message::GetOutcomeSignatures(heights));
+            }
+        }
+    }
+
+    /// Reads the stored certificates that clients wait for.
+    pub fn start_read(&mut self, context: &mut Context) {
+        if self.unread.is_empty() || std::mem::replace(&mut self.is_reading, true) {
+            return;
+        }
+        let roots: Vec<_> = self
+            .unread
             .iter()
-            .any(|heights| !heights.is_empty())
-            && context.poll_deadline(Timer::OutcomeSignatureRequest, self.next_request)
-        {
-            self.next_request = context.schedule(Timer::OutcomeSignatureRequest, REQUEST_INTERVAL);
-            let [recent, earlier] = std::mem::take(&mut self.awaited_heights);
-            let is_missing = |height: &u64| {
-                !matches!(self.signatures.get(height), Some(Signatures::Certified(_)))
-            };
-            let heights: Vec<_> = earlier.into_iter().filter(is_missing).collect();
-            for heights in heights.chunks(MAX_HEIGHTS_PER_MESSAGE) {
-                context.broadcast(Message::GetOutcomeSignatures(heights.to_vec()));
-            }
-            self.awaited_heights[1] = recent;
-            // Waiting clients look again, and so renew their heights.
-            self.has_progress = true;
-        }
+            .map(|&index| (index, self.roots.get(index).clone()))
+            .collect();
+        context.run_job("read_certificates", move |source, _| {
+            let read = |(index, root)| (index, read_certificate(source, index, &root));
+            Output::Execution(ExecutionOutput::Certificates(
+                roots.into_iter().map(read).collect(),
+            ))
+        });
     }
 
-    fn find_block(&self, index: u32) -> usize {
-        self.blocks
-            .partition_point(|block| block.range.end <= index)
-    }
-
-    /// Returns the certificate that covers the outcome at `index`, or starts to ask for it.
-    pub fn get_certificate(
+    /// A certificate that the disk has lost is collected again.
+    pub(super) fn handle_stored(
         &mut self,
-        context: &Context,
-        index: u32,
-    ) -> Option<Arc<Certificate<OutcomeRoot>>> {
-        let root = &self.blocks[self.find_block(index)].root;
-        let entry = self.signatures.get_mut(&root.height)?;
-        let committee = context.committee();
-        if let Signatures::Collecting(signatures) = entry
-            && signatures.len() >= committee.threshold()
-        {
-            if let Some(certificate) =
-                Certificate::assemble(committee, root.clone(), signatures.iter().copied())
-            {
-                *entry = Signatures::Certified(Arc::new(certificate));
-            } else {
-                let digest = root.get_digest(committee);
-                signatures.retain(|(node, signature)| {
-                    committee.verify(*node, &digest, signature).is_ok()
-                });
-            }
-        }
-        match entry {
-            Signatures::Certified(certificate) => Some(certificate.clone()),
-            Signatures::Collecting(_) => {
-                self.awaited_heights[0].insert(root.height);
-                None
+        context: &mut Context,
+        certificates: Vec<(u32, Option<Certificate<OutcomeRoot>>)>,
+    ) {
+        self.is_reading = false;
+        for (index, certificate) in certificates {
+            self.unread.remove(&index);
+            if let Some(certificate) = certificate {
+                self.cache_certificate(index, certificate);
+            } else if self.uncertified.insert(index) && self.is_signable[index as usize] {
+                self.allow_signing(context, index);
             }
         }
     }
 
-    /// Returns the receipt for the outcome at `index` of `outcomes`.
+    /// Returns the certificate that covers the outcome at `outcome_index`, or starts to get it.
+    pub fn get_certificate(&mut self, outcome_index: u32) -> Option<Arc<Certificate<OutcomeRoot>>> {
+        let index = self.roots.find_outcome(outcome_index)?;
+        let certificate = self.certificates.get(&index).cloned();
+        if certificate.is_none() && !self.uncertified.contains(&index) {
+            self.unread.insert(index);
+        }
+        certificate
+    }
+
+    /// Returns the receipt for the outcome at `outcome_index` of `outcomes`.
     pub(super) fn get_receipt(
         &mut self,
-        context: &Context,
         outcomes: &[Outcome],
-        index: u32,
+        outcome_index: u32,
     ) -> Option<Receipt> {
-        let certificate = self.get_certificate(context, index)?;
-        let (height, range) = (
-            certificate.statement.height,
-            self.blocks[self.find_block(index)].range.clone(),
-        );
-        if self
-            .trees
-            .iter()
-            .all(|(cached_height, _)| *cached_height != height)
-        {
-            self.cache_tree(height, build_tree(outcomes, &range));
-        }
-        let (_, tree) = self
-            .trees
-            .iter()
-            .find(|(cached_height, _)| *cached_height == height)?;
-        let leaf_index = index - range.start;
+        let certificate = self.get_certificate(outcome_index)?;
+        let range = self
+            .roots
+            .get_range(self.roots.find_outcome(outcome_index)?);
+        let leaf_index = outcome_index - range.start as u32;
         Some(Receipt {
-            outcome: outcomes[index as usize],
+            outcome: outcomes[outcome_index as usize],
             index: leaf_index,
-            path: tree.get_path(leaf_index),
+            path: self
+                .get_tree(certificate.statement.height, &outcomes[range])
+                .get_path(leaf_index),
             certificate,
         })
     }

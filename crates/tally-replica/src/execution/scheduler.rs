@@ -16,7 +16,7 @@ use crate::timer::Timer;
 use crate::{Batch, BatchId, Message};
 
 /// A job takes no further batch once it has this many items.
-const JOB_SIZE: usize = 256;
+pub(super) const JOB_SIZE: usize = 256;
 /// Claims are verified one by one, so a large job gains nothing.
 const CLAIM_JOB_SIZE: usize = 32;
 /// How long a batch waits for a full job.
@@ -46,7 +46,6 @@ enum State {
     Queued(Queued),
     Running { is_own: bool },
     Verified(VerifiedBatch),
-    Executed,
 }
 
 struct Entry {
@@ -162,6 +161,16 @@ impl Scheduler {
             .retain(|id, entry| !is_void(id, entry.queue_key.0));
     }
 
+    pub fn running_job_count(&self) -> usize {
+        self.running_job_count
+    }
+
+    /// Forgets `id`, and any verdicts on it.
+    pub fn remove(&mut self, id: &BatchId) {
+        self.dequeue(id);
+        self.entries.remove(id);
+    }
+
     fn dequeue(&mut self, id: &BatchId) -> Option<Input> {
         let entry = self.entries.get_mut(id)?;
         self.queue.remove(&entry.queue_key);
@@ -203,7 +212,7 @@ impl Scheduler {
             } else {
                 COALESCING_DELAY
             };
-            if kind == Some(ItemKind::Claim) && verifier.result.is_none()
+            if !verifier.can_verify(&first.input.id)
                 || first_priority == Priority::Unordered
                     && !context.poll_deadline(Timer::Verification, first.arrival + delay)
             {
@@ -277,11 +286,10 @@ impl Scheduler {
         if !ids.iter().all(is_verified) {
             return None;
         }
-        let take =
-            |id| match std::mem::replace(&mut self.entries.get_mut(id)?.state, State::Executed) {
-                State::Verified(verified) => Some(verified),
-                _ => None,
-            };
+        let take = |id| match self.entries.remove(id)?.state {
+            State::Verified(verified) => Some(verified),
+            _ => None,
+        };
         ids.iter().map(take).collect()
     }
 }

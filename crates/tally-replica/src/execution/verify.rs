@@ -33,6 +33,16 @@ pub(super) struct Input {
     pub suspects: Vec<u32>,
 }
 
+impl Input {
+    pub fn from_disk(id: BatchId) -> Self {
+        Self {
+            id,
+            batch: None,
+            suspects: Vec::new(),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Verifier {
     pub round: Arc<VerifiedRound>,
@@ -42,6 +52,11 @@ pub(super) struct Verifier {
 }
 
 impl Verifier {
+    /// Claims can be verified only once the result is known.
+    pub fn can_verify(&self, id: &BatchId) -> bool {
+        id.kind == Some(ItemKind::Bid) || self.result.is_some()
+    }
+
     /// Verifies all bids of `inputs` together, and adds the valid ones to the totals.
     pub fn verify(
         &self,

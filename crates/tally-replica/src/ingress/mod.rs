@@ -323,12 +323,12 @@ impl Ingress {
                     .is_complete(waiter.kind)
                     .then_some(Answer::Refused(reason));
             };
-            let receipt = execution.get_receipt(context, index)?;
+            let receipt = execution.get_receipt(index)?;
             let first = match execution
                 .outcomes
                 .find_first(index, receipt.certificate.statement.kind)
             {
-                Some(first_index) => Some(execution.get_receipt(context, first_index)?),
+                Some(first_index) => Some(execution.get_receipt(first_index)?),
                 None => None,
             };
             Some(Answer::Decided { receipt, first })
@@ -346,10 +346,7 @@ impl Waiter {
     /// Returns whether every item has a final answer.
     fn resolve(&mut self, environment: &mut Environment) -> bool {
         let Environment {
-            context,
-            ledger,
-            execution,
-            ..
+            ledger, execution, ..
         } = environment;
         let mut is_resolved = |id: &ItemId| {
             let Some(index) = execution.outcomes.find(id) else {
@@ -357,7 +354,7 @@ impl Waiter {
             };
             let mut indices =
                 std::iter::once(index).chain(execution.outcomes.find_first(index, self.kind));
-            indices.all(|index| execution.receipts.get_certificate(context, index).is_some())
+            indices.all(|index| execution.receipts.get_certificate(index).is_some())
         };
         self.resolved_count += self.ids[self.resolved_count..]
             .iter()

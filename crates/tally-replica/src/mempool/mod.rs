@@ -334,6 +334,11 @@ impl Mempool {
         self.availability.mark_ordered(id)
     }
 
+    /// Returns whether batch `id` is durable on this node.
+    pub fn is_synced(&self, context: &Context, id: &BatchId) -> bool {
+        self.store.is_synced(context, id)
+    }
+
     /// Fetches `id` from any peer unless it is stored.
     pub fn require(&mut self, context: &Context, id: BatchId) {
         if !self.store.contains(&id) {

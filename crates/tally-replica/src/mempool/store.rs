@@ -41,6 +41,12 @@ impl Store {
         self.batches.contains_key(id)
     }
 
+    pub fn is_synced(&self, context: &Context, id: &BatchId) -> bool {
+        self.batches
+            .get(id)
+            .is_some_and(|stored| context.is_synced(stored.ticket))
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }
@@ -70,8 +76,7 @@ impl Store {
 
     /// Forgets batch `id` if its write was synced, and returns whether it was.
     pub fn remove_synced(&mut self, context: &Context, id: &BatchId) -> bool {
-        let is_synced = |stored: &Stored| context.is_synced(stored.ticket);
-        self.batches.get(id).is_some_and(is_synced) && self.batches.remove(id).is_some()
+        self.is_synced(context, id) && self.batches.remove(id).is_some()
     }
 
     /// Sends batch `id` to the nodes in `to`, and returns whether this node has it.

@@ -337,6 +337,14 @@ impl Checker<'_> {
             "round {round} has two checkpoints"
         );
         if !host.is_malicious {
+            let has_halted = status
+                .delay_reason
+                .is_some_and(|reason| reason.contains("halted"));
+            require!(
+                Promise::Agreement,
+                !has_halted,
+                "node {node} has recorded outcomes that differ from its verdicts"
+            );
             for accused in status.faulty_nodes {
                 require!(
                     Promise::P5,

@@ -14,6 +14,7 @@ mod equivocating_origin;
 mod equivocating_voter;
 mod false_complaint;
 mod false_endorsement;
+mod false_outcomes;
 mod false_refusal;
 mod false_search_results;
 mod forged_round_keys;
@@ -124,6 +125,8 @@ define_behaviours! {
     delayed_close::DelayedClose,
     /// Endorses an invented result, forges receipts' signatures, and lies to recovering nodes.
     false_endorsement::FalseEndorsement,
+    /// Lies about the outcomes that a peer imports.
+    false_outcomes::FalseOutcomes,
     /// Sends randomly changed, signed copies of its messages, and replays old ones.
     mutated_messages::MutatedMessages,
     /// Never seals, and announces batches in time that it sends slowly after the close.

@@ -168,13 +168,13 @@ fn limit_on_waiting_requests_makes_no_bid_late() {
     scenario.delay_ms = 30..=30;
     scenario.has_tight_limits = true;
     scenario.rounds[0].carrier_count = 40;
-    let expected_count = run_to_result(&scenario).counted_bid_count;
+    // Without a burst, the tight byte quota is never reached at the close.
+    scenario.rounds[0].burst_period_ms = 6_000;
     let report = run_to_result(&scenario.with_fault(
         Milestone::Open.offset_by(200),
         FaultEnd::At(Milestone::Close.offset_by(20_000)),
         Fault::JobBacklog(select_nodes(1..=4)),
     ));
-    assert!(expected_count > 16);
-    // The tight byte quota can cost either run a bid at the close, so the counts need not be equal.
-    assert!(report.counted_bid_count >= expected_count);
+    assert!(report.timely_bid_count > 16);
+    assert_eq!(report.counted_bid_count, report.timely_bid_count);
 }

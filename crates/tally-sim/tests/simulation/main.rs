@@ -9,6 +9,7 @@ mod malicious;
 mod overload;
 mod quorum;
 mod regressions;
+mod restarts;
 mod rounds;
 mod seeds;
 

@@ -1,0 +1,237 @@
+//! Takes snapshots of the totals, and restores execution from them and from the stored outcomes.
+//!
+//! Both are caches. Each names the block that it follows, and is dropped unless the log has that
+//! block. Whatever is dropped or missing is verified again.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{ClosedSetBuilder, Digest, ItemKind, VerifiedRound};
+
+use super::ExecutionOutput;
+use super::outcomes::{Outcomes, add_accepted_bids};
+use super::receipts::Receipts;
+use super::stored::{OutcomeRecord, Roots, index_records, read_certificate, read_records};
+use super::totals::{Inclusion, Location, Totals, TotalsSnapshot};
+use super::verify::Verifier;
+use crate::context::Context;
+use crate::job::Output;
+use crate::timer::Timer;
+use crate::{Action, BatchSource, CacheKey, CacheWrite};
+
+/// A little above the usual number of bids of a carrier. With room for that many, the list of
+/// outcomes is not copied during the closing burst.
+const EXPECTED_OUTCOMES_PER_CARRIER: usize = 32;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Snapshot {
+    /// The number of blocks with outcomes, and the id of the last one.
+    block_count: u32,
+    last_block_id: Option<Digest>,
+    /// The number of leading blocks whose certificates were written before this.
+    certified_count: u32,
+    totals: TotalsSnapshot,
+}
+
+#[derive(Default)]
+pub(super) struct Snapshotter {
+    /// The bids that were verified since the last snapshot began.
+    pub new_bid_count: usize,
+    pub last_block_id: Option<Digest>,
+    next_start: Duration,
+}
+
+impl Snapshotter {
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        totals: &Arc<Totals>,
+        receipts: &Receipts,
+        outcome_count: usize,
+    ) {
+        if self.new_bid_count < context.limits().snapshot_bid_count.max(1)
+            || !context.poll_deadline(Timer::Snapshot, self.next_start)
+        {
+            return;
+        }
+        (self.new_bid_count, self.next_start) = (0, Duration::MAX);
+        let (totals, last_block_id) = (totals.clone(), self.last_block_id);
+        let (block_count, certified_count) = (receipts.block_count(), receipts.certified_count());
+        context.run_job("snapshot_totals", move |_, _| {
+            let encode = |totals| {
+                encode_versioned(&Snapshot {
+                    block_count,
+                    last_block_id,
+                    certified_count,
+                    totals,
+                })
+                .into()
+            };
+            Output::Execution(ExecutionOutput::Snapshot(
+                totals.take_snapshot(outcome_count).map(encode),
+            ))
+        });
+    }
+
+    pub fn handle_output(&mut self, context: &mut Context, bytes: Option<Bytes>) {
+        // The jitter keeps a quorum from taking its snapshots at the same time.
+        let interval_ms = context.limits().snapshot_interval_ms;
+        let delay_ms = interval_ms - context.rng.next_u64() % (interval_ms / 2 + 1);
+        self.next_start = context.now.monotonic + Duration::from_millis(delay_ms);
+        if let Some(bytes) = bytes {
+            context.push_action(Action::WriteCache(CacheWrite::Snapshot(bytes)));
+        }
+    }
+}
+
+pub(super) struct RestoredBlock {
+    pub index: u32,
+    /// Whether an earlier run verified it.
+    pub is_verified: bool,
+    /// Whether it is verified, and the totals account for all of its accepted bids.
+    pub is_summed: bool,
+}
+
+pub(crate) struct Restored {
+    pub(super) verifier: Verifier,
+    pub(super) closed_set: ClosedSetBuilder,
+    pub(super) outcomes: Outcomes,
+    pub(super) roots: Roots,
+    pub(super) blocks: VecDeque<RestoredBlock>,
+    pub(super) uncertified: BTreeSet<u32>,
+    pub(super) last_block_id: Option<Digest>,
+}
+
+/// `block_ids` are the ids of the committed blocks, from height 1.
+pub(super) fn start_job(context: &mut Context, round: Arc<VerifiedRound>, block_ids: Vec<Digest>) {
+    context.run_job("restore_execution", move |source, _| {
+        Output::Execution(ExecutionOutput::Restored(Box::new(restore_execution(
+            round, &block_ids, source,
+        ))))
+    });
+}
+
+fn restore_execution(
+    round: Arc<VerifiedRound>,
+    block_ids: &[Digest],
+    source: &dyn BatchSource,
+) -> Restored {
+    let mut records = read_records(source);
+    let is_in_log = |record: &&OutcomeRecord| {
+        block_ids.get((record.root.height as usize).wrapping_sub(1)) == Some(&record.block)
+    };
+    records.truncate(records.iter().take_while(is_in_log).count());
+    let (lane_count, carrier_count) = (
+        round.manifest().lanes.len(),
+        round.manifest().carriers.len(),
+    );
+    let (roots, mut outcomes) =
+        index_records(&records, carrier_count * EXPECTED_OUTCOMES_PER_CARRIER);
+
+    let create_totals = || Totals::new(round.encryption_key(), lane_count);
+    let snapshot = source.read_cache(CacheKey::Snapshot).pop();
+    let restored_totals = snapshot.and_then(|bytes| {
+        let restored = restore_totals(create_totals(), &bytes, &records);
+        if restored.is_none() {
+            tracing::warn!(
+                "discarded a snapshot of the totals that does not match the stored outcomes"
+            );
+        }
+        restored
+    });
+    let (totals, summed_flags, certified_count) =
+        restored_totals.unwrap_or_else(|| (create_totals(), vec![false; records.len()], 0));
+
+    let last_block_id = records.last().map(|record| record.block);
+    let (mut closed_set, mut blocks) = (ClosedSetBuilder::new(lane_count), VecDeque::new());
+    let mut unsummed_count = 0;
+    for (record, is_summed) in records.into_iter().zip(summed_flags) {
+        let (index, kind, is_verified) =
+            (record.index, record.root.kind, record.accepted.is_some());
+        if kind == ItemKind::Bid {
+            add_accepted_bids(&mut closed_set, &record.outcomes);
+        }
+        let is_summed = is_verified && (is_summed || kind != ItemKind::Bid);
+        unsummed_count += if is_summed { 0 } else { record.outcomes.len() };
+        blocks.push_back(RestoredBlock {
+            index,
+            is_verified,
+            is_summed,
+        });
+        outcomes.index_batches(
+            kind,
+            roots.get_range(index).start,
+            record.accepted.into_iter().flatten(),
+        );
+    }
+    let is_uncertified =
+        |index: &u32| read_certificate(source, *index, roots.get(*index)).is_none();
+    let uncertified = (certified_count..roots.count())
+        .filter(is_uncertified)
+        .collect();
+    if !blocks.is_empty() {
+        tracing::info!(
+            outcome_count = outcomes.list.len(),
+            unsummed_count,
+            "restored the stored outcomes"
+        );
+    }
+    let verifier = Verifier {
+        round,
+        totals: Arc::new(totals),
+        result: None,
+    };
+    Restored {
+        verifier,
+        closed_set,
+        outcomes,
+        roots,
+        blocks,
+        uncertified,
+        last_block_id,
+    }
+}
+
+/// Loads a snapshot into the empty `totals`. It also returns whether they account for the accepted
+/// bids of each record, and the snapshot's `certified_count`.
+fn restore_totals(
+    totals: Totals,
+    bytes: &[u8],
+    records: &[OutcomeRecord],
+) -> Option<(Totals, Vec<bool>, u32)> {
+    let snapshot: Snapshot = decode_versioned(bytes).ok()?;
+    let last_record = records.get((snapshot.block_count as usize).checked_sub(1)?)?;
+    if Some(last_record.block) != snapshot.last_block_id {
+        return None;
+    }
+    let mut inclusions = totals.load_snapshot(snapshot.totals)?.into_iter();
+    let mut indices = 0..;
+    let mut summed_flags = vec![true; records.len()];
+    for (record, is_summed) in records.iter().zip(&mut summed_flags) {
+        if record.root.kind != ItemKind::Bid {
+            break;
+        }
+        let mut locations = record.accepted.iter().flatten().flat_map(|(id, flags)| {
+            let batch = Arc::new(*id);
+            let positions = flags.iter().zip(0..).filter(|(flag, _)| **flag);
+            positions.map(move |(_, position)| Location {
+                batch: batch.clone(),
+                position,
+            })
+        });
+        for (bid, index) in record.outcomes.iter().zip(&mut indices) {
+            let inclusion = inclusions.next().unwrap_or(Inclusion::Absent);
+            match bid.refusal.is_none().then(|| locations.next()).flatten() {
+                Some(location) => *is_summed &= totals.restore_bid(bid, index, location, inclusion),
+                // The record of the block's verification is lost, so the bid would be added again.
+                None if inclusion != Inclusion::Absent => return None,
+                None => {}
+            }
+        }
+    }
+    Some((totals, summed_flags, snapshot.certified_count))
+}

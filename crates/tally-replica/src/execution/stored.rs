@@ -1,0 +1,255 @@
+//! Outcomes as they are stored and passed between nodes (`docs/spec/storage.md`, "Caches").
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::merkle::MerkleTree;
+use tally_protocol::{
+    Answer, CarrierIndex, Certificate, Committee, Digest, ItemId, ItemKind, Outcome, OutcomeRoot,
+    Receipt, RoundId,
+};
+
+use super::outcomes::Outcomes;
+use crate::{AcceptedItems, ArchivePlan, BatchSource, CacheKey, CacheWrite};
+
+/// A reply takes no further block once it has this many outcomes.
+const MAX_EXPORTED_OUTCOMES: u32 = 32_768;
+
+/// Every outcome of one block, and the quorum's signatures on them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertifiedOutcomes {
+    /// The certified root.
+    pub certificate: Certificate<OutcomeRoot>,
+    /// Its leaves.
+    pub outcomes: Vec<Outcome>,
+}
+
+impl CertifiedOutcomes {
+    /// The largest number of blocks in one message.
+    pub const MAX_BLOCKS: usize = 256;
+
+    /// Returns whether `committee` certified exactly these outcomes for a block of `round`.
+    pub fn is_valid(&self, committee: &Committee, round: RoundId) -> bool {
+        let statement = &self.certificate.statement;
+        statement.round == round
+            && statement.leaf_count as usize == self.outcomes.len()
+            && self.certificate.verify(committee).is_ok()
+            && statement.root == get_tree_root(&build_tree(&self.outcomes))
+    }
+
+    /// Returns the writes that store this as the block at `index` of a round that has ended.
+    pub fn into_writes(self, index: u32) -> [CacheWrite; 2] {
+        let certificate = encode_versioned(&self.certificate).into();
+        let record = OutcomeRecord {
+            index,
+            block: Digest([0; 32]),
+            root: self.certificate.statement,
+            outcomes: self.outcomes,
+            accepted: None,
+        };
+        [
+            CacheWrite::Certificate(index, certificate),
+            CacheWrite::Outcomes(encode_versioned(&record).into()),
+        ]
+    }
+}
+
+/// One record of the outcome log. It replaces an earlier one with the same `index`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct OutcomeRecord {
+    /// The block's index among the blocks whose items count.
+    pub index: u32,
+    /// The block's id, which commits to the whole log up to it.
+    pub block: Digest,
+    pub root: OutcomeRoot,
+    pub outcomes: Vec<Outcome>,
+    /// The batches with an accepted item, if this node has verified the block.
+    pub accepted: Option<Vec<AcceptedItems>>,
+}
+
+/// Returns the latest record of each block, up to the first block without one.
+pub(super) fn read_records(source: &dyn BatchSource) -> Vec<OutcomeRecord> {
+    let encodings = source.read_cache(CacheKey::Outcomes).into_iter().rev();
+    let mut records: Vec<OutcomeRecord> = encodings
+        .filter_map(|bytes| decode_versioned(&bytes).ok())
+        .collect();
+    records.sort_by_key(|record| record.index);
+    records.dedup_by_key(|record| record.index);
+    let count = records
+        .iter()
+        .zip(0..)
+        .take_while(|(record, index)| record.index == *index)
+        .count();
+    records.truncate(count);
+    records
+}
+
+pub(super) fn read_certificate(
+    source: &dyn BatchSource,
+    index: u32,
+    root: &OutcomeRoot,
+) -> Option<Certificate<OutcomeRoot>> {
+    let bytes = source.read_cache(CacheKey::Certificate(index)).pop()?;
+    let certificate: Certificate<OutcomeRoot> = decode_versioned(&bytes).ok()?;
+    (certificate.statement == *root).then_some(certificate)
+}
+
+pub(super) fn build_tree(outcomes: &[Outcome]) -> MerkleTree {
+    MerkleTree::new(outcomes.iter().map(Outcome::get_leaf).collect())
+}
+
+/// A block of repeated items has no outcome. Its root is zero, and is certified like any other, so
+/// that an importer can tell it from a gap.
+pub(super) fn get_tree_root(tree: &MerkleTree) -> Digest {
+    tree.root().unwrap_or(Digest([0; 32]))
+}
+
+/// Returns how many of the blocks with `roots` go into one message.
+pub(super) fn count_exported_blocks<'a>(roots: impl Iterator<Item = &'a OutcomeRoot>) -> usize {
+    let mut outcome_count = 0;
+    let has_capacity = |root: &&OutcomeRoot| {
+        let has_capacity = outcome_count < MAX_EXPORTED_OUTCOMES;
+        outcome_count += root.leaf_count;
+        has_capacity
+    };
+    roots
+        .take(CertifiedOutcomes::MAX_BLOCKS)
+        .take_while(has_capacity)
+        .count()
+}
+
+/// The root of each block whose items count, with the number of outcomes up to its end.
+#[derive(Default)]
+pub(super) struct Roots(Vec<(OutcomeRoot, u32)>);
+
+impl Roots {
+    pub fn push(&mut self, root: OutcomeRoot) {
+        let end = self.0.last().map_or(0, |(_, end)| *end) + root.leaf_count;
+        self.0.push((root, end));
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.len() as u32
+    }
+
+    pub fn last_height(&self) -> u64 {
+        self.0.last().map_or(0, |(root, _)| root.height)
+    }
+
+    pub fn get(&self, index: u32) -> &OutcomeRoot {
+        &self.0[index as usize].0
+    }
+
+    /// Returns the indices of the outcomes of the block at `index`.
+    pub fn get_range(&self, index: u32) -> Range<usize> {
+        let (root, end) = &self.0[index as usize];
+        (end - root.leaf_count) as usize..*end as usize
+    }
+
+    /// Returns the index of the block with the outcome at `outcome_index`.
+    pub fn find_outcome(&self, outcome_index: u32) -> Option<u32> {
+        let index = self.0.partition_point(|(_, end)| *end <= outcome_index) as u32;
+        (index < self.count()).then_some(index)
+    }
+
+    pub fn find_height(&self, height: u64) -> Option<u32> {
+        let index = self
+            .0
+            .binary_search_by_key(&height, |(root, _)| root.height);
+        index.ok().map(|index| index as u32)
+    }
+}
+
+/// Indexes the outcomes of `records`, in a list with room for `capacity` of them.
+pub(super) fn index_records(records: &[OutcomeRecord], capacity: usize) -> (Roots, Outcomes) {
+    let (mut roots, mut list, mut bid_count) = (Roots::default(), Vec::with_capacity(capacity), 0);
+    for record in records {
+        roots.push(record.root.clone());
+        list.extend_from_slice(&record.outcomes);
+        if record.root.kind == ItemKind::Bid {
+            bid_count = list.len();
+        }
+    }
+    (roots, Outcomes::from_list(list, bid_count))
+}
+
+/// The outcomes of a round that has ended with a result.
+pub struct StoredOutcomes {
+    roots: Roots,
+    outcomes: Outcomes,
+}
+
+impl StoredOutcomes {
+    /// Reads the outcomes of the round whose final plan is `plan`. Returns `None` if the round has no
+    /// result, or if the outcome of an accepted item is missing.
+    pub fn load(source: &dyn BatchSource, plan: &ArchivePlan) -> Option<Self> {
+        plan.result.as_ref()?;
+        let (roots, mut outcomes) = index_records(&read_records(source), 0);
+        let start = outcomes.index_batches(ItemKind::Bid, 0, plan.bids.iter().cloned())?;
+        outcomes.index_batches(ItemKind::Claim, start, plan.claim_batches.iter().cloned())?;
+        Some(Self { roots, outcomes })
+    }
+
+    /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
+    /// [`Answer::Unknown`] if `source` lacks the certificate.
+    pub fn get_answers(&self, source: &dyn BatchSource, ids: &[ItemId]) -> Vec<Option<Answer>> {
+        let mut blocks = std::collections::BTreeMap::new();
+        let mut get_receipt = |outcome_index: u32| {
+            let index = self.roots.find_outcome(outcome_index)?;
+            let range = self.roots.get_range(index);
+            let leaf_index = outcome_index - range.start as u32;
+            let load_block = || {
+                let certificate = read_certificate(source, index, self.roots.get(index))?;
+                Some((
+                    Arc::new(certificate),
+                    build_tree(&self.outcomes.list[range]),
+                ))
+            };
+            let (certificate, tree) = blocks.entry(index).or_insert_with(load_block).as_ref()?;
+            Some(Receipt {
+                outcome: self.outcomes.list[outcome_index as usize],
+                index: leaf_index,
+                path: tree.get_path(leaf_index),
+                certificate: certificate.clone(),
+            })
+        };
+        let mut get_decided = |index: u32| {
+            let receipt = get_receipt(index)?;
+            let first = match self
+                .outcomes
+                .find_first(index, receipt.certificate.statement.kind)
+            {
+                Some(first_index) => Some(get_receipt(first_index)?),
+                None => None,
+            };
+            Some(Answer::Decided { receipt, first })
+        };
+        ids.iter()
+            .map(|id| Some(get_decided(self.outcomes.find(id)?).unwrap_or(Answer::Unknown)))
+            .collect()
+    }
+
+    /// Returns the batches with an accepted bid or claim of `carrier`, in log order.
+    pub fn list_batches(&self, carrier: CarrierIndex) -> Vec<AcceptedItems> {
+        let Outcomes { bids, claims, .. } = &self.outcomes;
+        bids.list_batches(carrier)
+            .chain(claims.list_batches(carrier))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns one message's worth of blocks from index `start` on, up to the first missing certificate.
+    pub fn export_blocks(&self, source: &dyn BatchSource, start: u32) -> Vec<CertifiedOutcomes> {
+        let indices = start..self.roots.count();
+        let count = count_exported_blocks(indices.clone().map(|index| self.roots.get(index)));
+        let read_block = |index| {
+            Some(CertifiedOutcomes {
+                certificate: read_certificate(source, index, self.roots.get(index))?,
+                outcomes: self.outcomes.list[self.roots.get_range(index)].to_vec(),
+            })
+        };
+        indices.take(count).map_while(read_block).collect()
+    }
+}

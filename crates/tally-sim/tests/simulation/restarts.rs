@@ -1,0 +1,58 @@
+//! Stored outcomes, snapshots and imports. Every crash can also damage the caches.
+
+use tally_protocol::NodeId;
+use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Milestone, Scenario, select_nodes};
+
+use crate::{end_at, run_to_result};
+
+fn create_busy_round(seed: u64, node_count: u8, threshold: u8) -> Scenario {
+    let mut scenario = Scenario::new(seed, node_count, threshold);
+    scenario.rounds[0].carrier_count = 24;
+    scenario.rounds[0].bidding_period_ms = 14_000;
+    scenario.rounds[0].burst_period_ms = 8_000;
+    scenario
+}
+
+#[test]
+fn repeated_restarts_with_damaged_caches_give_the_right_totals() {
+    for seed in 0..16 {
+        let mut scenario = create_busy_round(seed, 4, 3);
+        let starts =
+            [-7_000, -5_000, -3_000].map(|offset_ms| Milestone::Close.offset_by(offset_ms));
+        for start in starts.into_iter().chain([Milestone::Seal.offset_by(0)]) {
+            let crash = Fault::crash(scenario.nodes());
+            scenario = scenario.with_fault(start, FaultEnd::After(100), crash);
+        }
+        let report = run_to_result(&scenario);
+        assert!(report.job_counts["snapshot_totals"] > 0);
+        assert!(report.accused_nodes.is_empty());
+    }
+}
+
+#[test]
+fn node_that_imports_from_lying_peers_is_needed_for_the_result() {
+    for seed in 0..8 {
+        let (start, handover) = (
+            Milestone::Open.offset_by(500),
+            Milestone::Close.offset_by(-2_000),
+        );
+        let mut scenario = create_busy_round(seed, 7, 5)
+            .with_outage(start, [(select_nodes([7]), handover)])
+            .with_fault(
+                handover,
+                FaultEnd::After(2_000),
+                Fault::BulkPartition(select_nodes([7])),
+            )
+            .with_fault(
+                handover,
+                end_at(Milestone::Result),
+                Fault::crash(select_nodes([5, 6])),
+            );
+        scenario.malicious = [1, 2]
+            .map(|node| (NodeId(node), MaliciousBehaviour::FalseOutcomes))
+            .into();
+        let report = run_to_result(&scenario);
+        assert!(report.malicious_action_count > 0);
+        assert!(report.job_counts["verify_backlog"] > 0);
+    }
+}
