@@ -143,10 +143,15 @@ class Void:
 
 
 @dataclass(frozen=True)
+class Release:
+    close_time: U64
+
+
+@dataclass(frozen=True)
 class Proposal:
     DOMAIN: ClassVar[str] = "tally v1 proposal"
     round: U64
-    motion: Open | Extend | Cancel | Void
+    motion: Open | Extend | Cancel | Void | Release
 
 
 # Round keys (protocol.md 7)
@@ -349,6 +354,18 @@ class Decrypted:
     pass
 
 
+@dataclass(frozen=True)
+class DatedSeal:
+    kind: ItemKind
+    deadline: U64
+    time: U64
+
+
+@dataclass(frozen=True)
+class Hold:
+    close_time: U64
+
+
 RecordBody = (
     TransportKey
     | Propose
@@ -367,6 +384,8 @@ RecordBody = (
     | RestartKeyGeneration
     | NoKeyShare
     | Decrypted
+    | DatedSeal
+    | Hold
 )
 
 

@@ -26,9 +26,11 @@ from tally_verifier.messages import (
     Cancel,
     Complaint,
     Confirm,
+    DatedSeal,
     Dealing,
     Decline,
     Extend,
+    Hold,
     ItemKind,
     NoKeyShare,
     Open,
@@ -97,12 +99,12 @@ def change_manifest(sample):
 
 @expect_failure("2.4", "Seal record of node 4.*signature")
 def change_record_signer(sample):
-    set_fields(sample.find_record(Seal, 3), signer=4)
+    set_fields(sample.find_record(DatedSeal, 3), signer=4)
 
 
 @expect_failure("2.4", "node 0 is not in the committee")
 def set_unknown_record_signer(sample):
-    set_fields(sample.find_record(Seal, 3), signer=0)
+    set_fields(sample.find_record(DatedSeal, 3), signer=0)
 
 
 @expect_failure("2.4", "round is 8")
@@ -115,7 +117,7 @@ def add_record_of_another_round(sample):
 
 @expect_failure("3.1", "Seal record of node 1.*twice")
 def repeat_record(sample):
-    sample.archive.setup.append(sample.find_record(Seal, 1))
+    sample.archive.setup.append(sample.find_record(DatedSeal, 1))
 
 
 @expect_failure("3.1", "Decline record of node 4")
@@ -125,7 +127,7 @@ def add_decline(sample):
 
 @expect_failure("3.1", "seals claims")
 def add_claim_seal(sample):
-    sample.archive.setup.append(sign_record(4, Seal(ItemKind.CLAIM, 1)))
+    sample.archive.setup.append(sign_record(4, DatedSeal(ItemKind.CLAIM, 1, 1)))
 
 
 @expect_failure("3.2", "signature of the exchange")
@@ -155,7 +157,26 @@ def approve_unknown_proposal(sample):
 
 @expect_failure("3.8", "only nodes .1, 3. sealed")
 def remove_seal(sample):
-    sample.archive.setup.remove(sample.find_record(Seal, 2))
+    sample.archive.setup.remove(sample.find_record(DatedSeal, 2))
+
+
+@expect_failure("3.8", "only nodes .1, 3. sealed")
+def date_seal_before_close(sample):
+    deadline = sample.find_record(DatedSeal, 2).statement.body.deadline
+    sample.archive.setup.remove(sample.find_record(DatedSeal, 2))
+    sample.archive.setup.append(sign_record(2, DatedSeal(ItemKind.BID, deadline, deadline - 1)))
+
+
+@expect_failure("3.8", "only nodes .1, 3. sealed")
+def use_undated_seal(sample):
+    record = sample.find_record(DatedSeal, 2)
+    sample.archive.setup.remove(record)
+    sample.archive.setup.append(sign_record(2, Seal(ItemKind.BID, record.statement.body.deadline)))
+
+
+@expect_state("completed")
+def add_hold(sample):
+    sample.archive.setup.append(sign_record(1, Hold(1)))
 
 
 @expect_failure("3.8", "only nodes .. sealed")
@@ -165,7 +186,7 @@ def extend_past_seals(sample):
 
 @expect_failure("3.8", "sealed a cancelled round", "cancelled")
 def seal_cancelled_round(sample):
-    seal = Sample("completed").find_record(Seal, 1).statement.body
+    seal = Sample("completed").find_record(DatedSeal, 1).statement.body
     sample.archive.setup += [sign_record(node, seal) for node in (1, 2, 3)]
 
 
@@ -524,7 +545,7 @@ def reorder_shares_and_claims(sample):
 
 @expect_state("completed")
 def move_approval_seal_and_confirmation_to_start(sample):
-    for body_type in (Approve, Seal, Confirm):
+    for body_type in (Approve, DatedSeal, Confirm):
         record = sample.find_record(body_type, 2)
         sample.archive.setup.remove(record)
         sample.archive.setup.insert(0, record)

@@ -5,6 +5,7 @@
 
 mod bids;
 mod claims;
+mod close;
 mod decryption;
 mod error;
 mod export;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 use tally_protocol::{Checkpoint, Committee, Conclusion, VerifiedRound};
 
 pub use bids::{CountedBid, CountedBids};
+pub use close::{HoldEnd, OutageHold};
 pub use error::{AuditError, Finding};
 pub use export::{write_bids_csv, write_curves_csv, write_results_csv};
 pub use report::{ArchiveState, Report};
@@ -48,6 +50,8 @@ pub fn audit_archive(
         round: round.map(Arc::new),
         close_time: transcript.close_time,
         extension_count: transcript.extension_count,
+        seal_time: transcript.seal_time,
+        holds: transcript.holds.clone(),
         disqualified_dealers: transcript.disqualified_dealers,
         cancellation_reason: None,
         bids: CountedBids::default(),

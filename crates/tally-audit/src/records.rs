@@ -11,6 +11,7 @@ use tally_protocol::{
     Signed, SignedProposal, Statement, Timestamp, VerifiedRound, get_dkg_parameters,
 };
 
+use crate::close::{CloseRecords, OutageHold};
 use crate::reader::EntryReader;
 use crate::{AuditError, Finding};
 
@@ -19,6 +20,8 @@ pub(crate) struct Transcript {
     pub(crate) round_id: RoundId,
     pub(crate) close_time: Option<Timestamp>,
     pub(crate) extension_count: usize,
+    pub(crate) seal_time: Option<Timestamp>,
+    pub(crate) holds: Vec<OutageHold>,
     pub(crate) disqualified_dealers: NodeSet,
     /// The digest and reason of the adopted cancellation.
     pub(crate) cancellation: Option<(Digest, String)>,
@@ -75,7 +78,8 @@ fn describe_body(body: &RecordBody) -> &'static str {
         RecordBody::Dealing(_) => "dealing",
         RecordBody::Complaint { .. } => "complaint",
         RecordBody::Confirm(_) => "confirmation",
-        RecordBody::Seal { .. } => "seal",
+        RecordBody::Seal { .. } | RecordBody::DatedSeal { .. } => "seal",
+        RecordBody::Hold { .. } => "report of a hold",
         _ => "record",
     }
 }
@@ -93,7 +97,6 @@ struct RecordState<'a> {
     proposals: Vec<(Digest, &'static str)>,
     approvals: BTreeMap<Digest, NodeSet>,
     manifest: Option<Arc<Manifest>>,
-    extensions: Vec<Timestamp>,
     cancellation: Option<(Digest, String)>,
     /// Whether `cancellation` is a [`Motion::Void`].
     is_voided: bool,
@@ -108,7 +111,7 @@ struct RecordState<'a> {
     disqualified_dealers: NodeSet,
     /// The nodes that confirmed each set of dealers.
     confirmations: HashMap<NodeSet, NodeSet>,
-    seals: HashMap<Timestamp, NodeSet>,
+    close: CloseRecords,
 }
 
 impl<'a> RecordState<'a> {
@@ -120,7 +123,6 @@ impl<'a> RecordState<'a> {
             proposals: Vec::new(),
             approvals: BTreeMap::new(),
             manifest: None,
-            extensions: Vec::new(),
             cancellation: None,
             is_voided: false,
             shareless: NodeSet::default(),
@@ -130,7 +132,7 @@ impl<'a> RecordState<'a> {
             dealings: BTreeMap::new(),
             disqualified_dealers: NodeSet::default(),
             confirmations: HashMap::new(),
-            seals: HashMap::new(),
+            close: CloseRecords::default(),
         }
     }
 
@@ -165,10 +167,13 @@ impl<'a> RecordState<'a> {
             RecordBody::Timeout(_) => return Ok(()),
             RecordBody::Approve(digest) => self.approvals.entry(*digest).or_default(),
             RecordBody::Confirm(dealers) => self.confirmations.entry(*dealers).or_default(),
-            RecordBody::Seal {
-                kind: ItemKind::Bid,
-                deadline,
-            } => self.seals.entry(*deadline).or_default(),
+            RecordBody::Hold { close_time } => self.close.holds.entry(*close_time).or_default(),
+            seal @ (RecordBody::Seal { kind, .. } | RecordBody::DatedSeal { kind, .. })
+                if *kind == ItemKind::Bid =>
+            {
+                self.close.seals.push((node, seal.clone()));
+                return Ok(());
+            }
             _ => return Err("is of a type that an archive omits".to_owned()),
         };
         signers.insert(node);
@@ -211,8 +216,12 @@ impl<'a> RecordState<'a> {
                 "manifest"
             }
             Motion::Extend { close_time } => {
-                self.extensions.push(*close_time);
+                self.close.extensions.push(*close_time);
                 "extension"
+            }
+            Motion::Release { close_time } => {
+                self.close.releases.push(*close_time);
+                "release"
             }
             motion @ (Motion::Cancel { reason } | Motion::Void { reason })
                 if self.cancellation.is_none() =>
@@ -287,7 +296,15 @@ impl<'a> RecordState<'a> {
             keys: keys.transpose()?,
             close_time: self.check_close()?,
             round_id: self.round_id,
-            extension_count: self.extensions.len(),
+            extension_count: self.close.extensions.len(),
+            seal_time: self
+                .manifest
+                .as_ref()
+                .and_then(|manifest| self.close.get_seal_time(self.committee, manifest)),
+            holds: self.close.list_holds(
+                self.committee,
+                self.cancellation.is_some() && !self.is_voided,
+            ),
             disqualified_dealers: self.disqualified_dealers,
             cancellation: self.cancellation,
         })
@@ -399,12 +416,8 @@ impl<'a> RecordState<'a> {
         let Some(manifest) = &self.manifest else {
             return Ok(None);
         };
-        let close_time = self
-            .extensions
-            .iter()
-            .copied()
-            .fold(manifest.close_time, Timestamp::max);
-        let sealers = self.seals.get(&close_time).copied().unwrap_or_default();
+        let close_time = self.close.get_close_time(manifest);
+        let sealers = self.close.get_seals(manifest).into_keys().collect();
         let sealed =
             self.require_quorum(sealers, &format!("the close at {close_time} ms is sealed"));
         match (

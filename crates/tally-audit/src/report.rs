@@ -7,7 +7,7 @@ use tally_protocol::{
     Certificate, Checkpoint, Claim, NodeSet, PublishedResult, RoundId, Timestamp, VerifiedRound,
 };
 
-use crate::CountedBids;
+use crate::{CountedBids, OutageHold};
 
 /// How far into its round a valid archive reaches (section 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -34,6 +34,10 @@ pub struct Report {
     pub close_time: Option<Timestamp>,
     /// The number of adopted extensions.
     pub extension_count: usize,
+    /// The median time of the seals. A cancelled round has none, nor has a version 1 round.
+    pub seal_time: Option<Timestamp>,
+    /// The outage holds, oldest first.
+    pub holds: Vec<OutageHold>,
     /// The nodes that a valid complaint shows to have dealt a wrong share.
     pub disqualified_dealers: NodeSet,
     /// The exchange's explanation, if the round was cancelled.

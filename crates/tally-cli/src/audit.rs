@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use serde::Serialize;
-use tally_audit::{ArchiveState, AuditError, Report, write_bids_csv};
+use tally_audit::{ArchiveState, AuditError, HoldEnd, OutageHold, Report, write_bids_csv};
 use tally_protocol::{Committee, Digest, LaneStatus, NodeId, RoundId, Timestamp};
 
 use crate::archive::audit_file;
@@ -123,6 +123,8 @@ pub struct Summary<'a> {
     title: Option<&'a str>,
     close_time: Option<Timestamp>,
     extension_count: usize,
+    seal_time: Option<Timestamp>,
+    holds: &'a [OutageHold],
     cancellation_reason: Option<&'a str>,
     dealer_count: Option<usize>,
     disqualified_dealers: Vec<NodeId>,
@@ -143,6 +145,8 @@ impl<'a> Summary<'a> {
             title: round.map(|round| &*round.manifest().title),
             close_time: report.close_time,
             extension_count: report.extension_count,
+            seal_time: report.seal_time,
+            holds: &report.holds,
             cancellation_reason: report.cancellation_reason.as_deref(),
             dealer_count: round.map(|round| round.certified().keys.statement.dealers.len()),
             disqualified_dealers: report.disqualified_dealers.iter().collect(),
@@ -175,6 +179,14 @@ impl<'a> Summary<'a> {
                 "Extensions",
                 (self.extension_count > 0).then(|| self.extension_count.to_string()),
             ),
+            (
+                "Outage hold",
+                self.holds
+                    .iter()
+                    .map(format_hold)
+                    .reduce(|first, second| format!("{first}; {second}")),
+            ),
+            ("Sealed", self.seal_time.map(format_time)),
             ("Reason", self.cancellation_reason.map(str::to_owned)),
             (
                 "Keys",
@@ -194,4 +206,14 @@ impl<'a> Summary<'a> {
         ]);
         format!("Audit passed: round {} {state}.\n{fields}", self.round)
     }
+}
+
+fn format_hold(hold: &OutageHold) -> String {
+    let end = match hold.end {
+        HoldEnd::Extended => "the exchange extended the round",
+        HoldEnd::Cancelled => "the exchange cancelled the round",
+        HoldEnd::Released => "the exchange released it",
+        HoldEnd::Expired => "it expired",
+    };
+    format!("from {} until {end}", format_time(hold.close_time))
 }

@@ -122,6 +122,13 @@ define_json! {
         pub is_adopted: bool,
     }
 
+    /// An outage at the close that holds the result, so that the exchange can extend or cancel.
+    #[derive(Copy)]
+    pub struct HoldStatus {
+        /// When the bids are decrypted unless the exchange acts, if the quorum stays.
+        pub end_time: Timestamp,
+    }
+
     /// A round that has ended.
     pub struct EndedRound {
         /// The round.
@@ -146,13 +153,18 @@ define_json! {
         /// entry node.
         #[serde(default)]
         pub is_resuming: bool,
+        /// Whether the node admits bids or claims now. It can while it is still catching up.
+        #[serde(default)]
+        pub is_admitting: bool,
         /// The current round.
         pub round: RoundId,
         /// Its phase.
         pub phase: Phase,
         /// The close of bidding, including extensions.
         pub close_time: Option<Timestamp>,
-        /// The end of the claim period.
+        /// The outage hold, while the round is in one.
+        pub hold: Option<HoldStatus>,
+        /// The end of the claim period. It moves by any time that the committee has no quorum.
         pub claim_deadline: Option<Timestamp>,
         /// What the round is waiting for, unless it is only waiting for a deadline.
         pub delay_reason: Option<String>,
@@ -242,6 +254,7 @@ impl NodeStatus {
             Phase::AwaitingManifest => "awaiting_manifest",
             Phase::KeyGeneration => "key_generation",
             Phase::Bidding => "bidding",
+            Phase::Closing if self.hold.is_some() => "held",
             Phase::Closing => "closing",
             Phase::Decrypting => "decrypting",
             Phase::Claiming => "claiming",
@@ -252,6 +265,12 @@ impl NodeStatus {
             [self.close_time, self.claim_deadline].map(|time| time.map_or(0, |time| time.0));
         format!("{}.{phase}.{close_time}.{claim_deadline}", self.round)
     }
+}
+
+impl Objection {
+    /// The reason for declining an extension that no operator can overrule.
+    pub const PAST_CLOSE: &'static str =
+        "the round's close_time has passed, and no outage holds the result";
 }
 
 impl ErrorCode {

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::PointBytes;
 
 use crate::{
-    Checkpoint, Committee, Digest, ItemKind, Manifest, NodeId, NodeSet, ResultSummary, RoundId,
-    Signature, SigningKey, Statement, Timestamp,
+    Checkpoint, Committee, Digest, Format, ItemKind, Manifest, NodeId, NodeSet, ResultSummary,
+    RoundId, Signature, SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -32,6 +32,11 @@ pub enum Motion {
     Void {
         /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
         reason: String,
+    },
+    /// End an outage hold, so that the bids received so far are decrypted.
+    Release {
+        /// The close that is held. An extension voids the release.
+        close_time: Timestamp,
     },
 }
 
@@ -128,7 +133,7 @@ pub enum RecordBody {
     Confirm(NodeSet),
     /// This node's signature on the round's [`RoundKeys`](crate::RoundKeys).
     EndorseKeys(Signature),
-    /// Every batch that this node must wait for at a deadline is ordered.
+    /// The seal of version 1 rounds: a [`Self::DatedSeal`] without its time.
     Seal {
         /// Whether this is the close of bidding or of claims.
         kind: ItemKind,
@@ -172,9 +177,36 @@ pub enum RecordBody {
     NoKeyShare,
     /// This node has decrypted the totals, so its approval of [`Motion::Void`] no longer counts.
     Decrypted,
+    /// Every batch that this node must wait for at a deadline is ordered.
+    DatedSeal {
+        /// Whether this is the close of bidding or of claims.
+        kind: ItemKind,
+        /// The deadline. An extension voids seals for earlier ones.
+        deadline: Timestamp,
+        /// A time that the clocks of a quorum had reached, by their heartbeats to this node.
+        time: Timestamp,
+    },
+    /// This node withholds its seal, because an outage kept the committee from taking bids.
+    Hold {
+        /// The close of bidding that the outage affected.
+        close_time: Timestamp,
+    },
 }
 
 impl RecordBody {
+    /// Returns the kind and deadline of a seal that counts in a round of `format`.
+    pub fn get_sealed_deadline(&self, format: Format) -> Option<(ItemKind, Timestamp)> {
+        match *self {
+            Self::Seal { kind, deadline } if format == Format::V1 => Some((kind, deadline)),
+            Self::DatedSeal {
+                kind,
+                deadline,
+                time,
+            } if time >= deadline => Some((kind, deadline)),
+            _ => None,
+        }
+    }
+
     /// Returns whether this is a contribution to one attempt of key generation.
     pub fn is_dkg_step(&self) -> bool {
         matches!(

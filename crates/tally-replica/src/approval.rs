@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tally_protocol::api::Objection;
 use tally_protocol::{Digest, Motion, RecordBody};
 
+use crate::close::{Close, Hold};
 use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
@@ -14,7 +16,9 @@ enum Review {
     Checked(Option<String>),
     /// It is valid, and only the operator can still approve it.
     LeftToOperator,
-    Answered,
+    /// It is declined for this reason, whatever the operator says.
+    Rejected(String),
+    Approved,
 }
 
 #[derive(Default)]
@@ -24,16 +28,24 @@ pub(crate) struct Approval {
 }
 
 impl Approval {
-    /// Overrides the policy for one proposal. An invalid one is still declined.
-    pub fn add_operator_approval(&mut self, digest: Digest) {
+    /// Overrides the policy for one proposal, or returns why it stays declined.
+    pub fn add_operator_approval(&mut self, digest: Digest) -> Result<(), &str> {
+        if let Some(Review::Rejected(reason)) = self.reviews.get(&digest) {
+            return Err(reason);
+        }
         self.operator_approvals.insert(digest);
+        Ok(())
     }
 
     pub fn handle_manifest_check(&mut self, digest: Digest, defect: Option<String>) {
         self.reviews.insert(digest, Review::Checked(defect));
     }
 
-    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger, close: &Close) {
+        // An answer is final, so it must rest neither on one clock nor on an old close_time.
+        if !close.is_synchronized() {
+            return;
+        }
         for proposal in ledger.proposals.iter() {
             let (digest, motion) = (proposal.digest, &proposal.motion);
             if proposal.approvals.contains(context.node) || ledger.check_motion(motion).is_err() {
@@ -44,9 +56,9 @@ impl Approval {
                 .entry(digest)
                 .or_insert_with(|| start_review(context, digest, motion));
             let is_past_close = ledger
-                .terms
-                .as_ref()
-                .is_some_and(|terms| context.now.wall >= terms.close_time);
+                .deadline()
+                .is_some_and(|deadline| context.get_time() >= deadline.time);
+            let is_late_extension = is_past_close && matches!(motion, Motion::Extend { .. });
             let decline = |mut reason: String| {
                 reason.truncate(reason.floor_char_boundary(MAX_OBJECTION_LENGTH));
                 RecordBody::Decline {
@@ -54,27 +66,35 @@ impl Approval {
                     reason,
                 }
             };
+            let reject = |reason: &str| {
+                (
+                    Some(decline(reason.to_owned())),
+                    Review::Rejected(reason.to_owned()),
+                )
+            };
             let (answer, next_review) = match review {
-                Review::Checking | Review::Answered => continue,
-                Review::Checked(Some(defect)) => (Some(decline(defect.clone())), Review::Answered),
-                _ if is_past_close && matches!(motion, Motion::Extend { .. }) => (
-                    Some(decline("the round's close_time has passed".to_owned())),
-                    Review::Answered,
-                ),
+                Review::Checking | Review::Rejected(_) | Review::Approved => continue,
+                Review::Checked(Some(defect)) => reject(defect),
+                // See replication.md, section 5.3.
+                _ if is_late_extension && close.hold() == Hold::Undecided => continue,
+                _ if is_late_extension && close.hold() == Hold::Released => {
+                    reject(Objection::PAST_CLOSE)
+                }
+                _ if !is_past_close && matches!(motion, Motion::Release { .. }) => continue,
                 _ if self.operator_approvals.contains(&digest) => {
-                    (Some(RecordBody::Approve(digest)), Review::Answered)
+                    (Some(RecordBody::Approve(digest)), Review::Approved)
                 }
                 Review::LeftToOperator => continue,
                 Review::Checked(None) => match context
                     .config
                     .policy
-                    .find_objection(motion, context.now.wall)
+                    .find_objection(motion, context.get_time())
                 {
                     Some(objection) => (Some(decline(objection)), Review::LeftToOperator),
                     None if context.config.policy.requires_operator(motion) => {
                         (None, Review::LeftToOperator)
                     }
-                    None => (Some(RecordBody::Approve(digest)), Review::Answered),
+                    None => (Some(RecordBody::Approve(digest)), Review::Approved),
                 },
             };
             *review = next_review;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
-use tally_protocol::{Certificate, CertifiedRound, Checkpoint, Claim, Format, PublishedResult};
+use tally_protocol::{
+    Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, Format, PublishedResult,
+};
 
 use crate::{BatchId, BatchSource};
 
@@ -33,6 +35,19 @@ pub struct ArchivePlan {
 }
 
 impl ArchivePlan {
+    /// Returns whether this is the plan that `checkpoint` certifies. A node that skipped to the
+    /// checkpoint may have stored only the round, or the plan up to the result.
+    pub fn is_final(&self, checkpoint: &Checkpoint) -> bool {
+        match (&self.result, checkpoint.conclusion) {
+            (Some(result), conclusion) => {
+                conclusion == Conclusion::completed(result.certificate.statement, &self.claims)
+            }
+            (None, conclusion) => {
+                matches!(conclusion, Conclusion::Cancelled(_)) && !self.records.is_empty()
+            }
+        }
+    }
+
     /// Returns the archive's pieces in order. `checkpoint` is the round's certificate once it has
     /// ended.
     pub fn list_pieces(&self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Certificate, Checkpoint, ItemKind, Record, RecordBody, Signed};
+use tally_protocol::{
+    Certificate, Checkpoint, ItemKind, Record, RecordBody, Signed, VerifiedRound,
+};
 
 use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
@@ -22,7 +24,10 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
-    /// The archive up to the result. The whole one is stored when the round ends.
+    /// The certified round, once it is in the stored plan.
+    pub round: Option<Arc<VerifiedRound>>,
+    /// The archive up to the result. It is stored, so that a restarted node serves it without a
+    /// quorum. The whole one replaces it when the round ends.
     pub plan: Option<Arc<ArchivePlan>>,
     /// The statement to sign when the write of the whole plan is synced.
     unsigned: Option<(Checkpoint, WriteTicket)>,
@@ -32,6 +37,26 @@ pub(crate) struct Checkpointer {
 }
 
 impl Checkpointer {
+    pub fn new(context: &Context, stored_plan: Option<ArchivePlan>) -> Self {
+        let round = stored_plan
+            .as_ref()
+            .and_then(|plan| VerifiedRound::new(context.committee(), plan.round.clone()?).ok());
+        let truncate = |plan: ArchivePlan| ArchivePlan {
+            round: plan.round,
+            records: plan.records,
+            bids: plan.bids,
+            shares: plan.shares,
+            result: plan.result,
+            ..ArchivePlan::default()
+        };
+        let plan = stored_plan.filter(|plan| plan.result.is_some());
+        Self {
+            round: round.map(|round| Arc::new(round.with_backend(context.config.backend))),
+            plan: plan.map(truncate).map(Arc::new),
+            ..Self::default()
+        }
+    }
+
     /// Takes an authentic, synced record.
     pub fn add_record(&mut self, context: &Context, record: &Signed<Record>) {
         if let RecordBody::EndorseCheckpoint {
@@ -42,6 +67,19 @@ impl Checkpointer {
         {
             self.endorsements
                 .add(context.committee(), record.signer, checkpoint, *signature);
+        }
+    }
+
+    /// Stores the round as soon as it is certified, so that a restarted node can take bids at once.
+    pub fn store_round(&mut self, context: &mut Context, ledger: &Ledger) {
+        if let Some(round) = &ledger.round
+            && self.round.replace(round.clone()).is_none()
+        {
+            let plan = ArchivePlan {
+                round: Some(round.certified().clone()),
+                ..ArchivePlan::default()
+            };
+            context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
         }
     }
 
@@ -62,12 +100,14 @@ impl Checkpointer {
                 execution.outcomes.bids.get_batches(),
                 decryption.get_share_records(),
             );
-            self.plan = Some(Arc::new(ArchivePlan {
+            let plan = ArchivePlan {
                 bids,
                 shares,
                 result: Some(result.clone()),
                 ..create_plan()
-            }));
+            };
+            context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
+            self.plan = Some(Arc::new(plan));
         }
         let ending = match (ledger.stage, &self.plan, &decryption.result) {
             _ if self.is_planned => None,

@@ -1,4 +1,4 @@
-//! What the exchange and the operator ask of a replica. Carriers' requests go through `client`.
+//! What the exchange and the operator ask of a replica. Carriers' requests go through `ingress`.
 
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{Digest, RecordBody, SignedProposal};
@@ -87,7 +87,9 @@ impl Replica {
                     "this node has decrypted the round",
                 ));
             }
-            self.approval.add_operator_approval(digest);
+            self.approval
+                .add_operator_approval(digest)
+                .map_err(|message| ApiError::new(ErrorCode::InvalidProposal, message))?;
         }
         Ok(())
     }

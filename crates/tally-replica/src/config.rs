@@ -108,6 +108,7 @@ impl Policy {
                     self.min_grace_ms.into(),
                     self.max_grace_ms.into(),
                 ),
+                check_period("the outage hold", manifest.outage_hold_ms),
                 check_period("the claim period", manifest.claim_period_ms),
                 check_range(
                     "the lane count",
@@ -127,7 +128,7 @@ impl Policy {
             .find_map(|objection| objection),
             Motion::Extend { close_time } if self.allow_extension => check_close(*close_time),
             Motion::Extend { .. } => Some("the policy allows no extension".to_owned()),
-            Motion::Void { .. } => None,
+            Motion::Void { .. } | Motion::Release { .. } => None,
             Motion::Cancel { .. } if self.allow_cancellation => None,
             Motion::Cancel { .. } => Some("the policy allows no cancellation".to_owned()),
         }

@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand_core::CryptoRng;
-use tally_protocol::{Committee, NodeId, NodeSet, RecordBody, RoundId, Signed, Statement};
+use tally_protocol::{
+    Committee, NodeId, NodeSet, RecordBody, RoundId, Signed, Statement, Timestamp,
+};
 
+use crate::clock::Clock;
 use crate::job::Output;
 use crate::timer::{Timer, Wakeup};
 use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
@@ -28,6 +31,7 @@ pub(crate) struct Context {
     pub node: NodeId,
     pub round: RoundId,
     pub now: Now,
+    pub clock: Clock,
     pub rng: Box<dyn CryptoRng + Send>,
     actions: Vec<Action>,
     /// The records that the parts have output, until the replica routes them to the mempool.
@@ -47,6 +51,7 @@ impl Context {
             config,
             round,
             now,
+            clock: Clock::default(),
             rng,
             actions: Vec::new(),
             records: Vec::new(),
@@ -70,6 +75,19 @@ impl Context {
 
     pub fn worker_count(&self) -> usize {
         self.config.worker_count.max(1)
+    }
+
+    /// Returns the time by which deadlines are judged: see [`Clock::get_time`].
+    pub fn get_time(&self) -> Timestamp {
+        self.clock.get_time(self.committee(), self.now)
+    }
+
+    pub fn is_time_corroborated(&self) -> bool {
+        self.clock.is_corroborated(self.committee(), self.now)
+    }
+
+    pub fn get_quorum_time(&self) -> Option<Timestamp> {
+        self.clock.get_quorum_time(self.committee(), self.now)
     }
 
     /// Every node but this one.

@@ -11,7 +11,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use crate::{Batch, BatchId, Envelope, Job, JobOutput};
+use crate::{ArchivePlan, Batch, BatchId, Envelope, Job, JobOutput};
 
 /// The host's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +38,9 @@ pub enum Write {
     Batch(Arc<Batch>),
     /// Appends to the commit log.
     Commit(Bytes),
-    /// Atomically replaces the round's encoded [`ArchivePlan`](crate::ArchivePlan).
+    /// Appends to the log of this node's uptime before deadlines.
+    Uptime(Bytes),
+    /// Atomically replaces the round's encoded [`ArchivePlan`].
     ArchivePlan(Bytes),
     /// Appends to the current WAL.
     Votes(Bytes),
@@ -52,7 +54,9 @@ impl Write {
     /// The directory that this write goes to.
     pub fn directory(&self) -> Directory {
         match self {
-            Self::Batch(_) | Self::Commit(_) | Self::ArchivePlan(_) => Directory::Data,
+            Self::Batch(_) | Self::Commit(_) | Self::Uptime(_) | Self::ArchivePlan(_) => {
+                Directory::Data
+            }
             Self::Votes(_) | Self::RotateVotes | Self::Secrets(_) => Directory::Key,
         }
     }
@@ -90,6 +94,10 @@ pub struct StoredState {
     pub batches: Vec<BatchId>,
     /// The intact records of the current round's commit log.
     pub commits: Vec<Bytes>,
+    /// The intact records of the current round's uptime log.
+    pub uptimes: Vec<Bytes>,
+    /// The current round's archive plan.
+    pub archive_plan: Option<ArchivePlan>,
     /// The intact records of the current round's previous WAL, then of its current one.
     pub votes: Vec<Bytes>,
     /// The current round's secrets.

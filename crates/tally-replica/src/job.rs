@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand_core::CryptoRng;
 use tally_crypto::bid::Walks;
 use tally_crypto::threshold::Dealing;
-use tally_protocol::Digest;
+use tally_protocol::{Digest, ItemId};
 
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
@@ -45,6 +45,8 @@ pub(crate) enum Output {
     /// A proposal's digest, and why its manifest is invalid.
     ManifestCheck(Digest, Option<String>),
     Execution(ExecutionOutput),
+    /// The items of stored batches that a closed set lacks.
+    UncountedItems(Vec<ItemId>),
     Keys(KeyOutput),
     Repair(RepairOutput),
     PartialDecryption(PartialDecryptionOutput),

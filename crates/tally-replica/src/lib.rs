@@ -20,6 +20,7 @@ mod approval;
 mod archive_plan;
 mod batch;
 mod checkpoint;
+mod clock;
 mod close;
 mod commands;
 mod config;
@@ -56,7 +57,7 @@ pub use host::{
     StoredState, Write, get_current_round,
 };
 pub use job::{Job, JobOutput};
-pub use message::{Acknowledgement, Deadline, Envelope, Heartbeat, Message};
+pub use message::{Acknowledgement, Deadline, Envelope, Heartbeat, Message, UptimeReport};
 pub use replica::Replica;
 pub use tally_crypto::Backend;
 

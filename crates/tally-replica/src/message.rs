@@ -14,7 +14,7 @@ use tally_protocol::{
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
 
 /// A close of bidding or of claims.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Deadline {
     /// What closes.
     pub kind: ItemKind,
@@ -41,7 +41,7 @@ impl Statement for Acknowledgement {
 }
 
 /// A periodic summary of the sender's state.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
     /// The sender's monotonic clock, in microseconds.
     pub sent_at: u64,
@@ -49,14 +49,29 @@ pub struct Heartbeat {
     pub echo: Option<u64>,
     /// The sender's wall clock.
     pub time: Timestamp,
+    /// The sender's wall clock, as its peers' clocks correct it.
+    pub corrected_time: Timestamp,
     /// The number of blocks that the sender has committed.
     pub height: u64,
     /// Whether the sender is catching up after a start.
     pub is_recovering: bool,
     /// Whether the sender holds usable key shares.
     pub has_key_share: bool,
-    /// The deadline whose grace period is over for the sender.
-    pub expired: Option<Deadline>,
+    /// Whether the sender has heard the receiver recently.
+    pub is_receiver_live: bool,
+    /// What the sender has measured for the open deadline.
+    pub uptime: Option<UptimeReport>,
+}
+
+/// What a node has measured for one deadline.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UptimeReport {
+    /// The deadline, as the log has it.
+    pub deadline: Deadline,
+    /// Whether the node had an outage at the close of bidding, once that has passed.
+    pub had_outage: Option<bool>,
+    /// The time with a quorum: for bids since the deadline, for claims since their set opened.
+    pub quorum_uptime_ms: u64,
 }
 
 /// A message between replicas of one round.

@@ -1,5 +1,5 @@
-//! Heartbeats, and what they tell about the other nodes. Nothing here affects safety: it steers
-//! timeouts, the choice of leaders and the choice of peers to ask.
+//! Heartbeats, and what they tell about the other nodes: who is live, how far away and how far along.
+//! Their clocks go to [`crate::clock`].
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,12 +9,14 @@ use tally_protocol::{NodeId, NodeSet, RoundId};
 
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Deadline, Heartbeat, Message};
+use crate::{Deadline, Heartbeat, Message, UptimeReport};
 
 /// The round trip time is the lowest of this many samples, which filters out pauses and queues.
 const SAMPLE_COUNT: usize = 4;
 /// Bounds the timeouts that a peer can cause by answering slowly.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(10);
+/// The sudden queueing delay after which a heartbeat still counts as fresh.
+const FRESHNESS_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Peer {
@@ -52,7 +54,7 @@ pub(crate) struct OwnState {
     pub height: u64,
     pub is_recovering: bool,
     pub has_key_share: bool,
-    pub expired: Option<Deadline>,
+    pub uptime: Option<UptimeReport>,
 }
 
 #[derive(Default)]
@@ -77,7 +79,7 @@ impl Peers {
         self.peers.entry(node).or_default().last_heard = None;
     }
 
-    pub fn handle_heartbeat(&mut self, context: &Context, node: NodeId, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, context: &mut Context, node: NodeId, heartbeat: Heartbeat) {
         let now = context.now;
         let peer = self.peers.entry(node).or_default();
         let echo = heartbeat.echo.map(Duration::from_micros);
@@ -87,6 +89,10 @@ impl Peers {
             let arrival_time = heartbeat.time + sample / 2;
             peer.clock_offset_ms = arrival_time.0.checked_signed_diff(now.wall.0);
         }
+        let max_age = FRESHNESS_MARGIN
+            + context.limits().heartbeat_interval() * 3
+            + peer.round_trip().unwrap_or_default() * 2;
+        context.clock.add_sample(now, node, &heartbeat, max_age);
         peer.heartbeat = Some((heartbeat, now.monotonic));
     }
 
@@ -121,7 +127,7 @@ impl Peers {
             return;
         }
         self.next_heartbeat = context.schedule(Timer::Heartbeat, interval);
-        let now = context.now;
+        let (now, corrected_time) = (context.now, context.get_time());
         for node in context.peers().iter() {
             let received = self
                 .peers
@@ -135,10 +141,12 @@ impl Peers {
                         .saturating_add((now.monotonic - *time).as_micros() as u64)
                 }),
                 time: now.wall,
+                corrected_time,
                 height: state.height,
                 is_recovering: state.is_recovering,
                 has_key_share: state.has_key_share,
-                expired: state.expired,
+                is_receiver_live: self.live.contains(node),
+                uptime: state.uptime,
             };
             context.send(node, Message::Heartbeat(heartbeat));
         }
@@ -178,6 +186,21 @@ impl Peers {
             .filter(|(_, peer)| matches(peer))
             .map(|(node, _)| *node)
             .collect()
+    }
+
+    /// Returns the live peers that also hear this node.
+    pub fn get_reachable(&self) -> NodeSet {
+        self.live
+            .intersection(self.select(|heartbeat| heartbeat.is_receiver_live))
+    }
+
+    /// Returns the latest reports on `deadline`, of peers live or not.
+    pub fn iterate_reports(&self, deadline: Deadline) -> impl Iterator<Item = UptimeReport> {
+        let reports = self
+            .peers
+            .values()
+            .filter_map(|peer| peer.heartbeat.as_ref()?.0.uptime);
+        reports.filter(move |report| report.deadline == deadline)
     }
 
     /// Returns the live peers that are not catching up after a start.

@@ -13,7 +13,7 @@ use tally_protocol::{
 
 use crate::approval::Approval;
 use crate::checkpoint::Checkpointer;
-use crate::close::Close;
+use crate::close::{self, Close};
 use crate::consensus::Consensus;
 use crate::context::Context;
 use crate::decryption::Decryption;
@@ -53,7 +53,7 @@ pub struct Replica {
     participant: Participant,
     pub(crate) repair: Repair,
     pub(crate) share_monitor: ShareMonitor,
-    close: Close,
+    pub(crate) close: Close,
     pub(crate) decryption: Decryption,
     pub(crate) checkpointer: Checkpointer,
 
@@ -85,13 +85,16 @@ impl Replica {
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
+        let checkpointer = Checkpointer::new(&context, stored.archive_plan);
         let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =
             stored.batches.into_iter().partition(|id| id.kind.is_none());
         records.reverse();
-        items
-            .into_iter()
-            .for_each(|id| execution.add_batch(&context, &mempool, id, None));
+        let mut ingress = Ingress::default();
+        for id in items {
+            execution.add_batch(&context, &mempool, id, None);
+            ingress.uncounted.add_stored_batch(id);
+        }
         Self {
             context,
             checkpoints: stored.checkpoints,
@@ -100,16 +103,16 @@ impl Replica {
             consensus,
             ledger: Ledger::default(),
             execution,
-            ingress: Ingress::default(),
+            ingress,
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
             participant: Participant::default(),
             repair: Repair::default(),
             share_monitor: ShareMonitor::default(),
-            close: Close::default(),
+            close: Close::new(&stored.uptimes),
             decryption: Decryption::default(),
-            checkpointer: Checkpointer::default(),
+            checkpointer,
             unloaded_records: records,
             is_loading_records: false,
             is_ready: false,
@@ -131,12 +134,13 @@ impl Replica {
 
     /// Returns the manifest and keys, once they are certified.
     pub fn get_round(&self) -> Option<Arc<VerifiedRound>> {
-        self.ledger.round.clone()
+        self.checkpointer.round.clone()
     }
 
-    /// Returns the result, once this node has decrypted it and a quorum has signed it.
+    /// Returns the result, once this node has decrypted it, in any run, and a quorum has signed it.
     pub fn get_result(&self) -> Option<Arc<PublishedResult>> {
-        self.decryption.result.clone()
+        let stored = || self.get_archive_plan()?.result.clone();
+        self.decryption.result.clone().or_else(stored)
     }
 
     /// Returns the layout of the archive up to the result, once that is certified.
@@ -220,13 +224,12 @@ impl Replica {
         match message {
             Message::Heartbeat(heartbeat) => self.peers.handle_heartbeat(context, peer, heartbeat),
             Message::Batch(batch) => {
-                self.update_deadline();
-                self.mempool.handle_batch(&mut self.context, peer, batch);
+                let view = self.close.get_view(context);
+                mempool.handle_batch(context, &view, peer, batch);
             }
             Message::Acknowledge(message) => {
-                self.update_deadline();
-                self.mempool
-                    .handle_acknowledgement(&mut self.context, peer, &message);
+                let view = self.close.get_view(context);
+                mempool.handle_acknowledgement(context, &view, peer, &message);
             }
             Message::Fetch(ids) => mempool.handle_fetch(context, peer, &ids),
             Message::Missing(ids) => mempool.handle_missing(peer, &ids),
@@ -296,6 +299,7 @@ impl Replica {
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)
             }
+            Output::UncountedItems(items) => self.ingress.uncounted.handle_items(items),
             Output::Keys(output) => self
                 .participant
                 .handle_output(context, ledger, secrets, output),
@@ -334,7 +338,7 @@ impl Replica {
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
                 has_key_share: self.get_key_share().is_some(),
-                expired: self.close.expired(),
+                uptime: self.close.get_report(),
             };
             self.peers.send_heartbeats(&mut self.context, &state);
             self.end_round();
@@ -358,7 +362,10 @@ impl Replica {
                 )
             });
         }
-        while let Some(SyncedBatch { batch, sender }) = self.mempool.take_synced(&self.context) {
+        let view = self.close.get_view(&self.context);
+        while let Some(SyncedBatch { batch, sender }) =
+            self.mempool.take_synced(&self.context, &view)
+        {
             self.decryption.partial.handle_synced(batch.id());
             if batch.record().is_some() {
                 self.add_record(&batch);
@@ -383,7 +390,7 @@ impl Replica {
         }
     }
 
-    /// Dissemination, then ordering, then the ledger.
+    /// Dissemination, ordering, the ledger and the close.
     fn advance_log(&mut self, reconnected: NodeSet) {
         let Self {
             context,
@@ -400,6 +407,7 @@ impl Replica {
             ledger.add_block(context, mempool, block);
         }
         while let Some(block) = ledger.advance(context) {
+            self.ingress.uncounted.mark_counted(&block.batches);
             execution.add_block(context, mempool, block);
         }
         for kind in [ItemKind::Bid, ItemKind::Claim] {
@@ -408,22 +416,23 @@ impl Replica {
             }
         }
         self.is_ready |= !consensus.is_recovering() && ledger.is_idle();
-        self.update_deadline();
-    }
-
-    fn update_deadline(&mut self) {
-        self.close
-            .update_deadline(&mut self.context, &self.peers, &self.ledger);
-        self.mempool
-            .availability
-            .set_timely_kind(self.close.timely_kind());
+        self.checkpointer.store_round(context, ledger);
+        let environment = close::Environment {
+            ledger,
+            round: self.checkpointer.round.as_deref(),
+            mempool,
+            peers,
+            is_ready: self.is_ready,
+            height: consensus.height(),
+        };
+        self.close.advance(context, &environment);
     }
 
     fn publish_batches(&mut self) {
         while let Some(batch) = self.ingress.take_due_batch(&mut self.context) {
             self.mempool.publish_batch(&mut self.context, batch);
         }
-        let cutoff = self.close.get_cutoff(&self.context);
+        let cutoff = self.close.get_view(&self.context).cutoff;
         self.mempool
             .send_batches(&mut self.context, &self.peers, cutoff);
     }
@@ -474,7 +483,7 @@ impl Replica {
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
-            self.approval.advance(context, ledger);
+            self.approval.advance(context, ledger, &self.close);
             self.is_resuming &= !execution.is_caught_up(context);
             let keys = ledger.key_generation.keys.as_ref();
             let has_share = keys
@@ -494,15 +503,14 @@ impl Replica {
                     self.repair.advance(context, peers, keys);
                 }
             }
-            self.close
-                .advance(context, mempool, peers, mempool.last_delayed_send());
             self.checkpointer
                 .advance(context, ledger, execution, decryption);
         }
         for body in context.take_records() {
             mempool.publish_record(context, body);
         }
-        mempool.fetch_missing(context, peers);
+        let view = self.close.get_view(context);
+        mempool.fetch_missing(context, &view, peers);
     }
 
     fn end_round(&mut self) {
@@ -520,13 +528,14 @@ impl Replica {
 
     fn serve_clients(&mut self, serve: impl FnOnce(&mut Ingress, &mut ingress::Environment)) {
         let environment = &mut ingress::Environment {
+            close: self.close.get_view(&self.context),
             context: &mut self.context,
             mempool: &mut self.mempool,
             ledger: &self.ledger,
+            round: self.checkpointer.round.as_deref(),
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,
             is_ready: self.is_ready,
-            timely_kind: self.close.timely_kind(),
         };
         serve(&mut self.ingress, environment);
     }

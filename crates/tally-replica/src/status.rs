@@ -1,9 +1,10 @@
 //! Describes a replica's state for operators and the public page.
 
-use tally_protocol::api::{EndedRound, NodeStatus, Phase};
+use tally_protocol::api::{EndedRound, HoldStatus, NodeStatus, Phase};
 use tally_protocol::{Conclusion, ItemKind, NodeSet, TimeoutPhase};
 
 use crate::Replica;
+use crate::close::Hold;
 use crate::ledger::Stage;
 
 const MAX_ENDED_ROUNDS: usize = 100;
@@ -18,6 +19,12 @@ impl Replica {
             ..
         } = self;
         let phase = self.get_phase();
+        let get_deadline = |kind| {
+            self.close
+                .deadline()
+                .filter(|deadline| deadline.kind == kind)
+                .map(|deadline| deadline.time)
+        };
         let faulty_sets = [
             ledger.key_generation.faulty_nodes,
             self.repair.culprits,
@@ -36,10 +43,22 @@ impl Replica {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             time: context.now.wall,
             is_recovering: !self.is_ready,
+            is_admitting: self.close.get_view(context).admission.is_some(),
             round: context.round,
             phase,
-            close_time: ledger.terms.as_ref().map(|terms| terms.close_time),
-            claim_deadline: ledger.claim_deadline,
+            close_time: get_deadline(ItemKind::Bid)
+                .or(ledger.terms.as_ref().map(|terms| terms.close_time)),
+            hold: match self.close.hold() {
+                Hold::Held { remaining } => Some(HoldStatus {
+                    end_time: context.get_time() + remaining,
+                }),
+                Hold::Undecided | Hold::Released => None,
+            },
+            claim_deadline: self
+                .close
+                .claim_deadline()
+                .or(get_deadline(ItemKind::Claim))
+                .or(ledger.claim_deadline),
             delay_reason: self.get_delay_reason(phase),
             height: self.consensus.height(),
             leader: self.consensus.leader(),
@@ -64,11 +83,9 @@ impl Replica {
     }
 
     fn get_phase(&self) -> Phase {
-        let is_past_deadline = self
-            .ledger
-            .deadline()
-            .is_some_and(|deadline| self.context.now.wall >= deadline.time);
-        match self.ledger.stage {
+        let is_past_deadline = self.close.deadline().is_some()
+            && self.close.get_view(&self.context).admission.is_none();
+        match self.close.deadline().map_or(self.ledger.stage, Stage::Open) {
             Stage::Cancelled(_) => Phase::Cancelled,
             Stage::Preparing if self.ledger.terms.is_none() => Phase::AwaitingManifest,
             Stage::Preparing => Phase::KeyGeneration,
@@ -76,7 +93,7 @@ impl Replica {
                 Phase::Closing
             }
             Stage::Open(deadline) if deadline.kind == ItemKind::Bid => Phase::Bidding,
-            _ if self.decryption.result.is_none() => Phase::Decrypting,
+            _ if self.get_result().is_none() => Phase::Decrypting,
             Stage::ClaimsClosed => Phase::Concluding,
             _ if is_past_deadline => Phase::Concluding,
             _ => Phase::Claiming,
@@ -120,7 +137,8 @@ impl Replica {
                     self.ledger.key_endorsements.signers().len(),
                 ),
             },
-            Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
+            Phase::Closing if matches!(self.close.hold(), Hold::Held { .. }) => Some("an outage at the close holds the result; the exchange can extend, cancel or release".to_owned()),
+Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
                 describe("seals", self.ledger.get_sealers().len())
             }
             Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(

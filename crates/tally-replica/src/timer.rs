@@ -53,7 +53,7 @@ pub(crate) enum Timer {
     /// The deadline of the open set, or the end of its grace period.
     CloseDeadline,
     /// The wait for announced batches ends.
-    Freeze,
+    Drain,
     /// The acknowledgements of frozen batches are relayed.
     AcknowledgementRelay,
 

@@ -8,7 +8,9 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Commit, Directory, StoredState, Write};
+use tally_replica::{
+    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, Commit, Directory, StoredState, Write,
+};
 use zeroize::Zeroizing;
 
 use crate::cache::Cache;
@@ -30,7 +32,8 @@ pub(crate) struct RoundFiles {
     corrupt_batches: BTreeSet<BatchId>,
     commits: Vec<Bytes>,
     pub(crate) cache: Cache,
-    pub(crate) archive_plan: Option<Bytes>,
+    uptimes: Vec<Bytes>,
+    archive_plan: Option<Bytes>,
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,
     pub(crate) secrets: Option<Zeroizing<Vec<u8>>>,
@@ -46,6 +49,7 @@ impl RoundFiles {
                 }
             }
             Write::Commit(record) => self.commits.push(record),
+            Write::Uptime(record) => self.uptimes.push(record),
             Write::ArchivePlan(plan) => self.archive_plan = Some(plan),
             Write::Votes(record) => self.current_votes.push(record),
             Write::RotateVotes => self.previous_votes = std::mem::take(&mut self.current_votes),
@@ -56,6 +60,11 @@ impl RoundFiles {
     /// Returns whether a write of the batch was synced. The node cannot know of later corruption.
     pub(crate) fn has_batch(&self, id: &BatchId) -> bool {
         self.batches.contains_key(id)
+    }
+
+    pub(crate) fn read_archive_plan(&self) -> Option<ArchivePlan> {
+        let plan = decode_versioned(self.archive_plan.as_ref()?);
+        Some(plan.expect("the stored plan is an encoded ArchivePlan"))
     }
 
     pub(crate) fn has_commit(&self, height: u64) -> bool {
@@ -119,6 +128,8 @@ impl Disk {
             checkpoints: self.checkpoints.clone(),
             batches: files.batch_order.clone(),
             commits: files.commits.clone(),
+            uptimes: files.uptimes.clone(),
+            archive_plan: files.read_archive_plan(),
             votes: files.iterate_vote_records().cloned().collect(),
             secrets: files.secrets.clone(),
         }

@@ -99,8 +99,13 @@ impl Simulation<'_> {
         }
     }
 
-    /// Schedules the extension of a round that has opened, if its plan has one.
-    pub(crate) fn schedule_extension(&mut self, round_index: usize, close_time: Timestamp) {
+    /// Schedules the extension and the release of a round that has opened, if its plan has them.
+    pub(crate) fn schedule_amendments(&mut self, round_index: usize, close_time: Timestamp) {
+        if let Some(offset_ms) = self.scenario.rounds[round_index].release_ms {
+            let task = ExchangeTask::Propose(round_index, Motion::Release { close_time });
+            let time = add_offset(to_simulated_time(close_time), offset_ms);
+            self.queue.schedule_at(time, Task::Exchange(task));
+        }
         if let Some((offset_ms, length_ms)) = self.scenario.rounds[round_index].extension_ms {
             let motion = Motion::Extend {
                 close_time: close_time + Duration::from_millis(length_ms),

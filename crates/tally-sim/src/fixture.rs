@@ -104,6 +104,7 @@ pub(crate) fn create_manifest(plan: &RoundPlan, grace_ms: u32, close_time: Times
         title: "Simulated round".to_owned(),
         close_time,
         grace_ms,
+        outage_hold_ms: plan.outage_hold_ms,
         claim_period_ms: plan.claim_period_ms,
         min_bids: MIN_BIDS,
         step_count: plan.step_count,

@@ -61,6 +61,8 @@ pub struct Report {
     pub max_link_backlog: Duration,
     /// The number of accepted claims.
     pub claim_count: u64,
+    /// The number of claims that a client sent and got no receipt for.
+    pub unrecorded_claim_count: u64,
     /// The number of items for which a client verified a refusal, by reason.
     pub refusal_counts: BTreeMap<Reason, u64>,
     /// The number of items for which a client had no verdict when the round ended.

@@ -58,6 +58,8 @@ pub struct RoundPlan {
     pub burst_period_ms: u64,
     /// The manifest's `claim_period_ms`. With 0, no carrier sends a claim.
     pub claim_period_ms: u64,
+    /// The manifest's `outage_hold_ms`.
+    pub outage_hold_ms: u64,
     /// The size of the roster.
     pub carrier_count: u32,
     /// The number of lanes, at least 3. The last one gets too few bids to be decrypted.
@@ -72,6 +74,8 @@ pub struct RoundPlan {
     pub extension_ms: Option<(i64, u64)>,
     /// When the exchange proposes a cancellation, relative to the close.
     pub cancellation_ms: Option<i64>,
+    /// When the exchange proposes to release an outage hold, relative to the close.
+    pub release_ms: Option<i64>,
 }
 
 impl Default for RoundPlan {
@@ -80,6 +84,7 @@ impl Default for RoundPlan {
             bidding_period_ms: 8_000,
             burst_period_ms: 300,
             claim_period_ms: 4_000,
+            outage_hold_ms: 0,
             carrier_count: 6,
             lane_count: 3,
             has_late_bids: true,
@@ -87,6 +92,7 @@ impl Default for RoundPlan {
             step_count: 6,
             extension_ms: None,
             cancellation_ms: None,
+            release_ms: None,
         }
     }
 }

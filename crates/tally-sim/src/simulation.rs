@@ -177,7 +177,7 @@ impl<'a> Simulation<'a> {
             match milestone {
                 Milestone::Close => {
                     self.schedule_bids(round_index, time);
-                    self.schedule_extension(round_index, to_wall_time(time, 0));
+                    self.schedule_amendments(round_index, to_wall_time(time, 0));
                 }
                 Milestone::Result => self.schedule_claims(round_index),
                 _ => {}

@@ -217,6 +217,8 @@ mod tests {
             version: String::new(),
             time: Timestamp(1_000_000) + now,
             is_recovering: false,
+            is_admitting: true,
+            hold: None,
             round: RoundId(2),
             phase: Phase::Bidding,
             close_time: Some(Timestamp(2_000_000)),

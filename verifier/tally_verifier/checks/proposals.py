@@ -8,8 +8,10 @@ from ..errors import attribute_errors, require
 from ..messages import (
     Approve,
     Cancel,
+    DatedSeal,
     Extend,
     Manifest,
+    ManifestV1,
     NoKeyShare,
     Open,
     Propose,
@@ -72,8 +74,14 @@ def check_proposals(committee: Committee, round_id: int, records: list[SignedRec
 def check_close(committee: Committee, terms: Terms, records: list[SignedRecord]) -> None:
     if terms.manifest is None:
         return
-    seals = select_records(records, Seal)
-    nodes = sorted({node for _, node, seal in seals if seal.deadline == terms.close_time})
+    seals = [
+        (node, seal.deadline)
+        for _, node, seal in select_records(records, DatedSeal)
+        if seal.time >= seal.deadline
+    ]
+    if isinstance(terms.manifest, ManifestV1):
+        seals += [(node, seal.deadline) for _, node, seal in select_records(records, Seal)]
+    nodes = sorted({node for node, deadline in seals if deadline == terms.close_time})
     with attribute_errors("3.8", f"close time {terms.close_time}"):
         if terms.cancellation is None or terms.is_voided:
             require(len(nodes) >= committee.threshold, f"only nodes {nodes} sealed it")

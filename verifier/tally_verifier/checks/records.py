@@ -11,7 +11,9 @@ from ..messages import (
     Approve,
     Complaint,
     Confirm,
+    DatedSeal,
     Dealing,
+    Hold,
     ItemKind,
     NoKeyShare,
     Propose,
@@ -25,7 +27,7 @@ from ..messages import (
 
 BodyT = TypeVar("BodyT")
 _DKG_STEPS = (TransportKey, Timeout, Dealing, Complaint, Confirm)
-_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal)
+_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal, DatedSeal, Hold)
 
 
 def select_records(
@@ -74,6 +76,7 @@ def check_setup_bodies(records: list[SignedRecord]) -> None:
         identity = (record.signer, encode(record.statement))
         with attribute_errors("3.1", _describe_record(record)):
             require(isinstance(body, _SETUP_BODIES), "this body is not allowed in an archive")
-            require(not isinstance(body, Seal) or body.kind is ItemKind.BID, "it seals claims")
+            if isinstance(body, Seal | DatedSeal):
+                require(body.kind is ItemKind.BID, "it seals claims")
             require(identity not in seen, "it appears twice")
         seen.add(identity)

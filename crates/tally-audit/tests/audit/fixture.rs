@@ -309,9 +309,10 @@ impl Fixture {
                 (0..).map(|index| index > 0),
             ));
         }
-        let seal = RecordBody::Seal {
+        let seal = RecordBody::DatedSeal {
             kind: ItemKind::Bid,
             deadline: EXTENDED_CLOSE_TIME,
+            time: Timestamp(EXTENDED_CLOSE_TIME.0 + 4_000),
         };
         fixture
             .records

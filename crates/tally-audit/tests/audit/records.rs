@@ -1,4 +1,7 @@
-use tally_protocol::{Committee, CommitteeFile, Motion, NodeId, RecordBody, RoundId, Timestamp};
+use tally_audit::HoldEnd;
+use tally_protocol::{
+    Committee, CommitteeFile, ItemKind, Motion, NodeId, RecordBody, RoundId, Timestamp,
+};
 
 use crate::fixture::*;
 
@@ -65,7 +68,7 @@ fn each_required_record_is_required() {
     );
     assert_removal_finding(
         3,
-        |body| matches!(body, Seal { .. }),
+        |body| matches!(body, DatedSeal { .. }),
         "is sealed only by nodes {1, 2}",
     );
 }
@@ -87,6 +90,57 @@ fn seals_before_an_extension_do_not_close_the_round() {
         .records
         .extend(adopt_motion(Motion::Extend { close_time }).1);
     fixture.assert_finding(&["is sealed only by nodes {}"]);
+}
+
+#[test]
+fn undated_seal_or_one_dated_before_the_close_does_not_count() {
+    let (kind, deadline) = (ItemKind::Bid, EXTENDED_CLOSE_TIME);
+    let time = Timestamp(deadline.0 - 1);
+    for seal in [
+        RecordBody::Seal { kind, deadline },
+        RecordBody::DatedSeal {
+            kind,
+            deadline,
+            time,
+        },
+    ] {
+        let mut fixture = Fixture::complete_round();
+        let index = fixture.find_record(3, |body| matches!(body, RecordBody::DatedSeal { .. }));
+        fixture.records[index] = sign_record(3, seal);
+        fixture.assert_finding(&["is sealed only by nodes {1, 2}"]);
+    }
+}
+
+#[test]
+fn hold_is_reported_with_its_end_once_a_weak_quorum_states_it() {
+    let list_ends = |nodes: &[u8], close_time, is_released| -> Vec<_> {
+        let mut fixture = Fixture::complete_round();
+        let holds = nodes
+            .iter()
+            .map(|node| sign_record(*node, RecordBody::Hold { close_time }));
+        fixture.records.extend(holds);
+        if is_released {
+            fixture
+                .records
+                .extend(adopt_motion(Motion::Release { close_time }).1);
+        }
+        let report = audit_bytes(&create_committee(), &fixture.encode_archive()).unwrap();
+        assert_eq!(
+            report.seal_time,
+            Some(Timestamp(EXTENDED_CLOSE_TIME.0 + 4_000))
+        );
+        report.holds.iter().map(|hold| hold.end).collect()
+    };
+    assert_eq!(list_ends(&[1], EXTENDED_CLOSE_TIME, false), []);
+    assert_eq!(
+        list_ends(&[1, 2], EXTENDED_CLOSE_TIME, false),
+        [HoldEnd::Expired]
+    );
+    assert_eq!(
+        list_ends(&[1, 2], EXTENDED_CLOSE_TIME, true),
+        [HoldEnd::Released]
+    );
+    assert_eq!(list_ends(&[1, 2], Timestamp(1), false), [HoldEnd::Extended]);
 }
 
 #[test]
@@ -147,7 +201,7 @@ fn cancelled_round_cannot_be_closed_or_decrypted() {
     fixture.assert_finding(&["both closed and cancelled"]);
     fixture
         .records
-        .remove(fixture.find_record(1, |body| matches!(body, RecordBody::Seal { .. })));
+        .remove(fixture.find_record(1, |body| matches!(body, RecordBody::DatedSeal { .. })));
     fixture.bids.clear();
     fixture.assert_finding(&["expected the end of the archive, found a record of node 1"]);
 }
@@ -164,7 +218,7 @@ fn voiding_needs_a_close_and_a_blocking_minority_without_key_shares() {
     let mut fixture = Fixture::void_round();
     fixture
         .records
-        .remove(fixture.find_record(1, |body| matches!(body, RecordBody::Seal { .. })));
+        .remove(fixture.find_record(1, |body| matches!(body, RecordBody::DatedSeal { .. })));
     fixture.assert_finding(&["is sealed only by nodes"]);
     fixture
         .records

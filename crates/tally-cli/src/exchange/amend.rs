@@ -1,14 +1,17 @@
-//! `tally exchange extend` and `tally exchange cancel`.
+//! `tally exchange extend`, `cancel` and `release`.
 
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use tally_client::RoundStatus;
+use tally_protocol::api::Phase;
 use tally_protocol::{Manifest, Motion, Proposal, RoundId, Timestamp};
 
 use super::proposal::{ProposalArguments, Proposer};
 use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::Output;
+use crate::round::describe_phase;
 use crate::time::{format_deadline, parse_duration, parse_time};
 
 /// Move the current round's close to a later time. Bids already made stay valid
@@ -57,6 +60,35 @@ struct EndingArguments {
     reason: String,
     #[command(flatten)]
     proposal: ProposalArguments,
+}
+
+/// End an outage hold, so that the bids received so far are decrypted. This cannot be undone
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tally exchange release --round 12")]
+pub struct ReleaseArguments {
+    /// The round. Without it, the round that is held now.
+    #[arg(long, value_name = "NUMBER")]
+    round: Option<u64>,
+    #[command(flatten)]
+    proposal: ProposalArguments,
+}
+
+/// Returns the current round, which must be `expected` if that is given.
+async fn get_expected_round(
+    proposer: &Proposer,
+    expected: Option<RoundId>,
+) -> anyhow::Result<RoundStatus> {
+    let status = proposer.client.get_current_round().await?;
+    match expected {
+        Some(round) if round != status.round => {
+            let error = anyhow!(
+                "--round is {round}, but the committee is in round {}",
+                status.round
+            );
+            Err(ExitStatus::Failed.attach(error))
+        }
+        _ => Ok(status),
+    }
 }
 
 pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Result<ExitStatus> {
@@ -126,12 +158,7 @@ fn end_round(
     );
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        let current_round = proposer.client.get_current_round().await?.round;
-        if round != current_round {
-            let error =
-                anyhow!("--round is {round}, but the committee is in round {current_round}");
-            return Err(ExitStatus::Failed.attach(error));
-        }
+        get_expected_round(&proposer, Some(round)).await?;
         let report = proposer
             .propose(
                 Proposal {
@@ -143,6 +170,28 @@ fn end_round(
             .await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
             let effect = format!("Round {round} is {effect}.");
+            report.format_text(proposer.client.committee(), &effect)
+        });
+        Ok(report.exit_status())
+    })
+}
+
+pub fn release_round(arguments: ReleaseArguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    block_on(async {
+        let proposer = Proposer::new(&arguments.proposal)?;
+        let status = get_expected_round(&proposer, arguments.round.map(RoundId)).await?;
+        let round = status.round;
+        let Some(close_time) = status.close_time.filter(|_| status.phase == Phase::Closing) else {
+            let error = anyhow!(
+                "round {round} is not in an outage hold: it {}",
+                describe_phase(&status)
+            );
+            return Err(ExitStatus::Failed.attach(error));
+        };
+        let motion = Motion::Release { close_time };
+        let report = proposer.propose(Proposal { round, motion }, output).await?;
+        output.print_result(&serde_json::json!({ "proposal": report }), || {
+            let effect = format!("Round {round} is released. Its totals are being decrypted.");
             report.format_text(proposer.client.committee(), &effect)
         });
         Ok(report.exit_status())

@@ -47,6 +47,9 @@ pub struct Arguments {
     /// How long winners can claim after the result. The next round can be created only after it.
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_duration)]
     claim_period: Duration,
+    /// How long an outage at the close holds the result, so that you can extend or cancel first.
+    #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
+    outage_hold: Duration,
     /// Check the files and show the round, without a key, a committee or the network.
     #[arg(long)]
     dry_run: bool,
@@ -132,6 +135,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
             .unwrap_or_else(|| file_name.into_owned()),
         close_time: close,
         grace_ms,
+        outage_hold_ms: arguments.outage_hold.as_millis().try_into()?,
         claim_period_ms: arguments.claim_period.as_millis().try_into()?,
         min_bids,
         step_count,
@@ -150,6 +154,12 @@ fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
     format_fields([
         ("Title", Some(manifest.title.clone())),
         ("Close", Some(format_deadline(manifest.close_time))),
+        (
+            "Outage hold",
+            Some(format_duration(Duration::from_millis(
+                manifest.outage_hold_ms,
+            ))),
+        ),
         (
             "Claim period",
             Some(format_duration(Duration::from_millis(
@@ -205,6 +215,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let mut value = json!({
         "title": manifest.title,
         "close_time": manifest.close_time,
+        "outage_hold_ms": manifest.outage_hold_ms,
         "claim_period_ms": manifest.claim_period_ms,
         "min_bids": manifest.min_bids,
         "lane_count": manifest.lanes.len(),

@@ -30,6 +30,7 @@ enum Command {
     Create(create::Arguments),
     Extend(amend::ExtendArguments),
     Cancel(amend::CancelArguments),
+    Release(amend::ReleaseArguments),
     Void(amend::VoidArguments),
 }
 
@@ -39,6 +40,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Key(arguments) => key::run(arguments, output),
         Command::Roster(arguments) => roster::run(arguments, output),
         Command::Create(arguments) => create::run(arguments, output),
+        Command::Release(arguments) => amend::release_round(arguments, output),
         Command::Extend(arguments) => amend::extend_round(arguments, output),
         Command::Void(arguments) => amend::void_round(arguments, output),
         Command::Cancel(arguments) => amend::cancel_round(arguments, output),

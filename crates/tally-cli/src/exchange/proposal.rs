@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tally_client::{Client, ClientError};
-use tally_protocol::api::{NodeStatus, ProposalStatus};
+use tally_protocol::api::{NodeStatus, Objection, ProposalStatus};
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
     Committee, Digest, Motion, Proposal, RoundId, SignedProposal, SigningKey, Statement,
@@ -70,8 +70,16 @@ impl ProposalReport {
 
     /// `effect` is what an adopted proposal has done.
     pub fn format_text(&self, committee: &Committee, effect: &str) -> String {
+        let objections = self.answers.iter().flat_map(|answers| &answers.objections);
+        let past_close_count = objections
+            .filter(|objection| objection.reason == Objection::PAST_CLOSE)
+            .count();
+        let is_past_close = past_close_count > committee.node_count() - committee.threshold();
         let verdict = match self.decision {
             Decision::Adopted => effect,
+            Decision::Declined if is_past_close => {
+                "Declined. The close has passed, and no operator can approve an extension now."
+            }
             Decision::Declined => {
                 "Declined. It takes effect only if the objecting nodes' operators approve it."
             }

@@ -134,6 +134,8 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     };
     let bid_count = select_count(|status| status.accepted_bid_count).unwrap_or(0);
     let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
+    let holds = statuses.iter().filter_map(|status| status.hold);
+    let hold = select_by_weak_quorum(&committee, holds, |hold| hold.end_time);
     let key_holder_count = statuses
         .iter()
         .filter(|status| status.has_key_share)
@@ -169,6 +171,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         "round": summary.round,
         "phase": summary.phase,
         "close_time": summary.close_time,
+        "hold": hold,
         "claim_deadline": summary.claim_deadline,
         "delay_reason": delay_reason,
         "node_count": node_count,
@@ -186,6 +189,10 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         let mut text = format!("Round {} {}.\n", summary.round, describe_phase(&summary));
         text += &format_fields([
             ("Delay", delay_reason.cloned()),
+            (
+                "Held until",
+                hold.map(|hold| format_deadline(hold.end_time)),
+            ),
             (
                 "Close",
                 summary

@@ -259,9 +259,10 @@ impl Inventory {
             });
         for (digest, record) in records {
             let content = match &record.statement.body {
-                RecordBody::Seal {
+                RecordBody::DatedSeal {
                     kind: ItemKind::Bid,
                     deadline,
+                    ..
                 } => RecordContent::Seal(*deadline),
                 RecordBody::EndorseResult { summary, .. } => RecordContent::Result(*summary),
                 RecordBody::Shares { chunk, shares } => {

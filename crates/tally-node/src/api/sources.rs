@@ -46,16 +46,6 @@ pub(super) fn create_unavailable_error(name: &str, round: RoundId) -> HttpError 
     )
 }
 
-/// Returns whether `plan` is the final one. A node that skipped to `checkpoint` has an earlier one.
-fn is_final_plan(plan: &ArchivePlan, checkpoint: &Certificate<Checkpoint>) -> bool {
-    match (&plan.result, checkpoint.statement.conclusion) {
-        (Some(result), conclusion) => {
-            conclusion == Conclusion::completed(result.certificate.statement, &plan.claims)
-        }
-        (None, conclusion) => matches!(conclusion, Conclusion::Cancelled(_)),
-    }
-}
-
 impl Api {
     pub(super) fn has_ended(&self, round: RoundId) -> bool {
         round < self.storage.get_current_round()
@@ -93,7 +83,7 @@ impl Api {
         };
         let plan = self.read_plan(round).await?;
         Ok(plan
-            .filter(|plan| is_final_plan(plan, &checkpoint))
+            .filter(|plan| plan.is_final(&checkpoint.statement))
             .zip(Some(checkpoint)))
     }
 

@@ -188,9 +188,14 @@ impl Storage {
         let batches = Arc::new(batches);
         let (commits, records) = Log::open(&directory.join("commits"), self.codec)?;
         (state.batches, state.commits) = (ids, records);
+        let (uptimes, records) = Log::open(&directory.join("uptime"), self.codec)?;
+        state.uptimes = records;
+        // The replica lays a damaged plan out again.
+        state.archive_plan = self.read_archive_plan(round).unwrap_or_default();
         let data_store = DataStore {
             batches: BatchWriter::new(&directory, self.codec, batches.clone()),
             commits,
+            uptimes,
             plan_path: self.get_plan_path(round),
             codec: self.codec,
         };

@@ -33,6 +33,7 @@ pub(crate) trait Store: Send {
 pub(crate) struct DataStore {
     pub(super) batches: BatchWriter,
     pub(super) commits: Log,
+    pub(super) uptimes: Log,
     pub(super) plan_path: PathBuf,
     pub(super) codec: RecordCodec,
 }
@@ -46,6 +47,7 @@ impl Store for DataStore {
         match write {
             Write::Batch(batch) => self.batches.append(batch),
             Write::Commit(bytes) => self.commits.append(&bytes),
+            Write::Uptime(bytes) => self.uptimes.append(&bytes),
             Write::ArchivePlan(bytes) => {
                 self.sync()?;
                 self.codec.replace_single_record(&self.plan_path, &bytes)?;
@@ -57,6 +59,7 @@ impl Store for DataStore {
 
     fn sync(&mut self) -> Result<()> {
         self.batches.sync()?;
+        self.uptimes.sync()?;
         self.commits.sync()
     }
 }

@@ -57,6 +57,7 @@ fn describe_statements(
                 reason: "Lost shares".to_owned(),
             },
         ),
+        ("Release", Motion::Release { close_time: time }),
     ];
     let proposals = proposals.map(|(name, motion)| {
         (
@@ -133,6 +134,15 @@ fn describe_statements(
         ("RestartKeyGeneration", RecordBody::RestartKeyGeneration(1)),
         ("NoKeyShare", RecordBody::NoKeyShare),
         ("Decrypted", RecordBody::Decrypted),
+        (
+            "DatedSeal",
+            RecordBody::DatedSeal {
+                kind: ItemKind::Bid,
+                deadline: time,
+                time: Timestamp(time.0 + 4_000),
+            },
+        ),
+        ("Hold", RecordBody::Hold { close_time: time }),
     ];
     let refusals = [
         (

@@ -1,171 +1,347 @@
-//! Closes a set without leaving out an item that an honest node admitted in time.
+//! Closes a set without leaving out an item that an honest node admitted in time. This module owns
+//! every rule of replication.md, section 5, for bids and for claims.
 //!
-//! 1. At the deadline, on its own clock, a node stops admitting items from clients.
-//! 2. One grace period later, or when 7 peers say that theirs is over, it stops acknowledging
-//!    batches that it has not heard of and that fewer than 7 nodes have acknowledged.
-//! 3. Another grace period later, or later still while batches that it heard of in time keep
-//!    arriving or its own delayed ones are in flight, it freezes the list of batches that it holds
-//!    with 7 acknowledgements. It relays those acknowledgements until all of the batches are
-//!    ordered, and only then publishes its seal.
+//! ```text
+//!      deadline    + grace          quiet        quorum's clocks,     frozen batches
+//!         |           |               |          and no hold          are ordered
+//! Open ---+-> Grace --+-> Draining ---+-> Drained ---+-> Frozen ----------+-> Sealed
+//! ```
 //!
-//! The 14th seal closes the set, so any 8 nodes can hold it open until their batches are in.
+//! The ledger closes the set at the 14th seal, so any 8 nodes can keep it open until their batches
+//! are in. Other parts learn what is admitted and what is timely from a [`CloseView`].
+
+mod outage;
+mod state;
+mod timing;
+mod uptime;
 
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, RecordBody};
+use bytes::Bytes;
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::{ItemKind, RecordBody, Timestamp, VerifiedRound};
 
+pub(crate) use self::outage::Hold;
+use self::outage::OutageMonitor;
+use self::state::{Observation, State};
+use self::timing::CloseTiming;
+pub(crate) use self::timing::MIN_QUIET_PERIOD;
+use self::uptime::Uptime;
+use crate::clock::get_interval;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{BatchId, Deadline};
+use crate::{BatchId, Deadline, UptimeReport};
 
-/// The most grace periods between the expiry and the freeze. It bounds how long a malicious node
-/// can delay the close by naming batches in time and then sending them slowly.
-const MAX_GRACE_PERIODS: u32 = 10;
 const RELAY_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-enum State {
-    #[default]
-    InTime,
-    /// The wait has not started while the node is recovering.
-    Expired {
-        wait_start: Option<Duration>,
-    },
-    Frozen {
-        unordered: Vec<BatchId>,
-        next_relay: Duration,
-    },
-    Sealed,
-}
+/// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
+const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
 
 /// The next limit that a delayed batch can miss.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) enum Cutoff {
     /// Its id must arrive within this time.
     ExpiresIn(Duration),
-    /// Its content must arrive before the freeze.
-    Expired {
-        grace: Duration,
-    },
+    /// Its content must arrive before the drain ends.
+    Expired { grace: Duration },
+    #[default]
     None,
+}
+
+/// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CloseView {
+    /// The kind of items that are admitted from clients, and for how much longer.
+    pub admission: Option<(ItemKind, Duration)>,
+    /// The kind of batches that can be timely, and the monotonic time of the expiry.
+    expiry: Option<(ItemKind, Duration)>,
+    now: Duration,
+    pub cutoff: Cutoff,
+}
+
+impl CloseView {
+    pub fn is_admitting(&self, kind: ItemKind) -> bool {
+        self.admission.is_some_and(|(admitted, _)| admitted == kind)
+    }
+
+    /// Returns whether batch `id` is timely if it arrives now. `announced_at` is the monotonic time
+    /// of its first acknowledgement, which may have come before the node knew the deadline. A record
+    /// is always timely.
+    pub fn is_timely(&self, id: &BatchId, announced_at: Option<Duration>) -> bool {
+        let is_before_expiry =
+            |(kind, expiry)| id.kind == Some(kind) && announced_at.unwrap_or(self.now) < expiry;
+        id.kind.is_none() || self.expiry.is_some_and(is_before_expiry)
+    }
+}
+
+/// The parts of the replica that the close depends on.
+pub(crate) struct Environment<'a> {
+    pub ledger: &'a Ledger,
+    /// The certified round, from the ledger or from an earlier run.
+    pub round: Option<&'a VerifiedRound>,
+    pub mempool: &'a Mempool,
+    pub peers: &'a Peers,
+    /// Whether the node has caught up after its start.
+    pub is_ready: bool,
+    /// The number of committed blocks.
+    pub height: u64,
+}
+
+/// The set that the ledger has open.
+struct OpenSet {
+    timing: CloseTiming,
+    state: State,
+    monitor: OutageMonitor,
+    /// Whether this node has found an outage hold, and published that.
+    was_held: bool,
+    /// The batches that must be ordered before this node's seal.
+    frozen_batches: Vec<BatchId>,
+    next_relay: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Close {
-    deadline: Option<Deadline>,
-    grace: Duration,
-    state: State,
+    set: Option<OpenSet>,
+    /// What earlier runs measured, oldest first.
+    stored_uptimes: Vec<Uptime>,
+    /// Whether the node has a quorum, its clocks, and every block that the quorum has committed.
+    is_synchronized: bool,
+    /// The latest time at which that held.
+    synchronized_at: Timestamp,
+    claim_deadline: Option<Timestamp>,
 }
 
 impl Close {
-    /// The deadline, if its grace period is over.
-    pub fn expired(&self) -> Option<Deadline> {
-        self.deadline
-            .filter(|_| !matches!(self.state, State::InTime))
-    }
-
-    /// The kind of items whose batches are still acknowledged on arrival.
-    pub fn timely_kind(&self) -> Option<ItemKind> {
-        self.deadline
-            .filter(|_| matches!(self.state, State::InTime))
-            .map(|deadline| deadline.kind)
-    }
-
-    pub fn get_cutoff(&self, context: &Context) -> Cutoff {
-        match (self.deadline, &self.state) {
-            (Some(deadline), State::InTime) => {
-                Cutoff::ExpiresIn(self.get_time_to_expiry(context, deadline))
-            }
-            (Some(_), State::Expired { .. }) => Cutoff::Expired { grace: self.grace },
-            _ => Cutoff::None,
+    pub fn new(uptime_records: &[Bytes]) -> Self {
+        let uptimes = uptime_records
+            .iter()
+            .filter_map(|bytes| decode_versioned(bytes).ok());
+        Self {
+            stored_uptimes: uptimes.collect(),
+            ..Self::default()
         }
     }
 
-    fn get_time_to_expiry(&self, context: &Context, deadline: Deadline) -> Duration {
-        let expiry = deadline.time + self.grace;
-        Duration::from_millis(expiry.0.saturating_sub(context.now.wall.0))
-    }
-
-    /// Follows the ledger's deadline and the clock. It runs before a batch or an acknowledgement is judged.
-    pub fn update_deadline(&mut self, context: &mut Context, peers: &Peers, ledger: &Ledger) {
-        if self.deadline != ledger.deadline() {
-            let grace = ledger
-                .terms
-                .as_ref()
-                .map(|terms| terms.manifest.grace())
-                .unwrap_or_default();
-            *self = Self {
-                deadline: ledger.deadline(),
-                grace,
-                state: State::InTime,
-            };
-        }
-        let (Some(deadline), State::InTime) = (self.deadline, &self.state) else {
-            return;
+    pub fn get_view(&self, context: &Context) -> CloseView {
+        let Some(set) = &self.set else {
+            return CloseView::default();
         };
-        let remaining = self.get_time_to_expiry(context, deadline);
-        let expired_peers = peers.select(|heartbeat| heartbeat.expired == Some(deadline));
-        if remaining.is_zero() || expired_peers.len() >= context.committee().weak_quorum() {
-            self.state = State::Expired { wait_start: None };
-        } else {
-            context.schedule(Timer::CloseDeadline, remaining);
+        let (kind, time) = (set.deadline().kind, context.get_time());
+        let deadline = set.monitor.effective_deadline();
+        let expiry = deadline + set.timing.grace;
+        let monotonic_expiry = (context
+            .now
+            .monotonic
+            .saturating_add(get_interval(time, expiry)))
+        .saturating_sub(get_interval(expiry, time));
+        // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
+        let is_cut_off =
+            set.was_held && matches!(set.state, State::Drained | State::Frozen | State::Sealed);
+        CloseView {
+            admission: (time < deadline).then(|| (kind, get_interval(time, deadline))),
+            expiry: (!is_cut_off).then_some((kind, monotonic_expiry)),
+            now: context.now.monotonic,
+            cutoff: match set.state {
+                _ if time < expiry => Cutoff::ExpiresIn(get_interval(time, expiry)),
+                State::Open | State::Grace | State::Draining { .. } => Cutoff::Expired {
+                    grace: set.timing.grace,
+                },
+                State::Drained | State::Frozen | State::Sealed => Cutoff::None,
+            },
         }
     }
 
-    /// `last_delayed_send` is when this node last sent a batch that congestion had delayed. That
-    /// batch and its acknowledgements may each take a grace period, and the freeze needs both.
-    pub fn advance(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        peers: &Peers,
-        last_delayed_send: Option<Duration>,
-    ) {
-        let Some(deadline) = self.deadline else {
-            return;
-        };
-        // After a restart or a pause this waits a whole grace period, in which the peers repeat
-        // the acknowledgements that the node has lost or missed.
-        if let State::Expired { wait_start } = &mut self.state
-            && let start = *wait_start.get_or_insert(context.now.monotonic)
-            && let arrival_time = last_delayed_send.map_or(start, |time| time + self.grace)
-            && let quiet_time = start.max(mempool.last_timely_sync()).max(arrival_time) + self.grace
-            && context.poll_deadline(
-                Timer::Freeze,
-                quiet_time.min(start + self.grace * MAX_GRACE_PERIODS),
-            )
-        {
-            let unordered = mempool.find_weakly_certified(context, deadline.kind);
-            self.state = State::Frozen {
-                unordered,
-                next_relay: Duration::ZERO,
-            };
+    pub fn deadline(&self) -> Option<Deadline> {
+        self.set.as_ref().map(OpenSet::deadline)
+    }
+
+    pub fn hold(&self) -> Hold {
+        self.set
+            .as_ref()
+            .map_or(Hold::Released, |set| set.monitor.hold())
+    }
+
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    /// The end of the claim period when the node last had a quorum. A node without one cannot tell
+    /// whether the period is running for the others.
+    pub fn claim_deadline(&self) -> Option<Timestamp> {
+        self.claim_deadline
+    }
+
+    pub fn get_report(&self) -> Option<UptimeReport> {
+        self.set.as_ref().map(|set| set.monitor.uptime.get_report())
+    }
+
+    pub fn advance(&mut self, context: &mut Context, environment: &Environment) {
+        let Environment { ledger, peers, .. } = environment;
+        let deadline = self.find_deadline(environment);
+        if self.deadline() != deadline {
+            self.set = deadline.map(|deadline| self.open_set(environment.round, deadline));
         }
-        let State::Frozen {
-            unordered,
-            next_relay,
-        } = &mut self.state
-        else {
-            return;
-        };
-        while unordered
-            .pop_if(|id| mempool.availability.is_settled(id))
-            .is_some()
-        {}
-        if unordered.is_empty() {
-            self.state = State::Sealed;
-            context.publish_record(RecordBody::Seal {
-                kind: deadline.kind,
-                deadline: deadline.time,
+        let committee = context.committee();
+        let voters = peers.get_voters().intersection(peers.get_reachable());
+        let has_quorum = environment.is_ready && voters.len() + 1 >= committee.threshold();
+        let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
+        self.is_synchronized = has_quorum
+            && ledger.is_idle()
+            && peers_ahead.len() < committee.weak_quorum()
+            && context.get_quorum_time().is_some();
+        if self.is_synchronized {
+            self.synchronized_at = context.get_time();
+        }
+
+        let Some(set) = &mut self.set else { return };
+        if ledger.is_released() && ledger.deadline() == Some(set.deadline()) {
+            set.monitor.release_hold();
+        }
+        set.monitor.update(context, peers, has_quorum);
+        if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
+            self.claim_deadline = Some(set.monitor.effective_deadline());
+        }
+        if let (Hold::Held { remaining }, false) = (set.monitor.hold(), set.was_held) {
+            tracing::warn!(round = %context.round, ?remaining, "an outage at the close holds the result");
+            set.was_held = true;
+            context.publish_record(RecordBody::Hold {
+                close_time: set.deadline().time,
             });
-        } else if context.poll_deadline(Timer::AcknowledgementRelay, *next_relay) {
-            *next_relay = context.schedule(Timer::AcknowledgementRelay, RELAY_INTERVAL);
-            mempool
-                .availability
-                .relay_acknowledgements(context, peers, unordered);
+        }
+        set.advance(context, environment);
+    }
+
+    /// Returns the ledger's deadline, or the latest one of an earlier run while the ledger is on its
+    /// way there. So a restarted node admits items without waiting for its log to be replayed.
+    fn find_deadline(&self, environment: &Environment) -> Option<Deadline> {
+        let Environment {
+            ledger,
+            round,
+            is_ready,
+            ..
+        } = environment;
+        let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
+        let is_usable =
+            |stored: &Deadline| !is_ready && round.is_some() && !ledger.is_closed(stored.kind);
+        ledger.deadline().max(stored.filter(is_usable))
+    }
+
+    fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {
+        let mut uptime = Uptime::new(deadline, self.synchronized_at);
+        let had_outage = self
+            .set
+            .as_ref()
+            .is_some_and(|set| set.monitor.uptime.has_outage());
+        if had_outage && get_interval(self.synchronized_at, deadline.time) < MIN_EXTENSION_PERIOD {
+            uptime.mark_outage();
+        }
+        let stored = self
+            .stored_uptimes
+            .iter()
+            .rfind(|stored| stored.deadline == deadline);
+        let manifest = round.map(VerifiedRound::manifest);
+        let period_ms = manifest.map_or(0, |manifest| match deadline.kind {
+            ItemKind::Bid => manifest.outage_hold_ms,
+            ItemKind::Claim => manifest.claim_period_ms,
+        });
+        OpenSet {
+            timing: CloseTiming::new(manifest.map_or(Duration::ZERO, |manifest| manifest.grace())),
+            state: State::Open,
+            monitor: OutageMonitor::new(
+                stored.copied().unwrap_or(uptime),
+                Duration::from_millis(period_ms),
+            ),
+            was_held: false,
+            frozen_batches: Vec::new(),
+            next_relay: Duration::ZERO,
+        }
+    }
+}
+
+impl OpenSet {
+    fn deadline(&self) -> Deadline {
+        self.monitor.uptime.deadline
+    }
+
+    fn observe(&self, context: &Context, environment: &Environment) -> Observation {
+        Observation {
+            now: context.now.monotonic,
+            deadline: self.monitor.effective_deadline(),
+            time: context.get_time(),
+            quorum_time: context.get_quorum_time(),
+            is_current: environment.is_ready && environment.ledger.is_idle(),
+            last_timely_sync: environment.mempool.last_timely_sync(),
+            last_delayed_send: environment.mempool.last_delayed_send(),
+            is_released: self.monitor.hold() == Hold::Released,
+            are_frozen_batches_ordered: self.frozen_batches.is_empty(),
+        }
+    }
+
+    /// Takes every transition that applies, and arms the timer of the next one.
+    fn advance(&mut self, context: &mut Context, environment: &Environment) {
+        let Environment {
+            ledger,
+            mempool,
+            peers,
+            ..
+        } = environment;
+        let Deadline {
+            kind,
+            time: deadline,
+        } = self.deadline();
+        let observation = loop {
+            while self
+                .frozen_batches
+                .pop_if(|id| mempool.availability.is_settled(id))
+                .is_some()
+            {}
+            let observation = self.observe(context, environment);
+            let state = self.state.get_next(&self.timing, &observation);
+            if std::mem::replace(&mut self.state, state) == state {
+                break observation;
+            }
+            tracing::debug!(node = %context.node, ?kind, ?state, "the close has advanced");
+            match (state, observation.quorum_time) {
+                (State::Frozen, _) => {
+                    self.frozen_batches = mempool.find_weakly_certified(context, kind)
+                }
+                (State::Sealed, Some(time)) if !ledger.get_sealers().contains(context.node) => {
+                    context.publish_record(RecordBody::DatedSeal {
+                        kind,
+                        deadline,
+                        time,
+                    });
+                }
+                _ => {}
+            }
+        };
+        // Heartbeats and blocks cause the polls that the other transitions need.
+        let get_delay = |time| get_interval(observation.time, time);
+        match self.state {
+            State::Open => {
+                _ = context.schedule(Timer::CloseDeadline, get_delay(observation.deadline))
+            }
+            State::Grace => {
+                _ = context.schedule(
+                    Timer::CloseDeadline,
+                    get_delay(observation.deadline + self.timing.grace),
+                )
+            }
+            State::Frozen
+                if context.poll_deadline(Timer::AcknowledgementRelay, self.next_relay) =>
+            {
+                self.next_relay = context.schedule(Timer::AcknowledgementRelay, RELAY_INTERVAL);
+                mempool
+                    .availability
+                    .relay_acknowledgements(context, peers, &self.frozen_batches);
+            }
+            state => {
+                if let Some(end) = state.get_drain_end(&self.timing, &observation) {
+                    context.poll_deadline(Timer::Drain, end);
+                }
+            }
         }
     }
 }

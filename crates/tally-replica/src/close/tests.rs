@@ -1,43 +1,213 @@
-//! Which batches are in time. These tests set the ledger's deadline, which takes a whole key
-//! generation through the public interface.
+//! The close at real grace periods. Whole schedules are in the simulator's `outages` tests.
+
+use std::time::Duration;
 
 use tally_protocol::{ItemKind, Timestamp};
 
+use super::state::{Observation, State};
+use super::timing::CloseTiming;
+use super::uptime::Uptime;
 use crate::harness::Harness;
 use crate::ledger::Stage;
 use crate::{Deadline, Limits, Message, StoredState};
 
-/// There is no manifest, so the grace period is zero.
-const EXPIRY: Timestamp = Timestamp(1_000);
+/// The lowest, the default and the highest `grace_ms` of the default policy.
+const GRACE_PERIODS_MS: [u64; 3] = [1_000, 2_000, 10_000];
+const CLOSE_MS: u64 = 1_000_000;
+const DEADLINE: Deadline = Deadline {
+    kind: ItemKind::Bid,
+    time: Timestamp(CLOSE_MS),
+};
 
-fn create_open_node() -> Harness {
-    let mut node = Harness::new(Limits::default(), StoredState::default());
-    node.replica.ledger.stage = Stage::Open(Deadline {
-        kind: ItemKind::Bid,
-        time: EXPIRY,
-    });
-    node.poll();
-    node
+/// Runs the state machine in steps of 10 ms from the close, on an undisturbed observation that
+/// `disturb` then changes. Returns the milliseconds from the close to the seal.
+fn find_seal_time(grace_ms: u64, disturb: impl Fn(u64, &mut Observation)) -> Option<u64> {
+    let timing = CloseTiming::new(Duration::from_millis(grace_ms));
+    let mut state = State::Open;
+    (0..200_000).step_by(10).find(|elapsed_ms| {
+        let time = Timestamp(CLOSE_MS + elapsed_ms);
+        let mut observation = Observation {
+            now: Duration::from_millis(*elapsed_ms),
+            deadline: DEADLINE.time,
+            time,
+            quorum_time: Some(time),
+            is_current: true,
+            is_released: true,
+            are_frozen_batches_ordered: true,
+            ..Observation::default()
+        };
+        disturb(*elapsed_ms, &mut observation);
+        while let next = state.get_next(&timing, &observation)
+            && next != state
+        {
+            state = next;
+        }
+        state == State::Sealed
+    })
 }
 
 #[test]
-fn acknowledgement_that_is_read_after_a_pause_is_not_in_time() {
+fn undisturbed_seal_comes_after_two_grace_periods() {
+    for grace_ms in GRACE_PERIODS_MS {
+        assert_eq!(find_seal_time(grace_ms, |_, _| {}), Some(2 * grace_ms));
+    }
+}
+
+#[test]
+fn short_grace_period_still_leaves_time_to_fetch_a_lost_batch() {
+    assert_eq!(find_seal_time(200, |_, _| {}), Some(1_200));
+}
+
+#[test]
+fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let sync_until = |end_ms: u64| {
+            find_seal_time(grace_ms, |elapsed_ms, observation| {
+                observation.last_timely_sync = Duration::from_millis(elapsed_ms.min(end_ms));
+            })
+        };
+        assert_eq!(sync_until(3 * grace_ms), Some(4 * grace_ms));
+        assert_eq!(sync_until(u64::MAX), Some(11 * grace_ms));
+    }
+}
+
+#[test]
+fn delayed_batch_and_its_acknowledgements_get_a_grace_period_each() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let seal_time = find_seal_time(grace_ms, |_, observation| {
+            observation.last_delayed_send = Some(Duration::from_millis(grace_ms));
+        });
+        assert_eq!(seal_time, Some(3 * grace_ms));
+    }
+}
+
+#[test]
+fn restarted_node_drains_for_a_whole_grace_period_after_catching_up() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+            observation.is_current = elapsed_ms >= 30_000;
+        });
+        assert_eq!(seal_time, Some(30_000 + grace_ms));
+    }
+}
+
+#[test]
+fn seal_waits_for_a_quorum_of_clocks_the_hold_and_the_frozen_batches() {
+    let obstacles: [fn(&mut Observation); 4] = [
+        |observation| observation.quorum_time = None,
+        |observation| observation.quorum_time = Some(Timestamp(CLOSE_MS + 1_999)),
+        |observation| observation.is_released = false,
+        |observation| observation.are_frozen_batches_ordered = false,
+    ];
+    for obstruct in obstacles {
+        let seal_time = find_seal_time(2_000, |elapsed_ms, observation| {
+            if elapsed_ms < 50_000 {
+                obstruct(observation);
+            }
+        });
+        assert_eq!(seal_time, Some(50_000));
+    }
+}
+
+#[test]
+fn drain_that_a_fast_clock_completed_is_repeated_at_the_true_close() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+            observation.deadline.0 += 100_000;
+            if elapsed_ms < 50_000 {
+                observation.time.0 += 3_600_000;
+            }
+        });
+        assert_eq!(seal_time, Some(100_000 + 2 * grace_ms));
+    }
+}
+
+/// Returns the report of a node that is down in `intervals`, in milliseconds from the close.
+fn report_outage(intervals: &[(i64, i64)]) -> Option<bool> {
+    let mut uptime = Uptime::new(DEADLINE, Timestamp(0));
+    for offset_ms in (-300_000..60_000).step_by(100) {
+        if !intervals
+            .iter()
+            .any(|(start, end)| (*start..*end).contains(&offset_ms))
+        {
+            let time = Timestamp(CLOSE_MS.saturating_add_signed(offset_ms));
+            uptime.mark_available(time, None, Duration::from_secs(1));
+        }
+    }
+    uptime.get_report().had_outage
+}
+
+#[test]
+fn outage_is_downtime_at_the_close_or_for_ten_seconds_of_the_last_two_minutes() {
+    assert_eq!(report_outage(&[]), Some(false));
+    assert_eq!(report_outage(&[(-32_000, -23_000)]), Some(false));
+    assert_eq!(report_outage(&[(-250_000, -115_000)]), Some(false));
+    assert_eq!(report_outage(&[(-300, 300)]), Some(false));
+    assert_eq!(report_outage(&[(200, 50_000)]), Some(false));
+    assert_eq!(report_outage(&[(-200, 2_000)]), Some(true));
+    assert_eq!(
+        report_outage(&[(-90_000, -84_000), (-10_000, -5_000)]),
+        Some(true)
+    );
+    assert_eq!(report_outage(&[(-200, 60_000)]), None);
+}
+
+#[test]
+fn clock_step_is_not_downtime() {
+    let mut uptime = Uptime::new(DEADLINE, Timestamp(0));
+    uptime.mark_available(
+        DEADLINE.time,
+        Some(Duration::from_millis(150)),
+        Duration::from_secs(1),
+    );
+    assert_eq!(uptime.get_report().had_outage, Some(false));
+}
+
+/// Sets the ledger's deadline, which takes a whole key generation through the public interface.
+/// There is no manifest, so the grace period is zero.
+fn open_bidding(node: &mut Harness) {
+    node.replica.ledger.stage = Stage::Open(DEADLINE);
+    node.poll();
+}
+
+fn create_open_node() -> Harness {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    open_bidding(&mut node);
+    node
+}
+
+fn pause_until_expiry(node: &mut Harness) {
+    (node.now.wall, node.now.monotonic) = (DEADLINE.time, Duration::from_millis(CLOSE_MS));
+}
+
+#[test]
+fn acknowledgement_that_is_read_after_a_pause_is_not_timely() {
     let mut node = create_open_node();
     let batch = node.create_bid_batch();
-    node.now.wall = EXPIRY;
+    pause_until_expiry(&mut node);
     node.acknowledge(2..=7, batch.id());
     node.receive(2, Message::Batch(batch.clone()));
     assert!(!node.has_stored(batch.id()));
 }
 
 #[test]
-fn batch_stays_in_time_when_its_acknowledgement_is_displaced_after_the_expiry() {
+fn batch_stays_timely_when_its_acknowledgement_is_displaced_after_the_expiry() {
     let mut node = create_open_node();
     let batch = node.create_bid_batch();
     node.acknowledge(2..=2, batch.id());
-    node.now.wall = EXPIRY;
-    node.poll();
+    pause_until_expiry(&mut node);
     node.acknowledge_unknown_batches(2);
+    node.receive(2, Message::Batch(batch.clone()));
+    assert!(node.has_stored(batch.id()));
+}
+
+#[test]
+fn batch_that_is_announced_before_the_node_knows_the_deadline_is_timely() {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    let batch = node.create_bid_batch();
+    node.acknowledge(2..=2, batch.id());
+    pause_until_expiry(&mut node);
+    open_bidding(&mut node);
     node.receive(2, Message::Batch(batch.clone()));
     assert!(node.has_stored(batch.id()));
 }

@@ -185,7 +185,7 @@ impl Decryption {
             context.publish_record(RecordBody::EndorseResult {
                 summary,
                 signature,
-                time: context.now.wall,
+                time: context.get_time(),
             });
         }
         if let Some(certificate) = self.endorsements.certificate()

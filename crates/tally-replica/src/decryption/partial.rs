@@ -124,8 +124,11 @@ impl PartialDecryption {
         self.update_draft(context, ledger, execution);
         let Some(draft) = &mut self.draft else { return };
         let share = secrets.get_key_share(keys.statement.dealers).cloned();
-        let may_release =
-            self.is_closed && share.is_some() && secrets.try_release(context, draft.set.digest);
+        let may_release = self.is_closed
+            && share.is_some()
+            && ledger
+                .sealed_set()
+                .is_some_and(|sealed| secrets.try_release(context, sealed, draft.set.digest));
         for (index, chunk) in draft.chunks.iter_mut().enumerate() {
             if let Some(shares) = chunk.unreleased_shares.take_if(|_| may_release)
                 && self.released_chunks.insert(index)
@@ -165,7 +168,7 @@ impl PartialDecryption {
         let is_past_close = ledger
             .terms
             .as_ref()
-            .is_some_and(|terms| context.now.wall >= terms.close_time);
+            .is_some_and(|terms| context.get_time() >= terms.close_time);
         if self.draft.is_none()
             && (self.is_closed
                 || is_past_close

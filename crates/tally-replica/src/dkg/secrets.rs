@@ -9,6 +9,7 @@ use zeroize::{Zeroizing, zeroize_stack};
 
 use crate::Write;
 use crate::context::{Context, WriteTicket};
+use crate::ledger::SealedSet;
 
 /// Several times the stack that handling a secret uses.
 const WIPED_STACK_SIZE: usize = 64 << 10;
@@ -149,7 +150,7 @@ impl Secrets {
 
     /// Returns whether shares for `set` may leave: it is the first set of this round, and that
     /// fact is synced.
-    pub fn try_release(&mut self, context: &mut Context, set: Digest) -> bool {
+    pub fn try_release(&mut self, context: &mut Context, _: &SealedSet, set: Digest) -> bool {
         if self.released_set.is_none() {
             self.released_set = Some(set);
             self.save(context);

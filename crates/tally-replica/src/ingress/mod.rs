@@ -5,6 +5,7 @@
 
 mod admission;
 mod batcher;
+mod uncounted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,10 +13,12 @@ use std::time::Duration;
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{
     Answer, Answers, Certificate, Checkpoint, Conclusion, ItemId, ItemKind, Reason, Refusal,
-    RefusalScope, RoundId, Submission,
+    RefusalScope, RoundId, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
+use self::uncounted::UncountedItems;
+use crate::close::CloseView;
 use crate::context::Context;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
@@ -28,12 +31,13 @@ pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
     pub mempool: &'a mut Mempool,
     pub ledger: &'a Ledger,
+    /// The certified round, from the ledger or from an earlier run.
+    pub round: Option<&'a VerifiedRound>,
     pub execution: &'a mut Execution,
     pub checkpoints: &'a [Certificate<Checkpoint>],
     /// Whether the node has caught up after its start.
     pub is_ready: bool,
-    /// The kind of items whose grace period is not over.
-    pub timely_kind: Option<ItemKind>,
+    pub close: CloseView,
 }
 
 struct Waiter {
@@ -47,10 +51,11 @@ struct Waiter {
 #[derive(Default)]
 pub(crate) struct Ingress {
     admission: Admission,
+    pub uncounted: UncountedItems,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
     /// What the waiters have last been checked against, besides receipts.
-    completeness: [bool; 3],
+    completeness: [bool; 4],
 }
 
 impl Ingress {
@@ -88,7 +93,9 @@ impl Ingress {
                     resolved_count: 0,
                     deadline,
                 };
-                if !waiter.resolve(environment) && self.can_wait(environment.context) {
+                if !waiter.resolve(environment, &self.uncounted)
+                    && self.can_wait(environment.context)
+                {
                     self.deadlines.insert((deadline, id));
                     self.waiters.insert(id, waiter);
                     return;
@@ -144,11 +151,12 @@ impl Ingress {
                 )),
             };
         }
-        if !environment.is_ready {
-            return Err(ApiError::new(
-                ErrorCode::Recovering,
-                "the node is catching up after a start",
-            ));
+        // Storing an item needs no quorum. Only its verdict waits until the node has caught up.
+        let is_admissible = matches!(request, Request::Submit(_))
+            && round == context.round
+            && environment.close.is_admitting(kind);
+        if !environment.is_ready && !is_admissible {
+            return Err(create_recovering_error());
         }
         if round > context.round {
             return Err(ApiError::new(
@@ -185,7 +193,9 @@ impl Ingress {
             mempool,
             ledger,
             execution,
-            timely_kind,
+            round,
+            is_ready,
+            close,
             ..
         } = environment;
         let header = submission.header();
@@ -195,9 +205,10 @@ impl Ingress {
                 format!("round {} takes no {items} yet", header.round),
             )
         };
-        let round = ledger.round.as_ref().ok_or_else(|| not_open("bids"))?;
+        let round = round.ok_or_else(|| not_open("bids"))?;
         let carrier = match round.authenticate(&submission) {
             Ok(carrier) => carrier,
+            Err(_) if !*is_ready => return Err(create_recovering_error()),
             Err(reason) => {
                 let refusal = context.sign(Refusal {
                     round: header.round,
@@ -222,12 +233,15 @@ impl Ingress {
         {
             return Ok(None);
         }
-        let deadline = ledger
-            .deadline()
-            .filter(|deadline| deadline.kind == header.kind)
-            .ok_or_else(|| not_open("claims"))?;
+        if !close.is_admitting(header.kind)
+            && ledger
+                .deadline()
+                .is_none_or(|deadline| deadline.kind != header.kind)
+        {
+            return Err(not_open("claims"));
+        }
         let is_in_flight = self.admission.is_in_flight(&submission);
-        if context.now.wall >= deadline.time || *timely_kind != Some(header.kind) {
+        if !close.is_admitting(header.kind) {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
             return if is_in_flight {
@@ -258,20 +272,20 @@ impl Ingress {
     }
 
     pub fn advance(&mut self, environment: &mut Environment) {
-        let Environment {
-            execution, ledger, ..
-        } = environment;
+        self.uncounted
+            .advance(environment.context, environment.ledger);
         let completeness = [
-            execution.is_complete(ItemKind::Bid),
-            execution.is_complete(ItemKind::Claim),
-            ledger.is_cancelled(),
+            is_complete(environment, &self.uncounted, ItemKind::Bid),
+            is_complete(environment, &self.uncounted, ItemKind::Claim),
+            environment.ledger.is_cancelled(),
+            environment.is_ready,
         ];
         let has_completed = std::mem::replace(&mut self.completeness, completeness) != completeness;
         let mut finished = Vec::new();
-        if execution.receipts.take_progress() || has_completed {
+        if environment.execution.receipts.take_progress() || has_completed {
             finished.extend(
                 self.waiters
-                    .extract_if(.., |_, waiter| waiter.resolve(environment)),
+                    .extract_if(.., |_, waiter| waiter.resolve(environment, &self.uncounted)),
             );
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
@@ -303,6 +317,10 @@ impl Ingress {
     }
 
     fn get_answers(&self, environment: &mut Environment, waiter: &Waiter) -> Answers {
+        let (is_ready, is_complete) = (
+            environment.is_ready,
+            is_complete(environment, &self.uncounted, waiter.kind),
+        );
         let Environment {
             context,
             ledger,
@@ -310,18 +328,19 @@ impl Ingress {
             ..
         } = environment;
         let mut get_answer = |id: &ItemId| {
+            if !is_ready {
+                return None;
+            }
             if ledger.is_cancelled() {
                 return Some(Answer::Refused(Reason::RoundCancelled));
             }
             let Some(index) = execution.outcomes.find(id) else {
-                let reason = if self.admission.was_admitted(id) {
+                let reason = if self.admission.was_admitted(id) || self.uncounted.contains(id) {
                     Reason::NotRecordedBeforeClose
                 } else {
                     Reason::Late
                 };
-                return execution
-                    .is_complete(waiter.kind)
-                    .then_some(Answer::Refused(reason));
+                return is_complete.then_some(Answer::Refused(reason));
             };
             let receipt = execution.get_receipt(index)?;
             let first = match execution
@@ -344,13 +363,17 @@ impl Ingress {
 
 impl Waiter {
     /// Returns whether every item has a final answer.
-    fn resolve(&mut self, environment: &mut Environment) -> bool {
+    fn resolve(&mut self, environment: &mut Environment, uncounted: &UncountedItems) -> bool {
+        if !environment.is_ready {
+            return false;
+        }
+        let is_complete = is_complete(environment, uncounted, self.kind);
         let Environment {
             ledger, execution, ..
         } = environment;
         let mut is_resolved = |id: &ItemId| {
             let Some(index) = execution.outcomes.find(id) else {
-                return execution.is_complete(self.kind);
+                return is_complete;
             };
             let mut indices =
                 std::iter::once(index).chain(execution.outcomes.find_first(index, self.kind));
@@ -362,6 +385,18 @@ impl Waiter {
             .count();
         self.resolved_count == self.ids.len() || ledger.is_cancelled()
     }
+}
+
+/// Returns whether an item of `kind` that has no outcome can be refused, with its reason.
+fn is_complete(environment: &Environment, uncounted: &UncountedItems, kind: ItemKind) -> bool {
+    environment.execution.is_complete(kind) && uncounted.is_complete(kind)
+}
+
+fn create_recovering_error() -> ApiError {
+    ApiError::new(
+        ErrorCode::Recovering,
+        "the node is catching up after a start",
+    )
 }
 
 /// Adds this node's signature on the refusals among `items`.

@@ -57,6 +57,10 @@ pub(crate) enum Stage {
     Cancelled(Digest),
 }
 
+/// Evidence that a quorum has sealed the set of bids. Only the ledger's closing transition creates
+/// it, and no partial decryption is released without it.
+pub(crate) struct SealedSet(());
+
 enum Entry {
     /// A block's batches of submissions. They come before its records.
     Items(OrderedBlock),
@@ -82,6 +86,11 @@ pub(crate) struct Ledger {
     pub round: Option<Arc<VerifiedRound>>,
     /// The seals of the open deadline.
     seals: BTreeMap<NodeId, Position>,
+    sealed_set: Option<SealedSet>,
+    /// For each close that the round has had, the nodes that reported an outage hold.
+    holds: BTreeMap<Timestamp, NodeSet>,
+    /// Whether the exchange has released the current close from its outage hold.
+    is_released: bool,
     result_endorsements: Endorsements<ResultSummary>,
     result_times: BTreeMap<NodeId, Timestamp>,
     pub claim_deadline: Option<Timestamp>,
@@ -111,6 +120,14 @@ impl Ledger {
             Stage::BidsClosed => kind == ItemKind::Bid,
             Stage::ClaimsClosed | Stage::Cancelled(_) => true,
         }
+    }
+
+    pub fn sealed_set(&self) -> Option<&SealedSet> {
+        self.sealed_set.as_ref()
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.is_released
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -159,6 +176,13 @@ impl Ledger {
             (Motion::Open(_), Some(_)) => Err("the round already has a manifest"),
             (Motion::Open(manifest), _) if is_too_long(&manifest.title) => {
                 Err("the title is longer than 200 bytes")
+            }
+            (Motion::Release { close_time }, terms)
+                if terms
+                    .as_ref()
+                    .is_none_or(|terms| terms.close_time != *close_time) =>
+            {
+                Err("the release is not for the round's current close_time")
             }
             (Motion::Extend { .. }, None) => Err("the round has no manifest to extend"),
             (Motion::Extend { close_time }, Some(terms)) if *close_time <= terms.close_time => {
@@ -299,15 +323,20 @@ impl Ledger {
             RecordBody::Decline { proposal, reason } => {
                 self.proposals.add_objection(proposal, node, reason)
             }
-            RecordBody::Seal { kind, deadline } => self.add_seal(
-                context,
-                node,
-                Deadline {
-                    kind: *kind,
-                    time: *deadline,
-                },
-                position,
-            ),
+            body @ (RecordBody::Seal { .. } | RecordBody::DatedSeal { .. }) => {
+                if let Some(terms) = &self.terms
+                    && let Some((kind, time)) = body.get_sealed_deadline(terms.manifest.format)
+                {
+                    self.add_seal(context, node, Deadline { kind, time }, position);
+                }
+            }
+            RecordBody::Hold { close_time } => {
+                is_archived = !self.is_closed(ItemKind::Bid)
+                    && self
+                        .holds
+                        .get_mut(close_time)
+                        .is_some_and(|nodes| nodes.insert(node));
+            }
             RecordBody::EndorseResult {
                 summary,
                 signature,
@@ -364,6 +393,7 @@ impl Ledger {
                     return;
                 };
                 let (digest, close_time) = (manifest.get_digest(), manifest.close_time);
+                self.holds.insert(close_time, NodeSet::default());
                 self.terms = Some(Terms {
                     manifest: manifest.clone(),
                     digest,
@@ -379,7 +409,10 @@ impl Ledger {
                     deadline.time = *close_time;
                 }
                 self.seals.clear();
+                self.holds.insert(*close_time, NodeSet::default());
+                self.is_released = false;
             }
+            Motion::Release { .. } => self.is_released = true,
             Motion::Cancel { .. } => self.stage = Stage::Cancelled(*digest),
             Motion::Void { .. } => {
                 self.stage = Stage::Cancelled(*digest);
@@ -430,6 +463,7 @@ impl Ledger {
         self.stage = match deadline.kind {
             ItemKind::Bid => {
                 self.transcript.extend(seals.values());
+                self.sealed_set = Some(SealedSet(()));
                 Stage::BidsClosed
             }
             ItemKind::Claim => Stage::ClaimsClosed,
@@ -437,7 +471,7 @@ impl Ledger {
     }
 
     /// Starts the claim period at the median clock of the result's signers, which lies between
-    /// two honest clocks.
+    /// two honest clocks. Nodes seal later than that if they lose time without a quorum.
     fn open_claims(&mut self) {
         if let (Stage::BidsClosed, Some(terms), Some(certificate)) = (
             self.stage,

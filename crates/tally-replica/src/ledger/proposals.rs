@@ -92,6 +92,7 @@ impl ProposalState {
                     format!("open {title:?}: {lane_count} lanes, {carrier_count} carriers");
                 (summary, Some(manifest.close_time))
             }
+            Motion::Release { .. } => ("release the outage hold".to_owned(), None),
             Motion::Extend { close_time } => ("extend the round".to_owned(), Some(*close_time)),
             Motion::Void { reason } => (format!("void: {reason:?}"), None),
             Motion::Cancel { reason } => (format!("cancel: {reason:?}"), None),

@@ -6,10 +6,12 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tally_protocol::{ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
+use crate::close::CloseView;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::{BatchId, Message};
@@ -22,8 +24,8 @@ const MIN_RELAY_COST: usize = 16;
 /// A batch that is not ordered yet.
 #[derive(Default)]
 struct Unordered {
-    /// Whether a peer named it in time. Its content was then fixed, however late it arrives.
-    is_announced: bool,
+    /// When a node first acknowledged it. Its content was then fixed, however late it arrives.
+    announced_at: Option<Duration>,
     certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
@@ -36,16 +38,10 @@ pub(crate) struct Availability {
     orderable: BTreeMap<(bool, u64), BatchId>,
     orderable_count: u64,
     ordered: HashSet<BatchId>,
-    /// The kind of items that is in time if it arrives now.
-    timely_kind: Option<ItemKind>,
     closed_kinds: Vec<ItemKind>,
 }
 
 impl Availability {
-    pub fn set_timely_kind(&mut self, kind: Option<ItemKind>) {
-        self.timely_kind = kind;
-    }
-
     /// Forgets the unordered batches of `kind`, which can no longer count, and returns them.
     pub(super) fn close(&mut self, kind: ItemKind) -> Vec<BatchId> {
         self.closed_kinds.push(kind);
@@ -69,13 +65,9 @@ impl Availability {
                 .is_some_and(|kind| self.closed_kinds.contains(&kind))
     }
 
-    pub(super) fn is_timely(&self, id: &BatchId) -> bool {
-        let is_announced = || {
-            self.unordered
-                .get(id)
-                .is_some_and(|entry| entry.is_announced)
-        };
-        !self.is_settled(id) && (id.kind.is_none() || id.kind == self.timely_kind || is_announced())
+    pub(super) fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
+        let announced_at = self.unordered.get(id).and_then(|entry| entry.announced_at);
+        !self.is_settled(id) && view.is_timely(id, announced_at)
     }
 
     pub(super) fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
@@ -114,7 +106,7 @@ impl Availability {
         acknowledgement: &Arc<SharedAcknowledgement>,
     ) -> bool {
         let entry = self.unordered.entry(id).or_default();
-        entry.is_announced |= id.kind.is_some() && id.kind == self.timely_kind;
+        entry.announced_at.get_or_insert(context.now.monotonic);
         if !entry.certificate.insert(acknowledgement) {
             return false;
         }
@@ -129,15 +121,21 @@ impl Availability {
     }
 
     /// Drops the acknowledgement of `node`, and returns whether that leaves `id` without any.
-    pub(super) fn forget_acknowledgement(&mut self, node: NodeId, id: &BatchId) -> bool {
+    pub(super) fn forget_acknowledgement(
+        &mut self,
+        view: &CloseView,
+        node: NodeId,
+        id: &BatchId,
+    ) -> bool {
+        // After the expiry, a repeated acknowledgement cannot make a batch timely again. No entry
+        // becomes timely then either, so the number that is kept stays bounded.
+        let must_keep = self.is_timely(view, id) && !view.is_timely(id, None);
         let Some(entry) = self.unordered.get_mut(id) else {
             return false;
         };
         entry.certificate.remove(node);
         let is_empty = entry.certificate.signers().is_empty();
-        // After the expiry, a repeated acknowledgement cannot restore `is_announced`. No entry
-        // gains it then either, so the number that is kept stays bounded.
-        if is_empty && (!entry.is_announced || id.kind == self.timely_kind) {
+        if is_empty && !must_keep {
             self.remove(id);
         }
         is_empty

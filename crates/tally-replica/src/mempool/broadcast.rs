@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Availability, Store};
-use crate::close::Cutoff;
+use crate::close::{Cutoff, MIN_QUIET_PERIOD};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -38,7 +38,7 @@ const WINDOW_AFTER_EXPIRY: usize = 4 << 20;
 const FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A delayed batch is not sent again for this long. A link may have dropped it, so peers must be able
 /// to fetch it before the freeze, also with the shortest grace period.
-const RESEND_DELAY: Duration = Duration::from_secs(1);
+const RESEND_DELAY: Duration = MIN_QUIET_PERIOD;
 
 /// An own batch that was sent and has fewer than 7 acknowledgements.
 struct InFlight {

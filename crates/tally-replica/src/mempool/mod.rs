@@ -45,7 +45,7 @@ use self::fetch::Fetcher;
 use self::quota::{Account, Quotas};
 use self::store::Store;
 pub(crate) use self::store::SyncedBatch;
-use crate::close::Cutoff;
+use crate::close::{CloseView, Cutoff};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::{Acknowledgement, Batch, BatchId, Block, Message};
@@ -151,7 +151,13 @@ impl Mempool {
         }
     }
 
-    pub fn handle_batch(&mut self, context: &mut Context, sender: NodeId, batch: Arc<Batch>) {
+    pub fn handle_batch(
+        &mut self,
+        context: &mut Context,
+        view: &CloseView,
+        sender: NodeId,
+        batch: Arc<Batch>,
+    ) {
         let id = batch.id();
         let account = Account::select(&batch, sender, self.fetcher.is_awaited(sender, &id));
         self.fetcher.handle_arrival(context, sender, &id);
@@ -160,7 +166,7 @@ impl Mempool {
             return;
         }
         let is_admissible = self.is_required_or_certified(context, &id)
-            || self.availability.is_timely(&id) && self.quotas.has_capacity(limits, account);
+            || self.availability.is_timely(view, &id) && self.quotas.has_capacity(limits, account);
         let is_authentic = |record: &Arc<Signed<Record>>| {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };
@@ -186,10 +192,10 @@ impl Mempool {
     }
 
     /// Returns the next batch whose write has been synced.
-    pub fn take_synced(&mut self, context: &Context) -> Option<SyncedBatch> {
+    pub fn take_synced(&mut self, context: &Context, view: &CloseView) -> Option<SyncedBatch> {
         let synced = self.store.take_synced(context)?;
         let id = synced.batch.id();
-        if id.kind.is_some() && self.availability.is_timely(&id) {
+        if id.kind.is_some() && self.availability.is_timely(view, &id) {
             self.last_timely_sync = context.now.monotonic;
         }
         if !self.availability.is_settled(&id) {
@@ -201,6 +207,7 @@ impl Mempool {
     pub fn handle_acknowledgement(
         &mut self,
         context: &mut Context,
+        view: &CloseView,
         sender: NodeId,
         message: &Arc<Signed<Acknowledgement>>,
     ) {
@@ -225,18 +232,18 @@ impl Mempool {
                 continue;
             }
             if !self.store.contains(id) {
-                self.expect_batch(context, signer, *id);
+                self.expect_batch(context, view, signer, *id);
             }
             self.count_acknowledgement(context, *id, &shared);
         }
     }
 
     /// Notes that `holder` has acknowledged batch `id`, which is not stored here.
-    fn expect_batch(&mut self, context: &Context, holder: NodeId, id: BatchId) {
+    fn expect_batch(&mut self, context: &Context, view: &CloseView, holder: NodeId, id: BatchId) {
         let holders = self.availability.get_acknowledgers(&id);
         if !holders.contains(holder) {
             if let Some(displaced) = self.quotas.add_unknown_batch(holder, id) {
-                self.forget_acknowledgement(context, holder, &displaced);
+                self.forget_acknowledgement(context, view, holder, &displaced);
             }
             // A congested origin names a batch long before it sends it. The second holder shows
             // that it is only now on its way.
@@ -248,10 +255,16 @@ impl Mempool {
     }
 
     /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or weakly certified.
-    fn forget_acknowledgement(&mut self, context: &Context, node: NodeId, id: &BatchId) {
+    fn forget_acknowledgement(
+        &mut self,
+        context: &Context,
+        view: &CloseView,
+        node: NodeId,
+        id: &BatchId,
+    ) {
         if !self.store.contains(id)
             && !self.is_required_or_certified(context, id)
-            && self.availability.forget_acknowledgement(node, id)
+            && self.availability.forget_acknowledgement(view, node, id)
         {
             self.quotas.release(id);
             self.fetcher.cancel(id);
@@ -381,7 +394,7 @@ impl Mempool {
     }
 
     /// Sends the requests that are due, unless the disk is behind.
-    pub fn fetch_missing(&mut self, context: &mut Context, peers: &Peers) {
+    pub fn fetch_missing(&mut self, context: &mut Context, view: &CloseView, peers: &Peers) {
         if self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2 {
             let mut fetcher = std::mem::take(&mut self.fetcher);
             let all_peers = context.peers();
@@ -393,7 +406,7 @@ impl Mempool {
                 let holders = self.availability.get_acknowledgers(id);
                 let is_needed = !self.store.contains(id)
                     && !holders.is_empty()
-                    && (self.availability.is_timely(id) || holders.len() >= weak_quorum);
+                    && (self.availability.is_timely(view, id) || holders.len() >= weak_quorum);
                 is_needed.then_some(holders)
             });
             self.fetcher = fetcher;

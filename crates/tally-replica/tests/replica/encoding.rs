@@ -82,7 +82,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "1a2c39f5441647079a0c634c2e5d3e1601e3e4f1cfdf0abf9651f6d154a13636",
+            "867d4fb8be166367309c8e058dd184460afaa9a24204eb8bc7b965e0744cfcc3",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );

@@ -8,12 +8,11 @@ use tally_crypto::threshold::{
     DkgParameters, EncodedTotal, PublicKeySet, verify_decryption_shares,
 };
 use tally_history::LaneBounds;
-use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
     CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, ItemId, ItemKind, LaneIndex,
     PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
 };
-use tally_replica::{ArchivePlan, BatchSource};
+use tally_replica::BatchSource;
 
 use super::{Checker, ItemFacts, RoundRecord, require};
 use crate::carriers::Client;
@@ -231,13 +230,18 @@ impl Checker<'_> {
         let (mut archives, mut claims, mut skipped_count) = (Vec::new(), Vec::new(), 0);
         for node in self.scenario.get_honest_nodes().iter() {
             let files = hosts[usize::from(node.0) - 1].disk.get_files(round);
-            let plan = files.and_then(|files| files.archive_plan.as_ref());
+            let plan = files
+                .and_then(|files| files.read_archive_plan())
+                .filter(|plan| {
+                    record
+                        .checkpoint
+                        .as_ref()
+                        .is_none_or(|checkpoint| plan.is_final(&checkpoint.statement))
+                });
             let (Some(files), Some(plan)) = (files, plan) else {
                 skipped_count += 1;
                 continue;
             };
-            let plan: ArchivePlan =
-                decode_versioned(plan).expect("the stored plan is an encoded ArchivePlan");
             let mut archive = Vec::new();
             if let Err(error) = plan.write_archive(
                 record.checkpoint.as_ref(),

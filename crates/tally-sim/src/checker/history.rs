@@ -208,6 +208,8 @@ impl Checker<'_> {
                 if client.submission.header().kind == ItemKind::Bid {
                     self.add_coverage(&mut coverage, round, &send, &item.verdict);
                     history.add_send(send, &item.verdict);
+                } else if item.verdict.receipt().is_none() {
+                    report.unrecorded_claim_count += 1;
                 }
             }
         }

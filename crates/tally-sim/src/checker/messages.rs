@@ -247,9 +247,11 @@ impl Checker<'_> {
                     "the hash of the closed set",
                 )
             }
-            (RecordBody::EndorseCheckpoint { .. }, _) => (
+            (RecordBody::EndorseCheckpoint { checkpoint, .. }, _) => (
                 Promise::P4,
-                disk.current_files().archive_plan.is_some(),
+                disk.current_files()
+                    .read_archive_plan()
+                    .is_some_and(|plan| plan.is_final(checkpoint)),
                 "its archive",
             ),
             _ => return Ok(()),
@@ -272,7 +274,7 @@ impl Checker<'_> {
         match body {
             RecordBody::Dealing(_) => self.set_milestone(round_index, Milestone::Dealing, now),
             RecordBody::Confirm(_) => self.set_milestone(round_index, Milestone::Confirmation, now),
-            RecordBody::Seal {
+            RecordBody::DatedSeal {
                 kind: ItemKind::Bid,
                 ..
             } => self.set_milestone(round_index, Milestone::Seal, now),

@@ -122,10 +122,11 @@ impl LogModel {
                     self.adopt_motion(self.motions[digest].clone());
                 }
             }
-            RecordBody::Seal {
+            RecordBody::DatedSeal {
                 kind: ItemKind::Bid,
                 deadline,
-            } if Some(*deadline) == self.close_time => {
+                time,
+            } if time >= deadline && Some(*deadline) == self.close_time => {
                 self.seals.insert(node);
                 self.is_closed = self.seals.len() == committee.threshold();
             }
@@ -164,7 +165,10 @@ impl LogModel {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
             }
             Motion::Cancel { .. } => self.is_cancelled = true,
-            Motion::Open(_) | Motion::Void { .. } | Motion::Extend { .. } => {}
+            Motion::Release { .. }
+            | Motion::Open(_)
+            | Motion::Void { .. }
+            | Motion::Extend { .. } => {}
         }
     }
 

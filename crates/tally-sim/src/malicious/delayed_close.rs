@@ -22,11 +22,14 @@ pub(super) struct DelayedClose {
 
 impl Behaviour for DelayedClose {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, mut message: Message) {
-        if let Some(RecordBody::Seal { .. }) = context.get_own_record(&message) {
+        if let Some(RecordBody::DatedSeal { .. }) = context.get_own_record(&message) {
             return context.count_action();
         }
         if let Message::Heartbeat(heartbeat) = &mut message {
-            heartbeat.expired = None;
+            (heartbeat.time, heartbeat.corrected_time) = Default::default();
+            if let Some(report) = &mut heartbeat.uptime {
+                (report.had_outage, report.quorum_uptime_ms) = (Some(true), 0);
+            }
         }
         context.forward_message(recipients, message);
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeSet, RecordBody};
-use tally_replica::{Deadline, Message};
+use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp};
+use tally_replica::{Deadline, Message, UptimeReport};
 
 use super::{Behaviour, Context};
 
@@ -15,7 +15,12 @@ pub(super) struct EarlySeal {
 impl Behaviour for EarlySeal {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, mut message: Message) {
         if let Message::Heartbeat(heartbeat) = &mut message {
-            heartbeat.expired = self.sealed;
+            heartbeat.uptime = self.sealed.map(|deadline| UptimeReport {
+                deadline,
+                had_outage: Some(false),
+                quorum_uptime_ms: u64::MAX,
+            });
+            heartbeat.corrected_time = Timestamp(u64::MAX);
             heartbeat.time = heartbeat.time + Duration::from_secs(3_600);
         }
         context.forward_message(recipients, message);
@@ -38,9 +43,10 @@ impl Behaviour for EarlySeal {
             self.sealed = deadline;
             context.publish_record(
                 context.peers(),
-                RecordBody::Seal {
+                RecordBody::DatedSeal {
                     kind,
                     deadline: time,
+                    time,
                 },
             );
         }

@@ -18,7 +18,7 @@ impl Behaviour for SharesForAnotherSet {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
         if matches!(
             context.get_own_record(&message),
-            Some(RecordBody::Seal { .. })
+            Some(RecordBody::DatedSeal { .. })
         ) && !std::mem::replace(&mut self.has_sealed, true)
             && let Some(shares) = forge_shares(context)
         {

@@ -19,7 +19,7 @@ pub(super) struct TrickledBatches {
 impl Behaviour for TrickledBatches {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
         match context.get_own_record(&message) {
-            Some(RecordBody::Seal { .. }) => context.count_action(),
+            Some(RecordBody::DatedSeal { .. }) => context.count_action(),
             _ => context.forward_message(recipients, message),
         }
     }

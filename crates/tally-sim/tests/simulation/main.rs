@@ -6,6 +6,7 @@ mod crashes;
 mod faults;
 mod key_shares;
 mod malicious;
+mod outages;
 mod overload;
 mod quorum;
 mod regressions;

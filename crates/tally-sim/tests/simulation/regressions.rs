@@ -18,7 +18,6 @@ fn run_to_result(scenario: &Scenario) {
 const HOUR_MS: i64 = 3_600_000;
 
 #[test]
-#[ignore = "the replica is not fixed yet"]
 fn seven_clocks_step_past_the_close_in_turn() {
     let mut scenario = create_full_committee(1);
     scenario.rounds[0].bidding_period_ms = 60_000;
@@ -34,7 +33,6 @@ fn seven_clocks_step_past_the_close_in_turn() {
 }
 
 #[test]
-#[ignore = "the replica is not fixed yet"]
 fn two_of_seven_clocks_are_an_hour_slow() {
     for seed in 0..8 {
         let mut scenario = Scenario::new(seed, 7, 5);
@@ -44,7 +42,6 @@ fn two_of_seven_clocks_are_an_hour_slow() {
 }
 
 #[test]
-#[ignore = "the replica is not fixed yet"]
 fn thirteen_nodes_restart_before_the_close_and_the_rest_after_it() {
     let restarts = [
         (select_nodes(1..=13), Close.offset_by(-31_000)),
@@ -78,7 +75,7 @@ fn seven_restored_nodes_meet_seven_stale_ones_after_the_round() {
 }
 
 #[test]
-#[ignore = "the replica is not fixed yet"]
+#[ignore = "the client does not ask its entry nodes yet"]
 fn isolated_entry_node_restarts_before_the_set_closes() {
     let entry_node = select_nodes([1]);
     let mut scenario = Scenario::new(1, 4, 3)
@@ -99,7 +96,6 @@ fn isolated_entry_node_restarts_before_the_set_closes() {
 /// The generator of 0.1.0 drew this from the same seed. Node 4 restarts with workers so slow that
 /// it gets the batches of node 2 before it has executed its log and knows the deadline.
 #[test]
-#[ignore = "the replica is not fixed yet"]
 fn restarted_node_gets_a_timely_batch_before_it_knows_the_deadline() {
     let mut scenario = Scenario::new(5_001_423, 4, 3);
     scenario.enlarge_first_round();

@@ -30,6 +30,9 @@ pub struct RoundOptions {
     /// The allowance for transit and clock skew at the close.
     #[arg(long, default_value_t = Manifest::DEFAULT_GRACE_MS)]
     pub grace_ms: u32,
+    /// How long an outage at the close holds the result.
+    #[arg(long, default_value_t = 0)]
+    pub outage_hold_ms: u64,
     /// How long carriers can claim awards. The committee's next round starts after it.
     #[arg(long, default_value_t = 3_600_000)]
     pub claim_period_ms: u64,
@@ -70,6 +73,7 @@ impl RoundOptions {
             title: "Test round".to_owned(),
             close_time: Timestamp(0),
             grace_ms: self.grace_ms,
+            outage_hold_ms: self.outage_hold_ms,
             claim_period_ms: self.claim_period_ms,
             min_bids: self.min_bids,
             step_count: Manifest::DEFAULT_STEP_COUNT,

@@ -86,6 +86,7 @@ fn list_manifest_terms(manifest: &Manifest) -> Vec<Term> {
         Term::new("title", &manifest.title),
         Term::from_time("close_time", manifest.close_time),
         Term::new("grace_ms", manifest.grace_ms),
+        Term::new("outage_hold_ms", manifest.outage_hold_ms),
         Term::new("claim_period_ms", manifest.claim_period_ms),
         Term::new("min_bids", manifest.min_bids),
         Term::new("step_count", manifest.step_count),
@@ -107,6 +108,10 @@ pub async fn inspect_proposal(
     let mut terms = vec![Term::new("round", proposal.round)];
     terms.extend(match &proposal.motion {
         Motion::Open(manifest) => list_manifest_terms(manifest),
+        Motion::Release { close_time } => vec![
+            Term::new("motion", "release"),
+            Term::from_time("close_time", *close_time),
+        ],
         Motion::Extend { close_time } => {
             vec![
                 Term::new("motion", "extend"),

@@ -1,0 +1,86 @@
+//! The state machine of one deadline, as a pure function (replication.md, section 5.2).
+
+use std::time::Duration;
+
+use tally_protocol::Timestamp;
+
+use super::timing::CloseTiming;
+
+/// Where this node is between the opening of a set and its seal. The ledger closes the set at the
+/// 14th seal, whatever the state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum State {
+    /// Clients' items are admitted.
+    Open,
+    /// Batches that peers announce are still timely.
+    Grace,
+    /// Announced batches are still stored. The wait starts once the node has caught up, since its
+    /// peers must first repeat the acknowledgements that it lost or missed.
+    Draining { start: Option<Duration> },
+    /// The seal waits for a quorum's clocks, or for the end of an outage hold.
+    Drained,
+    /// The node waits until the batches that it holds with a weak certificate are ordered.
+    Frozen,
+    /// The node has published its seal.
+    Sealed,
+}
+
+/// What a transition depends on. Durations are monotonic times.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Observation {
+    pub now: Duration,
+    pub deadline: Timestamp,
+    /// The node's corrected time.
+    pub time: Timestamp,
+    /// The time that a quorum has reached, by fresh heartbeats.
+    pub quorum_time: Option<Timestamp>,
+    /// Whether the node has caught up after its start, and applied every committed block.
+    pub is_current: bool,
+    pub last_timely_sync: Duration,
+    pub last_delayed_send: Option<Duration>,
+    /// Whether there is no outage hold, or it has ended.
+    pub is_released: bool,
+    pub are_frozen_batches_ordered: bool,
+}
+
+impl State {
+    /// Returns the state after one transition, or `self` if none applies.
+    pub fn get_next(self, timing: &CloseTiming, observation: &Observation) -> Self {
+        let expiry = observation.deadline + timing.grace;
+        let is_confirmed = observation.is_current && observation.quorum_time >= Some(expiry);
+        let is_drained = |end| observation.now >= end;
+        match self {
+            // Every later state lapses if the time returns.
+            _ if observation.time < observation.deadline => Self::Open,
+            _ if observation.time < expiry => Self::Grace,
+            Self::Open | Self::Grace | Self::Draining { start: None } => Self::Draining {
+                start: observation.is_current.then_some(observation.now),
+            },
+            Self::Draining { .. }
+                if self
+                    .get_drain_end(timing, observation)
+                    .is_some_and(is_drained) =>
+            {
+                Self::Drained
+            }
+            Self::Drained if is_confirmed && observation.is_released => Self::Frozen,
+            Self::Frozen if is_confirmed && observation.are_frozen_batches_ordered => Self::Sealed,
+            _ => self,
+        }
+    }
+
+    /// Returns when the drain ends if no further batch arrives, or `None` if it is not running.
+    pub fn get_drain_end(
+        self,
+        timing: &CloseTiming,
+        observation: &Observation,
+    ) -> Option<Duration> {
+        let Self::Draining { start: Some(start) } = self else {
+            return None;
+        };
+        let quiet_end = start.max(observation.last_timely_sync) + timing.quiet_period;
+        let send_end = (observation.last_delayed_send)
+            .map_or(start, |time| time + timing.delayed_send_timeout);
+        Some(quiet_end.max(send_end).min(start + timing.max_drain))
+    }
+}

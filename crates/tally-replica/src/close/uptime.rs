@@ -1,0 +1,91 @@
+//! Measures, across restarts, whether this node could take bids before a deadline, and for how long
+//! it has had a quorum (replication.md, sections 5.3 and 5.4).
+
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::Timestamp;
+
+use crate::clock::{get_interval, subtract_duration};
+use crate::{Deadline, UptimeReport};
+
+/// Downtime counts from this long before the close of bidding.
+pub(super) const OUTAGE_WINDOW: Duration = Duration::from_secs(120);
+/// This much downtime within [`OUTAGE_WINDOW`] is an outage.
+const OUTAGE_DOWNTIME: Duration = Duration::from_secs(10);
+
+/// The measurements for one deadline. They are stored in the data directory. A lost record makes
+/// the node report more downtime and less time with a quorum, which can only delay its seal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Uptime {
+    pub deadline: Deadline,
+    /// The latest time at which the node could take bids.
+    available_at: Timestamp,
+    downtime_ms: u64,
+    was_down_at_deadline: bool,
+    /// The time with a quorum: for bids since the deadline, for claims since their set opened.
+    quorum_uptime_us: u64,
+}
+
+impl Uptime {
+    /// Starts to measure. The log did not have `deadline` yet at `start`.
+    pub fn new(deadline: Deadline, start: Timestamp) -> Self {
+        let mut uptime = Self {
+            deadline,
+            available_at: start,
+            downtime_ms: 0,
+            was_down_at_deadline: false,
+            quorum_uptime_us: 0,
+        };
+        if start >= deadline.time {
+            uptime.mark_outage();
+        }
+        uptime
+    }
+
+    pub fn mark_outage(&mut self) {
+        self.downtime_ms = OUTAGE_DOWNTIME.as_millis() as u64;
+    }
+
+    /// Notes that the node can take bids at `time`. `elapsed` is the monotonic time since the last
+    /// call in this run, which tells a step of the clock from downtime. An interval of up to
+    /// `max_gap` between two calls is not downtime.
+    pub fn mark_available(
+        &mut self,
+        time: Timestamp,
+        elapsed: Option<Duration>,
+        max_gap: Duration,
+    ) {
+        let deadline = self.deadline.time;
+        let gap = get_interval(self.available_at, time).min(elapsed.unwrap_or(Duration::MAX));
+        if gap > max_gap {
+            let start =
+                subtract_duration(time, gap).max(subtract_duration(deadline, OUTAGE_WINDOW));
+            self.downtime_ms += get_interval(start, time.min(deadline)).as_millis() as u64;
+            self.was_down_at_deadline |= start < deadline;
+        }
+        self.was_down_at_deadline &= time >= deadline;
+        self.available_at = time;
+    }
+
+    pub fn has_outage(&self) -> bool {
+        self.was_down_at_deadline || Duration::from_millis(self.downtime_ms) >= OUTAGE_DOWNTIME
+    }
+
+    pub fn quorum_uptime(&self) -> Duration {
+        Duration::from_micros(self.quorum_uptime_us)
+    }
+
+    /// Adds `elapsed` to the time with a quorum, and raises the sum to at least `minimum`.
+    pub fn add_quorum_uptime(&mut self, elapsed: Duration, minimum: Duration) {
+        self.quorum_uptime_us = (self.quorum_uptime() + elapsed).max(minimum).as_micros() as u64;
+    }
+
+    pub fn get_report(&self) -> UptimeReport {
+        UptimeReport {
+            deadline: self.deadline,
+            had_outage: (self.available_at >= self.deadline.time).then(|| self.has_outage()),
+            quorum_uptime_ms: self.quorum_uptime_us / 1_000,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Finds the items that an earlier run of this node stored in time and that a closed set lacks, so
+//! that their refusal gives the true reason (replication.md, section 5.5).
+//!
+//! A stored batch is the durable record of an admission. Those that the log counted have outcomes,
+//! so only the others are read, and only once their set is closed.
+
+use std::collections::{BTreeSet, HashSet};
+
+use tally_protocol::{ItemId, ItemKind};
+
+use crate::BatchId;
+use crate::context::Context;
+use crate::job::Output;
+use crate::ledger::Ledger;
+
+#[derive(Default)]
+pub(crate) struct UncountedItems {
+    /// The batches of earlier runs that the log has not counted, and that are not read yet.
+    batches: BTreeSet<BatchId>,
+    is_reading: bool,
+    items: HashSet<ItemId>,
+}
+
+impl UncountedItems {
+    pub fn add_stored_batch(&mut self, id: BatchId) {
+        self.batches.insert(id);
+    }
+
+    pub fn mark_counted(&mut self, ids: &[BatchId]) {
+        ids.iter().for_each(|id| _ = self.batches.remove(id));
+    }
+
+    pub fn contains(&self, id: &ItemId) -> bool {
+        self.items.contains(id)
+    }
+
+    /// Returns whether every uncounted item of `kind` is known.
+    pub fn is_complete(&self, kind: ItemKind) -> bool {
+        !self.is_reading && self.batches.first().is_none_or(|id| id.kind > Some(kind))
+    }
+
+    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger) {
+        let is_closed = |id: &BatchId| id.kind.is_some_and(|kind| ledger.is_closed(kind));
+        if self.is_reading || ledger.is_cancelled() || !self.batches.first().is_some_and(is_closed)
+        {
+            return;
+        }
+        self.is_reading = true;
+        let ids: Vec<_> = self.batches.extract_if(.., is_closed).collect();
+        context.run_job("read_uncounted", move |source, _| {
+            let mut items = Vec::new();
+            for batch in ids.iter().filter_map(|id| source.read_batch(id)) {
+                let submissions = batch.submissions().iter();
+                items.extend(submissions.flat_map(|submission| &submission.header().item_ids));
+            }
+            Output::UncountedItems(items)
+        });
+    }
+
+    pub fn handle_items(&mut self, items: Vec<ItemId>) {
+        self.is_reading = false;
+        self.items.extend(items);
+    }
+}

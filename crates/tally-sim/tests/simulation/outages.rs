@@ -1,0 +1,190 @@
+//! Outages across a deadline: the hold of the result, and the suspension of the claim period.
+
+use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Result, Seal, Shares};
+use tally_sim::{Fault, FaultEnd, Milestone, Report, Scenario, select_nodes};
+
+use crate::{create_full_committee, end_at, run_to_end, run_to_result};
+
+const HOLD_MS: u64 = 30_000;
+/// Two grace periods, and the nil views after a restart.
+const SEAL_TIMEOUT_MS: u64 = 8_000;
+
+fn create_round_with_hold(seed: u64) -> Scenario {
+    let mut scenario = create_full_committee(seed);
+    scenario.rounds[0].outage_hold_ms = HOLD_MS;
+    scenario.rounds[0].claim_period_ms = 0;
+    scenario.rounds[0].carrier_count = 12;
+    scenario
+}
+
+/// Crashes all nodes between two times relative to the close.
+fn crash_committee(scenario: Scenario, start_ms: i64, end_ms: i64) -> Scenario {
+    let restarts = [(scenario.nodes(), Close.offset_by(end_ms))];
+    scenario.with_outage(Close.offset_by(start_ms), restarts)
+}
+
+/// All nodes are down from 2 s before the close until 5 s after it.
+fn create_held_round(seed: u64) -> Scenario {
+    crash_committee(create_round_with_hold(seed), -2_000, 5_000)
+}
+
+fn get_interval_ms(report: &Report, start: Milestone, end: Milestone) -> u64 {
+    let [start, end] = [start, end].map(|milestone| {
+        report
+            .get_time(milestone)
+            .expect("the run reaches the milestone")
+    });
+    (end - start).as_millis() as u64
+}
+
+/// Asserts that the first seal, and the first partial decryption, come soon after `expected_ms`.
+#[track_caller]
+fn assert_sealed_after(report: &Report, start: Milestone, expected_ms: u64) {
+    let times_ms = [Seal, Shares].map(|end| get_interval_ms(report, start, end));
+    let expected = expected_ms..expected_ms + SEAL_TIMEOUT_MS;
+    assert!(
+        times_ms.iter().all(|time_ms| expected.contains(time_ms)),
+        "{times_ms:?} is not in {expected:?}"
+    );
+}
+
+#[test]
+fn outage_at_the_close_holds_the_result_from_the_return_of_the_quorum() {
+    assert_sealed_after(
+        &run_to_result(&create_held_round(1)),
+        Close,
+        5_000 + HOLD_MS,
+    );
+}
+
+#[test]
+fn long_outage_that_ends_before_the_close_holds_the_result() {
+    let mut scenario = crash_committee(create_round_with_hold(2), -14_000, -3_000);
+    scenario.rounds[0].bidding_period_ms = 20_000;
+    assert_sealed_after(&run_to_result(&scenario), Close, HOLD_MS - 200);
+}
+
+#[test]
+fn split_into_three_parts_holds_the_result() {
+    let scenario = [1..=7, 8..=14]
+        .into_iter()
+        .fold(create_round_with_hold(3), |scenario, part| {
+            scenario.with_fault(
+                Close.offset_by(-2_000),
+                FaultEnd::After(7_000),
+                Fault::Partition(select_nodes(part)),
+            )
+        });
+    assert_sealed_after(&run_to_result(&scenario), Close, 5_000 + HOLD_MS);
+}
+
+#[test]
+fn restarts_do_not_renew_the_hold() {
+    let scenario = crash_committee(create_held_round(4), 25_000, 26_000);
+    assert_sealed_after(&run_to_result(&scenario), Close, 6_000 + HOLD_MS);
+}
+
+#[test]
+fn nodes_that_join_during_the_hold_do_not_renew_it() {
+    let restarts = [
+        (select_nodes(1..=14), Close.offset_by(5_000)),
+        (select_nodes(15..=21), Close.offset_by(25_000)),
+    ];
+    let scenario = create_round_with_hold(5)
+        .with_outage(Close.offset_by(-2_000), restarts)
+        .with_fault(
+            Close.offset_by(27_000),
+            end_at(Checkpoint),
+            Fault::crash(select_nodes(1..=7)),
+        );
+    assert_sealed_after(&run_to_result(&scenario), Close, 5_000 + HOLD_MS);
+}
+
+#[test]
+fn extension_that_was_proposed_without_a_quorum_is_adopted_after_the_outage() {
+    let mut scenario = create_held_round(6).with_fault(
+        Close.offset_by(-4_000),
+        FaultEnd::At(Close.offset_by(5_000)),
+        Fault::crash(select_nodes(14..=21)),
+    );
+    scenario.rounds[0].extension_ms = Some((-3_500, 20_000));
+    assert_sealed_after(&run_to_result(&scenario), ExtendedClose, 0);
+}
+
+#[test]
+fn extension_that_is_nearly_over_when_it_is_adopted_is_held_again() {
+    let mut scenario = create_held_round(7);
+    scenario.rounds[0].extension_ms = Some((10_000, 13_000));
+    assert_sealed_after(&run_to_result(&scenario), ExtendedClose, HOLD_MS - 200);
+}
+
+#[test]
+fn cancellation_during_the_hold_decrypts_nothing() {
+    let mut scenario = create_held_round(8);
+    scenario.rounds[0].cancellation_ms = Some(25_000);
+    let report = run_to_end(&scenario);
+    assert_eq!(
+        (report.cancellation_count, report.get_time(Shares)),
+        (1, None)
+    );
+}
+
+#[test]
+fn release_ends_the_hold() {
+    let mut scenario = create_held_round(9);
+    scenario.rounds[0].release_ms = Some(15_000);
+    assert_sealed_after(&run_to_result(&scenario), Close, 15_000);
+}
+
+#[test]
+fn faults_that_leave_the_committee_able_to_take_bids_cause_no_hold() {
+    let (start, end) = (
+        Close.offset_by(-3_000),
+        FaultEnd::At(Close.offset_by(3_000)),
+    );
+    let swap = [(select_nodes(15..=21), Close.offset_by(3_000))];
+    let scenarios = [
+        create_round_with_hold(10).with_fault(start, end, Fault::Partition(select_nodes(1..=10))),
+        crash_committee(create_round_with_hold(11), -4_000, -3_000),
+        crash_committee(create_round_with_hold(12), 500, 3_000),
+        // Exactly 14 nodes are live, and 7 of them have just returned.
+        create_round_with_hold(13)
+            .with_outage(start, swap)
+            .with_fault(
+                Close.offset_by(500),
+                end_at(Checkpoint),
+                Fault::crash(select_nodes(1..=7)),
+            ),
+    ];
+    for mut scenario in scenarios {
+        scenario.rounds[0].extension_ms = Some((300, 20_000));
+        let report = run_to_result(&scenario);
+        assert_sealed_after(&report, Close, 3_000);
+        assert_eq!(report.get_time(ExtendedClose), None);
+    }
+}
+
+#[test]
+fn claim_period_counts_only_time_with_a_quorum() {
+    let mut scenario = Scenario::new(14, 7, 5);
+    // Every carrier starts to send its claims during the outage.
+    (
+        scenario.rounds[0].carrier_count,
+        scenario.rounds[0].claim_period_ms,
+    ) = (12, 15_000);
+    for fault in [
+        Fault::crash(scenario.nodes()),
+        Fault::crash(select_nodes(1..=3)),
+        Fault::Pause(scenario.nodes()),
+    ] {
+        let report = run_to_result(&scenario.clone().with_fault(
+            Result.offset_by(20),
+            FaultEnd::After(30_000),
+            fault,
+        ));
+        assert!(report.claim_count > 0);
+        assert_eq!(report.unrecorded_claim_count, 0);
+        let duration_ms = get_interval_ms(&report, Result, Checkpoint);
+        assert!((48_000..58_000).contains(&duration_ms), "{duration_ms}");
+    }
+}
