@@ -29,11 +29,7 @@ fn create_rng() -> ChaCha20Rng {
 
 fn create_key(steps_per_element: u8) -> EncryptionKey {
     let layout = BidLayout::new(256, steps_per_element, 5_000).expect("valid layout");
-    let mut rng = create_rng();
-    let keys: Vec<_> = (0..layout.element_count())
-        .map(|_| RistrettoPoint::random(&mut rng).compress().0)
-        .collect();
-    EncryptionKey::new(layout, &keys)
+    EncryptionKey::generate_unowned(layout, &mut create_rng())
         .expect("valid keys")
         .with_backend(get_backend())
 }
@@ -85,8 +81,8 @@ mod verify {
     /// Replaces `R` and the proof by those of slot 0 with all randomness zero. Then `B` is the sum of
     /// the first `U` of each digit, and every other field is zero.
     fn forge_proof(bid: &mut [u8], layout: BidLayout) {
-        // The radices at 3 steps per element are 5, 6 and 9.
-        const FIRST_BITS: [u64; 3] = [0, 5, 11];
+        // The radices at 4 steps per element are 5, 7 and 8.
+        const FIRST_BITS: [u64; 3] = [0, 5, 12];
         let mut hasher = blake3::Hasher::new_derive_key("tally v1 bid generators");
         let mut stream = hasher
             .update(&10u64.to_le_bytes())
@@ -155,7 +151,7 @@ mod verify {
     fn by_backend(bencher: Bencher, backend: Backend) {
         time_batch(
             bencher,
-            &create_key(3).with_backend(backend),
+            &create_key(4).with_backend(backend),
             BATCH_SIZE,
             0,
             Fault::Corrupted,
@@ -166,7 +162,7 @@ mod verify {
     fn by_forged_percent(bencher: Bencher, invalid_percent: u32) {
         time_batch(
             bencher,
-            &create_key(3),
+            &create_key(4),
             BATCH_SIZE,
             invalid_percent,
             Fault::Forged,
@@ -186,14 +182,14 @@ mod verify {
 
     #[divan::bench(args = [1, 4, 20, 64, 256, 1024, 4096], sample_count = 5)]
     fn by_batch_size(bencher: Bencher, batch_size: usize) {
-        time_batch(bencher, &create_key(3), batch_size, 0, Fault::Corrupted);
+        time_batch(bencher, &create_key(4), batch_size, 0, Fault::Corrupted);
     }
 
     #[divan::bench(args = [1, 10, 50, 100], sample_count = 5)]
     fn by_invalid_percent(bencher: Bencher, invalid_percent: u32) {
         time_batch(
             bencher,
-            &create_key(3),
+            &create_key(4),
             BATCH_SIZE,
             invalid_percent,
             Fault::Corrupted,
@@ -204,7 +200,7 @@ mod verify {
     fn by_suspected_percent(bencher: Bencher, invalid_percent: u32) {
         time_batch(
             bencher,
-            &create_key(3),
+            &create_key(4),
             BATCH_SIZE,
             invalid_percent,
             Fault::Suspected,
@@ -214,7 +210,7 @@ mod verify {
 
 #[divan::bench]
 fn add_verified_bid(bencher: Bencher) {
-    let key = create_key(3);
+    let key = create_key(4);
     let (bytes, _) = &encrypt_bids(&key, 1)[0];
     let input = BidInput {
         context: CONTEXT,
@@ -229,7 +225,7 @@ fn add_verified_bid(bencher: Bencher) {
 
 #[divan::bench]
 fn encode_total(bencher: Bencher) {
-    let key = create_key(3);
+    let key = create_key(4);
     let mut total = LaneTotal::with_backend(key.layout(), get_backend());
     total
         .add_encoded(&encrypt_bids(&key, 1)[0].0)
@@ -242,14 +238,14 @@ mod claim {
 
     #[divan::bench]
     fn prove(bencher: Bencher) {
-        let (key, mut rng) = (create_key(3), create_rng());
+        let (key, mut rng) = (create_key(4), create_rng());
         let (bytes, secret) = &encrypt_bids(&key, 1)[0];
         bencher.bench_local(|| bid::prove_claim(&key, &CONTEXT, bytes, secret, 128, &mut rng));
     }
 
     #[divan::bench(args = [0, 128, 255])]
     fn verify(bencher: Bencher, clearing_step: u16) {
-        let key = create_key(3);
+        let key = create_key(4);
         let (bytes, secret) = &encrypt_bids(&key, 1)[0];
         let proof = bid::prove_claim(
             &key,

@@ -188,6 +188,7 @@ mod tests {
 
     /// Nodes with different processors must agree on every digest, so each backend is tested.
     fn list_platforms() -> Vec<Platform> {
+        #[cfg_attr(not(target_arch = "x86_64"), allow(unused_mut))]
         let mut platforms = vec![Platform::detect(), Platform::portable()];
         #[cfg(target_arch = "x86_64")]
         platforms.extend(

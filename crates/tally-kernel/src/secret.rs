@@ -3,8 +3,8 @@
 //! Each lane holds one point. A scalar has 64 signed digits of 4 bits. The table has the multiples
 //! 1 to 8 for every fourth digit, so a product takes 64 additions and 12 doublings.
 //!
-//! No branch, address or load mask depends on a secret: a digit selects its multiple by reading all
-//! eight. `examples/constant_time.rs` checks that on the compiled code. The heap buffers and the
+//! No branch or address depends on a secret: a digit selects its multiple by reading all eight.
+//! `examples/constant_time.rs` checks that on the compiled code. The heap buffers and the
 //! stack are wiped afterwards.
 
 use curve25519_dalek::Scalar;
@@ -13,7 +13,7 @@ use crate::backend::dispatch;
 use crate::cpu::{Cpu, Indices, Limbs, MAX_LANE_COUNT, Row, Simd, Vector};
 use crate::curve::{Addend, CURVE_D, Extended};
 use crate::encoding::INVERSE_SQRT_A_MINUS_D;
-use crate::field::{Field, ONE, SQRT_MINUS_ONE, ZERO};
+use crate::field::{Constant, Field, ONE, SQRT_MINUS_ONE, ZERO};
 use crate::power::{invert_all, invert_with_buffer};
 use crate::rows::{LANES, Rows, list_blocks, load_affine, read_words, write_words};
 use crate::{PointBytes, Points};
@@ -320,7 +320,7 @@ impl<C: Cpu> Double<C> {
     #[inline(always)]
     fn get_denominator(&self) -> Field<C> {
         let product = self.t.multiply(self.z);
-        product.replace_lanes(product.is_zero(), Field::splat(product.get_cpu(), ONE))
+        product.replace_lanes(product.is_zero(), load_constant(product.get_cpu(), ONE))
     }
 
     /// Returns the encoding `s`, given the `inverse` of [`Self::get_denominator`].
@@ -329,17 +329,24 @@ impl<C: Cpu> Double<C> {
         let cpu = inverse.get_cpu();
         let (z_inverse, t_inverse) = (self.t.multiply(inverse), self.z.multiply(inverse));
         let rotation_mask = self.t.multiply(z_inverse).is_negative();
-        let root = Field::splat(cpu, SQRT_MINUS_ONE);
+        let root = load_constant(cpu, SQRT_MINUS_ONE);
         let e = self.e.replace_lanes(rotation_mask, self.g);
         let g = self.g.replace_lanes(rotation_mask, self.e);
         let h = self.h.replace_lanes(rotation_mask, self.f.multiply(root));
-        let factor = Field::splat(cpu, INVERSE_SQRT_A_MINUS_D).replace_lanes(rotation_mask, root);
+        let factor = load_constant(cpu, INVERSE_SQRT_A_MINUS_D).replace_lanes(rotation_mask, root);
         let g = g.negate_lanes(rotation_mask ^ e.multiply(h).multiply(z_inverse).is_negative());
         let s = (h.widen() - g.widen())
             .reduce()
             .multiply(factor)
             .multiply(g.multiply(t_inverse));
         s.abs()
-            .replace_lanes(self.t.is_zero(), Field::splat(cpu, ZERO))
+            .replace_lanes(self.t.is_zero(), load_constant(cpu, ZERO))
     }
+}
+
+/// Copies `constant` to the stack. Otherwise the compiler reads it with a masked load, whose effect
+/// on the cache may depend on the mask.
+#[inline(always)]
+fn load_constant<C: Cpu>(cpu: C, constant: Constant) -> Field<C> {
+    std::hint::black_box(Field::splat(cpu, constant))
 }

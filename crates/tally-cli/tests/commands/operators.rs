@@ -175,6 +175,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
     );
     firms.run_json("status", 3);
     firms.run_json("node check --strict --config a.toml", 1);
+    firms.assert_output("node check --strict --config a.toml", 1, "bids/s (backend ");
     firms.assert_output("node proposals --config a.toml", 3, "no node answers");
     firms.assert_output("node --config e.toml", 2, "is not in committee.toml");
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-
+use rand_core::CryptoRng;
 use tally_kernel::{Backend, BaseTable, PointBatch, Points};
 
 use super::BidLayout;
@@ -93,6 +93,15 @@ impl EncryptionKey {
             verifier_points: Arc::new(Backend::detect().import_points(&verifier_points)),
             prover_tables: Arc::default(),
         })
+    }
+
+    /// Returns random keys whose secrets nobody knows, for measuring speed.
+    pub fn generate_unowned(
+        layout: BidLayout,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Result<Self, KeyError> {
+        let keys = (0..layout.element_count()).map(|_| RistrettoPoint::random(rng).compress().0);
+        Self::new(layout, &keys.collect::<Vec<_>>())
     }
 
     /// Selects the backend of encryption and verification, which is detected by default.

@@ -1,6 +1,7 @@
 //! `tally node`: runs a node, and the commands that its operator sends to it.
 
 mod admin_client;
+mod capacity;
 mod export;
 mod preflight;
 mod proposals;

@@ -4,12 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tally_client::Client;
 use tally_node::admin::AdminStatus;
 use tally_node::{NodeSetup, get_available_bytes};
 use tally_protocol::api::Phase;
 use tokio::net::TcpStream;
 
 use super::admin_client::AdminClient;
+use super::capacity::check_capacity;
 use crate::exit::ExitStatus;
 use crate::operator::checks::{Check, Severity, Survey, format_checks, get_exit_status};
 use crate::operator::format_gigabytes;
@@ -20,7 +22,7 @@ const RECOMMENDED_DATA_BYTES: u64 = 10_000_000_000;
 const RECOMMENDED_KEY_BYTES: u64 = 100_000_000;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Check the configuration, disks, clock, peers and key shares, whether or not the node is running
+/// Check the configuration, disks, clock, speed, peers and key shares, even if the node is stopped
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally node check --config node.toml
@@ -47,6 +49,16 @@ pub async fn run(
         check_peer_ports(setup)
     );
     let survey = survey?;
+    let round = match survey
+        .get_median_status()
+        .filter(|status| status.phase >= Phase::Bidding)
+    {
+        Some(status) => Client::new(committee.clone())?
+            .get_round(status.round)
+            .await
+            .ok(),
+        None => None,
+    };
     let identity = format!("node {} of committee {}", setup.node, committee.id());
     let mut checks = vec![
         Check::new("configuration", Severity::Ok, identity),
@@ -62,6 +74,7 @@ pub async fn run(
         ),
         survey.check_local_clock(),
         peer_ports,
+        check_capacity(setup, round.as_deref())?,
     ];
     let mut committee_checks = survey.run_checks(committee);
     match status {

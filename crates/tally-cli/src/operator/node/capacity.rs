@@ -1,0 +1,151 @@
+//! Measures how fast this machine verifies bids, and compares that with a round's closing rate.
+
+use std::num::NonZero;
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use tally_crypto::bid::{
+    BidInput, BidLayout, EncryptionKey, WeightSize, encrypt_bid, verify_bids,
+    verify_bids_with_weights,
+};
+use tally_crypto::{Backend, RootSecret};
+use tally_node::NodeSetup;
+use tally_protocol::VerifiedRound;
+
+use crate::operator::checks::{Check, Severity};
+use crate::random::create_rng;
+
+/// The number of bids of an average carrier, if the round has that many lanes.
+const BIDS_PER_CARRIER: usize = 20;
+/// The fraction of all bids that arrives in the busiest second: 10,000 of 800,000.
+const PEAK_FRACTION: f64 = 1.0 / 80.0;
+/// The processor time to receive, store and order a bid.
+const HOST_TIME: Duration = Duration::from_micros(80);
+const BATCH_SIZE: u32 = 128;
+const SAMPLE_COUNT: usize = 5;
+/// The roster size that selects the layout while there is no round.
+const DEFAULT_CARRIER_COUNT: u32 = 40_000;
+
+/// The result of a measurement.
+struct Speed {
+    backend: Backend,
+    thread_count: usize,
+    /// The time of one thread for one bid, while all threads verify.
+    bid_time: Duration,
+}
+
+/// Keeps the node's worker threads' cores busy for about a tenth of a second.
+pub fn check_capacity(setup: &NodeSetup, round: Option<&VerifiedRound>) -> anyhow::Result<Check> {
+    let layout = match round {
+        Some(round) => round.layout(),
+        None => BidLayout::new(
+            256,
+            BidLayout::choose_steps_per_element(DEFAULT_CARRIER_COUNT),
+            DEFAULT_CARRIER_COUNT,
+        )?,
+    };
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let thread_count = setup
+        .config
+        .worker_count
+        .unwrap_or(core_count)
+        .clamp(1, core_count);
+    let speed = Speed::measure(layout, setup.config.get_backend()?, thread_count)?;
+    let bid_count = round
+        .map(VerifiedRound::manifest)
+        .map(|manifest| manifest.carriers.len() * manifest.lanes.len().min(BIDS_PER_CARRIER));
+    Ok(speed.judge_round(bid_count))
+}
+
+impl Speed {
+    fn measure(layout: BidLayout, backend: Backend, thread_count: usize) -> anyhow::Result<Self> {
+        let key = EncryptionKey::generate_unowned(layout, &mut create_rng())?.with_backend(backend);
+        let (context, root) = ([0; 32], RootSecret::from_seed(&[0; 32]));
+        let (bytes, _) = &encrypt_bid(&key, &root, &context, None, &mut create_rng())?;
+        let input = BidInput {
+            context,
+            bytes,
+            hints: &[],
+            is_suspect: false,
+        };
+        let screened = verify_bids(&key, &[input], &mut create_rng());
+        let hints = screened.get_hints(0).unwrap_or_default();
+        // Each copy gets its own weights, so copies cost as much as different bids.
+        let inputs = vec![BidInput { hints, ..input }; BATCH_SIZE as usize];
+        let time_fastest_batch = || {
+            let mut fastest = Duration::MAX;
+            for _ in 0..SAMPLE_COUNT {
+                let start = Instant::now();
+                let verified =
+                    verify_bids_with_weights(&key, &inputs, WeightSize::Short, &mut create_rng());
+                fastest = fastest.min(start.elapsed());
+                ensure!(
+                    verified.get_verdict(0).is_ok(),
+                    "arithmetic backend {backend} refuses a valid bid"
+                );
+            }
+            Ok(fastest)
+        };
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()?;
+        let total_time: Duration = pool
+            .broadcast(|_| time_fastest_batch())
+            .into_iter()
+            .sum::<anyhow::Result<_>>()?;
+        Ok(Self {
+            backend,
+            thread_count,
+            bid_time: total_time / thread_count as u32 / BATCH_SIZE,
+        })
+    }
+
+    /// Warns if receipts would fall behind at the peak of a round of `bid_count` bids.
+    fn judge_round(&self, bid_count: Option<usize>) -> Check {
+        let Self {
+            backend,
+            thread_count,
+            bid_time,
+        } = *self;
+        let get_rate = |time: Duration| thread_count as f64 / time.as_secs_f64();
+        let (verified_rate, sustained_rate) = (get_rate(bid_time), get_rate(bid_time + HOST_TIME));
+        let mut detail = format!(
+            "{verified_rate:.0} bids/s (backend {backend}, threads: {thread_count}), so the node \
+             sustains about {sustained_rate:.0}"
+        );
+        let mut severity = Severity::Ok;
+        if let Some(peak_rate) = bid_count.map(|count| (count as f64 * PEAK_FRACTION).ceil()) {
+            detail += &format!("; this round may peak at {peak_rate}");
+            if peak_rate > sustained_rate {
+                severity = Severity::Warning;
+                detail += ": add cores, or this node's receipts will be late at the close";
+            }
+        }
+        Check::new("verification", severity, detail)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_round_above_the_sustained_rate_is_a_warning() {
+        let speed = Speed {
+            backend: Backend::PORTABLE,
+            thread_count: 2,
+            bid_time: Duration::from_micros(400) - HOST_TIME,
+        };
+        assert!(speed.judge_round(None).severity == Severity::Ok);
+        assert!(speed.judge_round(Some(390_000)).severity == Severity::Ok);
+        let check = speed.judge_round(Some(800_000));
+        assert!(check.severity == Severity::Warning);
+        assert!(
+            check
+                .detail
+                .contains("about 5000; this round may peak at 10000: add cores"),
+            "{}",
+            check.detail
+        );
+    }
+}
