@@ -162,3 +162,19 @@ fn hidden_rows_are_marked_and_struck_prices_are_refused() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn files_of_other_writers_are_read_or_refused_with_their_cause() {
+    let expected = Ok(vec![(0, Some(34)), (2, Some(85))]);
+    assert_eq!(
+        read_steps(include_bytes!("../data/libreoffice.xlsx")),
+        expected
+    );
+    assert_eq!(
+        read_steps(include_bytes!("../data/libreoffice.csv")),
+        expected
+    );
+    let expected = ["cell B5: price is a formula without a stored result"];
+    assert_errors(include_bytes!("../data/openpyxl.xlsx"), &expected);
+    assert_errors(include_bytes!("../data/xlsxwriter.xlsx"), &expected);
+}
