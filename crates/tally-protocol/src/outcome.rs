@@ -17,8 +17,9 @@ macro_rules! define_reasons {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
         #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+        #[serde(rename_all = "snake_case")]
         pub enum Reason {
-            $(#[doc = $description] #[serde(rename = $code)] $name,)+
+            $(#[doc = $description] $name,)+
         }
 
         impl Reason {

@@ -7,4 +7,5 @@ mod config;
 mod documents;
 mod http;
 mod limits;
+mod openapi;
 mod rounds;
