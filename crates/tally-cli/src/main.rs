@@ -3,17 +3,21 @@
 mod archive;
 mod audit;
 mod carrier;
+mod committee;
+#[cfg(feature = "testnet")]
 mod demo;
 mod exchange;
 mod exit;
 mod files;
 mod network;
+#[cfg(feature = "node")]
 mod operator;
 mod output;
 mod page;
 mod random;
 mod round;
 mod sheets;
+#[cfg(feature = "testnet")]
 mod testnet;
 mod time;
 
@@ -26,20 +30,25 @@ use crate::output::Output;
 
 /// A node frees most buffers on another thread than the one that allocated them, which mimalloc
 /// does faster than glibc. See `journal/host-costs.md`.
+#[cfg(feature = "node")]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// How long a node keeps freed pages. In a virtual machine, faulting one in again is expensive.
+#[cfg(feature = "node")]
 const NODE_PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 
-const EXAMPLES: &str = "Examples:
-  tally demo
-  tally carrier submit lanes.xlsx
+const DEMO_EXAMPLE: &str = if cfg!(feature = "testnet") {
+    "  tally demo\n"
+} else {
+    ""
+};
+const EXAMPLES: &str = "  tally carrier submit lanes.xlsx
   tally round result --wait 5m";
 
 /// Sealed-bid rounds in which a committee decrypts only each lane's total.
 #[derive(Parser)]
-#[command(name = "tally", version, after_help = format!("{EXAMPLES}\n\n{}", ExitStatus::HELP))]
+#[command(name = "tally", version, after_help = format!("Examples:\n{DEMO_EXAMPLE}{EXAMPLES}\n\n{}", ExitStatus::HELP))]
 struct Cli {
     /// Print the result, or the error, as one JSON document on standard output.
     #[arg(long, global = true)]
@@ -50,34 +59,44 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[cfg(feature = "testnet")]
     Demo(demo::Arguments),
     Exchange(exchange::Arguments),
     Round(round::Arguments),
     Audit(audit::Arguments),
     Carrier(carrier::Arguments),
     Page(page::Arguments),
+    #[cfg(feature = "node")]
     Identity(operator::identity::Arguments),
-    Committee(operator::committee::Arguments),
+    Committee(committee::Arguments),
+    #[cfg(feature = "node")]
     Node(Box<operator::node::Arguments>),
+    #[cfg(feature = "node")]
     Status(operator::status::Arguments),
+    #[cfg(feature = "testnet")]
     Testnet(Box<testnet::Arguments>),
 }
 
 fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> {
     match command {
+        #[cfg(feature = "testnet")]
         Command::Demo(arguments) => demo::run(&arguments, output),
+        #[cfg(feature = "testnet")]
         Command::Testnet(arguments) => testnet::run(*arguments, output),
         Command::Exchange(arguments) => exchange::run(arguments, output),
         Command::Round(arguments) => round::run(arguments, output),
         Command::Audit(arguments) => audit::run(arguments, output),
         Command::Carrier(arguments) => carrier::run(arguments, output),
         Command::Page(arguments) => page::run(arguments, output),
+        #[cfg(feature = "node")]
         Command::Identity(arguments) => operator::identity::run(arguments, output),
-        Command::Committee(arguments) => operator::committee::run(arguments, output),
+        Command::Committee(arguments) => committee::run(arguments, output),
+        #[cfg(feature = "node")]
         Command::Node(arguments) => {
             mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NODE_PURGE_DELAY_MS);
             operator::node::run(*arguments, output)
         }
+        #[cfg(feature = "node")]
         Command::Status(arguments) => operator::status::run(arguments, output),
     }
 }

@@ -7,7 +7,7 @@ use tally_node::IDENTITY_FILE_NAME;
 use tally_protocol::key_file::{create_key_file, read_key_file};
 use tally_protocol::{Member, SigningKey};
 
-use super::committee::check_member;
+use crate::committee::check_member;
 use crate::exit::ExitStatus;
 use crate::files::{read_file, write_file};
 use crate::output::Output;

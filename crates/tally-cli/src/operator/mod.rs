@@ -1,7 +1,6 @@
 //! The commands for the firms that operate nodes.
 
 mod checks;
-pub mod committee;
 pub mod identity;
 pub mod node;
 pub mod status;

@@ -6,7 +6,9 @@ mod status;
 mod tables;
 
 pub use self::source::{is_cancelled, report_cancellation};
-pub use self::status::{describe_phase, describe_proposal, find_proposal, format_answers};
+#[cfg(feature = "node")]
+pub use self::status::describe_proposal;
+pub use self::status::{describe_phase, find_proposal, format_answers};
 use crate::exit::ExitStatus;
 use crate::output::Output;
 

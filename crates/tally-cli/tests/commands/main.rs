@@ -6,7 +6,7 @@ mod exchange;
 mod operators;
 mod rounds;
 mod scenarios;
-#[cfg(target_os = "linux")]
 mod sheets;
+#[cfg(target_os = "linux")]
 mod testnet;
 mod workspace;

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use reqwest::Url;
 use tally_protocol::{Committee, CommitteeFile, Digest, Manifest, Member, PublicKey, RoundId};
+use url::Url;
 
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, read_file, write_file};
@@ -116,7 +116,7 @@ fn read_member(path: &Path) -> anyhow::Result<Member> {
 }
 
 /// Checks the fields that the fingerprint does not cover.
-pub(super) fn check_member(member: &Member) -> anyhow::Result<()> {
+pub fn check_member(member: &Member) -> anyhow::Result<()> {
     let Member {
         name,
         peer_address,
