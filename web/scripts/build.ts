@@ -8,7 +8,17 @@ import { join, resolve } from "node:path";
 
 import { buildSync } from "esbuild";
 
+import { collectNotices } from "./notices";
+
 const PACKAGE = "--package=tally-web";
+const TARGET = "wasm32-unknown-unknown";
+/** The oldest supported versions, as docs/pages.md states them. */
+const BROWSERS = ["chrome111", "edge111", "firefox128", "safari16.4", "ios16.4"];
+/**
+ * The bindings make their classes disposable only if this symbol exists. The fallback is the one
+ * that esbuild's translation of `using` looks for.
+ */
+const PRELUDE = '"use strict";\nSymbol.dispose ??= Symbol.for("Symbol.dispose");';
 
 const webDirectory = resolve(import.meta.dirname, "..");
 const rootDirectory = resolve(webDirectory, "..");
@@ -25,8 +35,7 @@ function runCargo(command: string, options: string[], env = process.env): void {
 
 /** Compiles crates/tally-web, generates its bindings and returns the WebAssembly module. */
 function buildModule(): Buffer {
-  const target = "wasm32-unknown-unknown";
-  runCargo("fetch", [`--target=${target}`]);
+  runCargo("fetch", [`--target=${TARGET}`]);
   // Panic locations contain absolute paths, which would make the hash depend on the machine.
   const registry = join(process.env.CARGO_HOME ?? join(homedir(), ".cargo"), "registry", "src");
   const sysroot = execFileSync("rustc", ["--print=sysroot"], { encoding: "utf8" }).trim();
@@ -41,13 +50,13 @@ function buildModule(): Buffer {
   ];
   runCargo(
     "rustc",
-    [PACKAGE, "--lib", "--crate-type=cdylib", "--profile=web", `--target=${target}`],
+    [PACKAGE, "--lib", "--crate-type=cdylib", "--profile=web", `--target=${TARGET}`],
     {
       ...process.env,
       CARGO_ENCODED_RUSTFLAGS: flags.join("\x1f"),
     },
   );
-  const input = join(targetDirectory, target, "web", "tally_web.wasm");
+  const input = join(targetDirectory, TARGET, "web", "tally_web.wasm");
   runCargo("run", [
     PACKAGE,
     "--features=bindgen",
@@ -67,7 +76,8 @@ function bundle(entryPoint: string, define: Record<string, string> = {}): string
     // The script stays readable, so that a carrier can inspect the file that handles its prices.
     minify: false,
     format: "iife",
-    target: "es2022",
+    target: BROWSERS,
+    banner: { js: PRELUDE },
     alias: { "tally-web": "./build/tally_web.js" },
     define,
     write: false,
@@ -81,12 +91,13 @@ function getCspHash(text: string): string {
 
 const module = buildModule();
 const script = bundle("src/main.ts", { WORKER_SOURCE: JSON.stringify(bundle("src/worker.ts")) });
-const style = readFileSync(join(webDirectory, "src/style.css"), "utf8");
+const style = bundle("src/style.css");
 const replacements: Record<string, string> = {
   SCRIPT_HASH: getCspHash(script),
   STYLE_HASH: getCspHash(style),
   STYLE: `<style>${style}</style>`,
   SCRIPT: `<script>${script}</script>`,
+  NOTICES: collectNotices(rootDirectory, TARGET).replaceAll("&", "&amp;").replaceAll("<", "&lt;"),
   MODULE: module.toString("base64"),
 };
 // `tally page` fills in the other placeholders.

@@ -7,7 +7,7 @@ import { JobRunner } from "./jobs";
 import { Monitor } from "./monitor";
 import { createBanner } from "./round/banner";
 import { createRoundView } from "./round/view";
-import { createElement, createNotice, formatError } from "./ui/dom";
+import { createElement, createNotice, formatError, openDialog } from "./ui/dom";
 
 /** Returns the bytes that the `<template>` with `id` holds in base64. */
 function readEmbeddedBytes(id: string): Uint8Array<ArrayBuffer> {
@@ -38,9 +38,19 @@ function createRoundSelector(monitor: Monitor, onSelect: (round: string) => void
   return select;
 }
 
+function openNotices(): void {
+  const { content } = document.getElementById("notices") as HTMLTemplateElement;
+  openDialog("Licences", createElement("pre", {}, content.textContent));
+}
+
 async function startPage(): Promise<void> {
   const committeeText = new TextDecoder().decode(readEmbeddedBytes("committee"));
-  const module = await WebAssembly.compile(readEmbeddedBytes("module"));
+  const module = await WebAssembly.compile(readEmbeddedBytes("module")).catch((cause: unknown) => {
+    throw new Error(
+      "This browser cannot run the page. It needs Chrome or Edge 111, Firefox 128, Safari 16.4, or a later version.",
+      { cause },
+    );
+  });
   await initializeModule({ module_or_path: module });
   const monitor = new Monitor(new Network(committeeText));
   const jobs = new JobRunner(module, committeeText);
@@ -91,6 +101,8 @@ async function startPage(): Promise<void> {
       {},
       `This file trusts only what ${threshold} of the ${nodes.length} nodes of one committee sign. Committee fingerprint: `,
       createElement("code", {}, fingerprint),
+      " ",
+      createElement("button", { className: "link", onclick: openNotices }, "Licences"),
     ),
   );
   addEventListener("hashchange", applyRoute);

@@ -11,10 +11,12 @@ export const PASSPHRASE = "correct freight staple";
 const DESKTOP = { width: 1280, height: 900 };
 const PHONE = { width: 360, height: 740 };
 
+export function findProgram(name: string): string {
+  return execFileSync("which", [name], { encoding: "utf8" }).trim();
+}
+
 export function launchBrowser(): Promise<Browser> {
-  const executablePath = execFileSync("which", [process.env.CHROMIUM ?? "chromium"], {
-    encoding: "utf8",
-  }).trim();
+  const executablePath = findProgram(process.env.CHROMIUM ?? "chromium");
   return chromium.launch({ executablePath, args: ["--disable-quic"] });
 }
 

@@ -21,7 +21,7 @@ interface Node {
 }
 
 /** Returns unused ports below the ephemeral range, which no outgoing connection can take meanwhile. */
-async function findFreePorts(count: number): Promise<number[]> {
+export async function findFreePorts(count: number): Promise<number[]> {
   const ports = new Set<number>();
   while (ports.size < count) {
     const port = 10_000 + Math.floor(Math.random() * 6_000);

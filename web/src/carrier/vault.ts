@@ -97,7 +97,7 @@ export class KeyVault {
       isBackedUp,
     });
     // Asks the browser not to evict the data when its disk is full. It may decline.
-    void navigator.storage.persist().catch(() => false);
+    if ("storage" in navigator) void navigator.storage.persist().catch(() => false);
   }
 
   async unlockKey(passphrase: string): Promise<Identity> {

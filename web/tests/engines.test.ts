@@ -1,0 +1,84 @@
+// A carrier's bid in the browser engines other than Chromium.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { delimiter, join } from "node:path";
+import { after, before, test } from "node:test";
+
+import { PASSPHRASE, findProgram } from "./browser";
+import { Committee } from "./committee";
+import { WebDriver } from "./webdriver";
+
+const ENGINES = [
+  ...(process.env.FIREFOX ?? "firefox-esr").split(delimiter).map((name) => ({
+    name,
+    program: process.env.GECKODRIVER ?? "geckodriver",
+    capabilities: {
+      "moz:firefoxOptions": {
+        binary: findProgram(name),
+        args: ["-headless"],
+        // The nodes have IP addresses, so this only stops the browser's background requests.
+        prefs: { "network.dns.disabled": true, "network.connectivity-service.enabled": false },
+      },
+    },
+  })),
+  { name: "WebKit", program: "WebKitWebDriver", capabilities: {} },
+];
+const CARRIER_IDS = ["B", "C", "D", "E"];
+
+const committee = new Committee();
+
+before(async () => {
+  await committee.start(4);
+  await committee.openRound(
+    "lane_id,origin,destination,min_price,price_step,demand,Equipment\nL1,Reno NV,Boise ID,USD 1000,5,1,Reefer\n",
+  );
+});
+
+after(() => committee.stop());
+
+for (const [index, { name, program, capabilities }] of ENGINES.entries()) {
+  test(`${name} encrypts a sheet, gets its receipt and keeps it over a reload`, async (context) => {
+    const driver = new WebDriver();
+    context.after(() => driver.stop());
+    await driver.start(program, capabilities);
+    const chooseFile = (label: string, path: string) =>
+      driver.enterText(`//button[.="${label}"]/following-sibling::input`, path);
+    const enterPassphrase = (label: string) =>
+      driver.enterText(`//label[contains(., "${label}")]//input`, PASSPHRASE);
+    const acceptedRow = `//tr[contains(., "1,855.00") and contains(., "Accepted")]`;
+
+    await driver.sendCommand("/url", { url: `${committee.pageUrl}#bid` });
+    await chooseFile(
+      "Import a key file",
+      join(committee.directory, CARRIER_IDS[index] ?? "", "secret.key"),
+    );
+    await enterPassphrase("New passphrase");
+    await enterPassphrase("Repeat the passphrase");
+    await driver.clickButton("Save the key");
+    await chooseFile(
+      "Upload a filled-in sheet",
+      committee.writeFile("prices.csv", "lane_id,price\nL1,1851"),
+    );
+    await driver.clickButton("Review bids");
+    await driver.clickButton("Encrypt and send");
+    await driver.waitForElement(acceptedRow);
+    await driver.waitForElement("//progress[@hidden]");
+    await driver.sendCommand("/refresh", {});
+    await enterPassphrase("Passphrase");
+    await driver.clickButton("Unlock");
+    await driver.waitForElement(acceptedRow);
+
+    const background = await driver.runScript(
+      "return getComputedStyle(document.querySelector('.card')).backgroundColor",
+    );
+    assert.equal(background, "rgb(255, 255, 255)");
+    const directory = process.env.TALLY_SCREENSHOTS;
+    if (directory)
+      writeFileSync(
+        join(directory, `engine-${index}.png`),
+        await driver.sendCommand<string>("/screenshot"),
+        "base64",
+      );
+  });
+}

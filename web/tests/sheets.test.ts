@@ -1,0 +1,99 @@
+// Lane details, the checks of an uploaded sheet, and the page's licence notices.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  choosePassphrase,
+  clickButton,
+  findLayoutFaults,
+  getCard,
+  getRow,
+  launchBrowser,
+  openPage,
+  uploadFile,
+  waitForText,
+} from "./browser";
+import { Committee } from "./committee";
+
+const LANES = `lane_id,origin,destination,min_price,price_step,demand,Equipment,Miles,Rate basis,Notes
+007,"Montréal, QC","Dallas, TX",1000,10,2,Reefer,1750,Flat,"Hazmat class 3, team drivers"
+L3,"Dallas, TX","Montréal, QC",1000,10,1,Dry van,1750,Flat,
+L4,"Reno, NV","Boise, ID",1000,10,1,Flatbed,420,Flat,
+`;
+const WORKBOOK = join(import.meta.dirname, "../../crates/tally-sheets/tests/data/libreoffice.xlsx");
+
+const committee = new Committee();
+let browser: Browser;
+let page: Page;
+
+before(async () => {
+  await committee.start(4);
+  await committee.openRound(LANES, "--close +1h --currency USD");
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await uploadFile(
+    page,
+    "Import a key file",
+    "secret.key",
+    committee.readFile("carrier/secret.key"),
+  );
+  await choosePassphrase(page);
+});
+
+after(async () => {
+  committee.stop();
+  await browser.close();
+});
+
+test("the search finds routes, details and names without their accents", async () => {
+  for (const [query, expected] of Object.entries({
+    Montreal: ["007", "L3"],
+    "Dallas to Montreal": ["L3"],
+    hazmat: ["007"],
+    "": ["007", "L3", "L4"],
+  })) {
+    await page.getByLabel("Search prices").evaluate((input: HTMLInputElement, value) => {
+      input.value = value;
+      input.dispatchEvent(new Event("input"));
+    }, query);
+    assert.deepEqual(
+      await getCard(page, "Prices").locator("tbody strong").allInnerTexts(),
+      expected,
+    );
+  }
+});
+
+test("a sheet with another route, equipment or currency is refused", async () => {
+  const sheet = "lane_id,origin,equipment,price\n007,Reno,,1850\nL3,,Reefer,1850\nL4,,,CAD 1850";
+  await uploadFile(page, "Upload a filled-in sheet", "old.csv", sheet);
+  for (const text of [
+    "cell B2: the row's route",
+    "cell C3: the row's equipment",
+    "cell D4: price is in CAD",
+  ])
+    await waitForText(page, text);
+  assert.deepEqual(await findLayoutFaults(page, "details"), []);
+});
+
+test("the review shows each lane's details and marks hidden rows", async () => {
+  await uploadFile(page, "Upload a filled-in sheet", "prices.xlsx", readFileSync(WORKBOOK));
+  await clickButton(page, "Review bids");
+  const dialog = page.getByRole("dialog");
+  assert.match(await getRow(dialog, "007").innerText(), /Reefer.*Hazmat.*1,340\.00 USD/s);
+  await waitForText(getRow(dialog, "L3"), "Hidden in the sheet");
+  assert.deepEqual(await findLayoutFaults(page, "details-review"), []);
+  await clickButton(page, "Close");
+});
+
+test("the page has the notices of the code that it embeds", async () => {
+  await clickButton(page, "Licences");
+  const text = await page.getByRole("dialog").innerText();
+  assert.match(text, /curve25519-dalek v[^=]*Redistribution and use in source and binary forms/);
+  assert.match(text, /calamine v[^=]*Permission is hereby granted/);
+  assert.deepEqual(await findLayoutFaults(page, "licences"), []);
+});
