@@ -88,6 +88,12 @@ groups:
         annotations:
           summary: A node sent invalid key or decryption material. `tally status` names it.
 
+      - alert: TallyOutageHold
+        expr: tally_outage_hold == 1
+        labels: { severity: critical }
+        annotations:
+          summary: An outage at the close holds the result. Ask the exchange to extend, cancel or release.
+
       - alert: TallyConnectionsNearLimit
         expr: tally_api_connections > 0.8 * tally_api_max_connections
         for: 1m

@@ -164,6 +164,11 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             status.is_recovering.into(),
         ),
         (
+            "outage_hold",
+            "Whether an outage at the close holds the result",
+            status.hold.is_some().into(),
+        ),
+        (
             "threshold",
             "The nodes that a quorum needs",
             threshold as u64,

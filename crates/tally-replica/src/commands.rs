@@ -33,7 +33,10 @@ impl Replica {
                 ),
             );
         }
-        if !self.is_ready {
+        // Like a bid, a proposal for an open round is stored without a quorum.
+        let is_storable =
+            self.ledger.deadline().is_some() && self.ledger.check_motion(motion).is_ok();
+        if !self.is_ready && !is_storable {
             return fail(
                 ErrorCode::Recovering,
                 "the node is catching up after a start",

@@ -450,7 +450,9 @@ impl Replica {
             ..
         } = self;
         secrets.enter_attempt(context, ledger.key_generation.attempt);
-        if ledger.is_cancelled() || decryption.endorsements.certificate().is_some() {
+        let has_result =
+            self.checkpointer.plan.is_some() || decryption.endorsements.certificate().is_some();
+        if ledger.is_cancelled() || has_result {
             secrets.erase(context);
         }
         if let (Some(round), Some(keys), false) = (
