@@ -46,7 +46,7 @@ macro_rules! define_reasons {
 
 define_reasons! {
     Late, "late",
-        "It arrived after the deadline, or the only nodes that had it in time are cut off or have restarted.",
+        "It reached no running node before the deadline, or the only nodes that had it in time do not answer.",
         "Send earlier in the next round.";
     NotRecordedBeforeClose, "not_recorded_before_close",
         "A node received it in time, but too few nodes stored it before the deadline.",
