@@ -16,6 +16,20 @@ groups:
         annotations:
           summary: This node hears fewer nodes than a quorum. Compare with `tally status`.
 
+      - alert: TallyRoundUndecryptable
+        expr: tally_key_share_alarm == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: Too few live nodes hold key shares. Restore holders, or have the round cancelled.
+
+      - alert: TallyArchiveMissing
+        expr: tally_missing_archives > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The node has not restored {{ $value }} archives from its peers; read its log.
+
       - alert: TallyKeyShareMarginLow
         expr: >
           tally_live_key_holders - tally_threshold < 3
@@ -33,7 +47,7 @@ groups:
           summary: This node has no usable key shares, and its peers have not repaired them.
 
       - alert: TallyStillRecovering
-        expr: tally_recovering == 1
+        expr: tally_recovering == 1 or tally_resuming == 1
         for: 10m
         labels: { severity: warning }
         annotations:

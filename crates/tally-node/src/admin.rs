@@ -3,7 +3,7 @@
 //! | Request | Response |
 //! |---|---|
 //! | `GET /health` | 200 while the replica's thread responds |
-//! | `GET /ready` | 200 once the node has caught up and hears a quorum |
+//! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares and archives |
 //! | `GET /metrics` | OpenMetrics text |
 //! | `GET /status` | [`AdminStatus`] |
 //! | `GET /proposals/{digest}` | the binary [`SignedProposal`] |
@@ -24,7 +24,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
-use tally_protocol::api::{ErrorCode, NodeStatus};
+use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Digest, NodeId, RecordBody, RoundId, Signed, SignedProposal, Statement};
 use tally_replica::BatchSource;
@@ -124,13 +124,22 @@ async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static
         let message = format!("{live_count} nodes are live; the threshold is {threshold}");
         return Err(HttpError::new(ErrorCode::NotAvailable, message));
     }
-    if status.is_recovering {
-        return Err(HttpError::new(
-            ErrorCode::Recovering,
-            "the node is catching up",
-        ));
-    }
-    Ok("ready\n")
+    let needs_share = (Phase::Bidding..=Phase::Closing).contains(&status.phase);
+    let message = if status.is_recovering {
+        "the node is catching up".to_owned()
+    } else if status.is_resuming {
+        format!(
+            "the node is restoring the round's bids; {} are queued",
+            status.verification_backlog
+        )
+    } else if needs_share && !status.has_key_share {
+        "the node has no key shares yet".to_owned()
+    } else if let Some(round) = admin.api.inventory.find_pending() {
+        format!("the node is restoring the archive of round {round}")
+    } else {
+        return Ok("ready\n");
+    };
+    Err(HttpError::new(ErrorCode::Recovering, message))
 }
 
 async fn get_status(State(admin): State<Arc<Admin>>) -> HttpResult<Json<AdminStatus>> {

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Action, CacheWrite, Config, Directory, Event, Now, Replica, RequestId};
+use tally_replica::{
+    Action, CacheWrite, Config, Directory, Envelope, Event, Message, Now, Replica, RequestId,
+};
 
+use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_now;
 use crate::inbox::{Inbox, Input, Responder};
 use crate::metrics::Metrics;
@@ -44,6 +47,8 @@ pub(crate) struct Host {
     pub inbox: Arc<Inbox>,
     pub transport: Transport,
     pub workers: Workers,
+    pub backfill: Backfill,
+    pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
 }
 
@@ -59,6 +64,7 @@ impl Host {
     fn start_round(&self) -> Result<CurrentRound> {
         let stored = self.storage.open_round()?;
         let (batch_count, commit_count) = (stored.state.batches.len(), stored.state.commits.len());
+        let stored_ids = stored.state.batches.clone();
         let replica = Replica::new(
             self.config.clone(),
             stored.state,
@@ -76,15 +82,21 @@ impl Host {
                 Ok(())
             })
         })?;
+        let batches = Arc::new(RoundBatches {
+            round,
+            index,
+            cache,
+            inbox,
+            has_ended: AtomicBool::new(false),
+        });
+        let scrubbed = batches.clone();
+        spawn_thread("scrubber", &self.inbox, move || {
+            scrubbed.scrub(&stored_ids);
+            Ok(())
+        })?;
         Ok(CurrentRound {
             replica,
-            batches: Arc::new(RoundBatches {
-                round,
-                index,
-                cache,
-                inbox,
-                has_ended: AtomicBool::new(false),
-            }),
+            batches,
             data_writer: self.start_writer(round, Directory::Data, stored.data_store)?,
             key_writer: self.start_writer(round, Directory::Key, stored.key_store)?,
             cache_writer,
@@ -128,11 +140,12 @@ impl Host {
             self.inbox.take_inputs(timeout, &mut inputs);
             let start = get_now();
             for input in inputs.drain(..) {
-                if let Some(result) = handle_input(&mut current, start, input) {
+                if let Some(result) = handle_input(&mut current, &self.backfill, start, input) {
                     return result.map(|()| None);
                 }
             }
             let actions = current.replica.poll_actions(get_now());
+            *self.inventory.pending_close.lock() = current.replica.get_pending_close();
             let has_messages = actions
                 .iter()
                 .any(|action| matches!(action, Action::Send(..)));
@@ -187,8 +200,20 @@ impl Host {
 }
 
 /// Returns the node's result if `input` stops it.
-fn handle_input(current: &mut CurrentRound, now: Now, input: Input) -> Option<Result<()>> {
+fn handle_input(
+    current: &mut CurrentRound,
+    backfill: &Backfill,
+    now: Now,
+    input: Input,
+) -> Option<Result<()>> {
     match input {
+        Input::Peer(Event::Message(peer, Envelope { round, message }), _permit) => match message {
+            Message::BackfillRequest(bytes) => backfill.handle_request(peer, bytes),
+            Message::BackfillReply(bytes) => backfill.handle_reply(peer, bytes),
+            message => current
+                .replica
+                .handle_event(now, Event::Message(peer, Envelope { round, message })),
+        },
         Input::Peer(event, _permit) => current.replica.handle_event(now, event),
         Input::Local(round, event) if round == current.batches.round => {
             current.replica.handle_event(now, event);

@@ -11,6 +11,7 @@
 
 pub mod admin;
 mod api;
+mod backfill;
 #[cfg(test)]
 mod benchmarks;
 mod clock;

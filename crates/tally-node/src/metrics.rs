@@ -169,6 +169,21 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             status.hold.is_some().into(),
         ),
         (
+            "resuming",
+            "Whether the node is fetching or verifying bids that it missed",
+            status.is_resuming.into(),
+        ),
+        (
+            "key_share_alarm",
+            "Whether too few live nodes hold key shares to decrypt the round",
+            status.key_share_alarm.is_some().into(),
+        ),
+        (
+            "missing_archives",
+            "Ended rounds within retention whose archive the node lacks",
+            status.missing_archives.len() as u64,
+        ),
+        (
             "threshold",
             "The nodes that a quorum needs",
             threshold as u64,

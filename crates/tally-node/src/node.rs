@@ -15,6 +15,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::admin::Admin;
 use crate::api::Api;
+use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_wall_time;
 use crate::config::{ApiConfig, NodeConfig};
 use crate::host::Host;
@@ -123,11 +124,19 @@ impl Node {
         let runtime_guard = runtime.enter();
 
         let (inbox, metrics) = (Arc::new(Inbox::default()), Metrics::new());
+        let retention_period =
+            Duration::from_secs(u64::from(config.retention.period_days) * 86_400);
+        let inventory = Arc::new(Inventory::new(
+            storage.clone(),
+            committee.clone(),
+            retention_period,
+        ));
         let api = Api::new(
             &config.api,
             committee.clone(),
             inbox.clone(),
             storage.clone(),
+            inventory.clone(),
             metrics.clone(),
         );
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
@@ -160,7 +169,7 @@ impl Node {
             .run(api_listener),
         );
         tokio::spawn(api.clone().watch_state());
-        tokio::spawn(enforce_retention(api, config.retention.period_days));
+        tokio::spawn(enforce_retention(api, retention_period));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
             &peer_thread,
@@ -181,6 +190,11 @@ impl Node {
             "started the node"
         );
 
+        let (backfill_transport, backfill_storage) = (transport.clone(), storage.clone());
+        let send_message = move |peers, message| {
+            let round = backfill_storage.get_current_round();
+            backfill_transport.send(peers, &tally_replica::Envelope { round, message });
+        };
         let (policy, limits) = (config.policy, config.limits);
         let host = Host {
             config: tally_replica::Config {
@@ -191,6 +205,8 @@ impl Node {
                 worker_count,
                 backend,
             },
+            backfill: Backfill::start(&inventory, node, &inbox, Arc::new(send_message))?,
+            inventory,
             workers: Workers::start(worker_count, &inbox, &transport, &metrics)?,
             storage,
             inbox: inbox.clone(),
@@ -277,8 +293,7 @@ fn raise_descriptor_limit() -> usize {
     usize::try_from(limit.saturating_sub(RESERVED_DESCRIPTORS).max(limit / 2)).unwrap_or(usize::MAX)
 }
 
-async fn enforce_retention(api: Arc<Api>, period_days: u32) {
-    let period = Duration::from_secs(u64::from(period_days) * 86_400);
+async fn enforce_retention(api: Arc<Api>, period: Duration) {
     loop {
         let storage = api.storage.clone();
         let result = run_blocking(move || storage.delete_expired_rounds(period, get_wall_time()));

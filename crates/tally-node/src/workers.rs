@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
@@ -19,10 +19,10 @@ use crate::storage::{BatchIndex, Cache};
 use crate::transport::Transport;
 
 /// At this niceness a worker gets about a tenth of a core that an I/O thread also wants.
-#[cfg(target_os = "linux")]
 const WORKER_NICENESS: i32 = 10;
 const READER_COUNT: usize = 2;
 const MAX_QUEUED_READS: usize = 16_384;
+const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
 
 /// The operating system's random number generator.
 pub(crate) const SYSTEM_RNG: UnwrapErr<getrandom::SysRng> = UnwrapErr(getrandom::SysRng);
@@ -44,6 +44,15 @@ pub(crate) fn spawn_thread(
         .name(name.to_owned())
         .spawn(supervise);
     thread.with_context(|| format!("cannot start a {name} thread"))
+}
+
+/// Raises the niceness of this thread, and of the threads that it starts.
+pub(crate) fn lower_priority(niceness: i32) -> Result<()> {
+    // Linux keeps a niceness per thread. Elsewhere this would slow the whole process.
+    if cfg!(target_os = "linux") {
+        rustix::process::nice(niceness).context("cannot lower a thread's priority")?;
+    }
+    Ok(())
 }
 
 /// The batches of the round that a replica runs. It tells the replica of each one it cannot read.
@@ -70,6 +79,24 @@ impl BatchSource for RoundBatches {
     }
 }
 
+impl RoundBatches {
+    /// Slowly reads the batches of earlier runs, which a restart does not verify again, so that the
+    /// replica fetches the damaged ones while its peers are still in the round.
+    pub fn scrub(&self, ids: &[BatchId]) {
+        let mut byte_count = 0;
+        for id in ids
+            .iter()
+            .take_while(|_| !self.has_ended.load(Ordering::Relaxed))
+        {
+            byte_count += self.read_batch(id).map_or(0, |batch| batch.bytes().len());
+            if byte_count >= SCRUBBED_BYTES_PER_SECOND {
+                byte_count = 0;
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        }
+    }
+}
+
 /// The queues of both pools. The threads end when it is dropped.
 pub(crate) struct Workers {
     jobs: Sender<(Arc<RoundBatches>, Job)>,
@@ -87,10 +114,7 @@ impl Workers {
         for _ in 0..worker_count {
             let (jobs, metrics) = (job_receiver.clone(), metrics.clone());
             spawn_thread("worker", inbox, move || {
-                // Linux keeps a niceness per thread. Elsewhere this would slow the whole process.
-                #[cfg(target_os = "linux")]
-                rustix::process::nice(WORKER_NICENESS)
-                    .context("cannot lower a worker's priority")?;
+                lower_priority(WORKER_NICENESS)?;
                 jobs.iter()
                     .for_each(|(batches, job)| run_job(&batches, job, &metrics));
                 Ok(())

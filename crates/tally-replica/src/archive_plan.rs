@@ -48,6 +48,15 @@ impl ArchivePlan {
         }
     }
 
+    /// Returns the batches that the archive needs, in order.
+    pub fn list_batches(&self) -> Vec<BatchId> {
+        self.list_pieces(None)
+            .iter()
+            .filter_map(ArchivePiece::batch)
+            .copied()
+            .collect()
+    }
+
     /// Returns the archive's pieces in order. `checkpoint` is the round's certificate once it has
     /// ended.
     pub fn list_pieces(&self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {

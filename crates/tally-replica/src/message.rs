@@ -128,6 +128,10 @@ pub enum Message {
     GetOutcomes(u32),
     /// The reply to [`Message::GetOutcomes`]: consecutive blocks, or none.
     Outcomes(Vec<CertifiedOutcomes>),
+    /// Asks for a part of an ended round's archive. Hosts exchange this, and replicas ignore it.
+    BackfillRequest(Vec<u8>),
+    /// The reply to [`Message::BackfillRequest`].
+    BackfillReply(Vec<u8>),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -152,7 +156,7 @@ pub struct Envelope {
 
 impl Envelope {
     /// The longest encoding.
-    pub const MAX_SIZE: usize = Batch::MAX_SIZE + Self::HEADER_SIZE;
+    pub const MAX_SIZE: usize = Batch::MAX_SIZE + 64;
     /// The longest encoding of a message that is not [bulk](Self::is_bulk).
     pub const MAX_CONTROL_SIZE: usize = 1 << 20;
     /// The version, the round and the message's tag.
@@ -164,7 +168,8 @@ impl Envelope {
             Message::Batch(_)
             | Message::RecoveryReport(_)
             | Message::Trails(_)
-            | Message::Outcomes(_) => true,
+            | Message::Outcomes(_)
+            | Message::BackfillReply(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,
         }

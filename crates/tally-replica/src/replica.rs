@@ -161,6 +161,12 @@ impl Replica {
         (self.is_ready && !is_behind).then(|| batches.into_iter().flatten().cloned().collect())
     }
 
+    /// Returns the close of bidding, including extensions, until the round has a result.
+    pub fn get_pending_close(&self) -> Option<tally_protocol::Timestamp> {
+        let terms = self.ledger.terms.as_ref()?;
+        self.decryption.result.is_none().then_some(terms.close_time)
+    }
+
     /// The monotonic time at which to poll if no event comes first.
     pub fn next_wakeup(&self) -> Duration {
         self.context.next_wakeup()
@@ -278,7 +284,7 @@ impl Replica {
                 .handle_contribution(peer, transport_key, contribution),
             Message::Trails(trails) => self.decryption.search.handle_trails(context, peer, trails),
             Message::Solutions(solutions) => self.decryption.search.handle_solutions(solutions),
-            Message::Checkpoint(_) => {}
+            Message::Checkpoint(_) | Message::BackfillRequest(_) | Message::BackfillReply(_) => {}
         }
     }
 

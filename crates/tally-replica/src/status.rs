@@ -65,7 +65,7 @@ impl Replica {
             accepted_bid_count: execution.outcomes.bids.count() as u64,
             refused_count: execution.outcomes.refused_count() as u64,
             accepted_claim_count: execution.outcomes.claims.count() as u64,
-            verification_backlog: execution.backlog() as u64,
+            verification_backlog: execution.unverified_count() as u64,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             key_share_alarm: self.share_monitor.get_alarm(context),
@@ -148,7 +148,7 @@ Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
             Phase::Decrypting => match self.decryption.get_share_count() {
                 None => Some(format!(
                     "verifying the closed set: {} bids are queued",
-                    self.execution.backlog()
+                    self.execution.unverified_count()
                 )),
                 Some(count) if count < threshold => describe("nodes' decryption shares", count),
                 Some(_) => describe(

@@ -219,6 +219,16 @@ impl Survey {
             checks.push(Check::judge_margin("key shares", holder_count, committee));
         }
 
+        let restoring = self
+            .statuses()
+            .filter(|status| status.is_resuming || !status.missing_archives.is_empty());
+        checks.push(Check::warn_about(
+            "stored data",
+            restoring.map(|status| status.node),
+            "bids or archives are not restored on",
+            "the answering nodes have all bids and archives",
+        ));
+
         let silent = self.nodes.iter().filter(|report| report.status.is_none());
         checks.push(Check::warn_about(
             "APIs",

@@ -106,15 +106,11 @@ impl Archive {
 
 impl Api {
     async fn load_ended_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
-        let Some((plan, checkpoint)) = self.read_final_plan(round).await? else {
-            return Ok(None);
-        };
         let storage = self.storage.clone();
         self.read_disk(move || {
-            let batches = Arc::new(storage.load_batches(round)?);
-            let archive = Archive::new(&plan, Some(&checkpoint), batches.clone());
-            let mut ids = archive.pieces.iter().filter_map(|(piece, _)| piece.batch());
-            Ok(ids.all(|id| batches.contains(id)).then_some(archive))
+            let stored = storage.open_ended_round(round)?;
+            Ok(stored
+                .map(|stored| Archive::new(&stored.plan, Some(&stored.checkpoint), stored.files)))
         })
         .await
     }

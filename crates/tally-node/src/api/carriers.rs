@@ -50,6 +50,11 @@ impl Api {
         round: RoundId,
         carrier: CarrierIndex,
     ) -> HttpResult<Option<(Vec<AcceptedItems>, Batches)>> {
+        if self.has_ended(round) {
+            self.check_not_cancelled(round)?;
+            let (outcomes, files) = &*self.get_ended_outcomes(round).await?;
+            return Ok(Some((outcomes.list_batches(carrier), files.clone())));
+        }
         let call = self.inbox.call(Priority::Low, move |current| {
             let list = current.replica.list_carrier_batches(carrier);
             let batches: Batches = current.batches.clone();

@@ -4,6 +4,7 @@ mod archive;
 mod cache;
 mod carriers;
 mod documents;
+mod ended;
 mod openapi;
 mod representation;
 mod requests;
@@ -27,6 +28,7 @@ use tower_http::cors::CorsLayer;
 pub use self::openapi::get_openapi_document;
 use self::sources::Caches;
 use self::status::StatusCache;
+use crate::backfill::Inventory;
 use crate::config::ApiConfig;
 use crate::http::{HttpError, refuse_unknown_route};
 use crate::inbox::Inbox;
@@ -38,6 +40,7 @@ pub(crate) struct Api {
     pub committee: Committee,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
+    pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
@@ -51,12 +54,14 @@ impl Api {
         committee: Committee,
         inbox: Arc<Inbox>,
         storage: Arc<Storage>,
+        inventory: Arc<Inventory>,
         metrics: Metrics,
     ) -> Arc<Self> {
         Arc::new(Self {
             committee,
             inbox,
             storage,
+            inventory,
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             status: StatusCache::default(),
@@ -66,9 +71,10 @@ impl Api {
 
     /// Closes the files of archives that nobody is downloading, so that deleting them frees space.
     pub fn release_archives(&self) {
-        self.caches
-            .iter()
-            .for_each(|caches| caches.archives.clear());
+        self.caches.iter().for_each(|caches| {
+            caches.archives.clear();
+            caches.outcomes.clear();
+        });
     }
 
     pub fn create_router(self: &Arc<Self>) -> Router {

@@ -44,11 +44,14 @@ pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
 
 impl Api {
     async fn answer_request(
-        &self,
+        self: &Arc<Self>,
         request: Request,
         max_wait: Duration,
         reservation: Reservation,
     ) -> HttpResult<Response> {
+        if let Some(answers) = self.answer_for_ended_round(&request).await {
+            return Ok(Json(AnswersResponse::from(&answers)).into_response());
+        }
         let (sender, receiver) = oneshot::channel();
         let responder = Responder {
             sender,

@@ -13,6 +13,7 @@ use super::Api;
 use super::archive::Archive;
 use super::cache::Cache;
 use super::documents::Document;
+use super::ended::EndedOutcomes;
 use super::representation::Representations;
 use crate::http::{HttpError, HttpResult};
 use crate::inbox::Priority;
@@ -26,6 +27,7 @@ pub(super) struct Caches {
     results: Cache<RoundId, WithTree<PublishedResult>>,
     pub documents: Cache<(RoundId, Document), Representations>,
     pub archives: Cache<RoundId, Archive>,
+    pub outcomes: Cache<RoundId, EndedOutcomes>,
 }
 
 impl Default for Caches {
@@ -35,6 +37,7 @@ impl Default for Caches {
             results: Cache::new(2),
             documents: Cache::new(8),
             archives: Cache::new(1),
+            outcomes: Cache::new(2),
         }
     }
 }
@@ -78,13 +81,10 @@ impl Api {
         &self,
         round: RoundId,
     ) -> HttpResult<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
-        let Some(checkpoint) = self.storage.get_checkpoint(round) else {
-            return Ok(None);
-        };
-        let plan = self.read_plan(round).await?;
-        Ok(plan
-            .filter(|plan| plan.is_final(&checkpoint.statement))
-            .zip(Some(checkpoint)))
+        let storage = self.storage.clone();
+        Ok(self
+            .read_disk(move || storage.read_final_plan(round))
+            .await?)
     }
 
     async fn ask_replica<T: Send + 'static>(

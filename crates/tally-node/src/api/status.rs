@@ -49,7 +49,8 @@ impl Api {
         let call = self
             .inbox
             .call(Priority::High, |current| current.replica.get_status());
-        let status = call.await?;
+        let mut status = call.await?;
+        status.missing_archives = self.inventory.list_missing();
         let tag = status.get_state_tag();
         (self.status.state_tag)
             .send_if_modified(|latest| std::mem::replace(latest, tag) != *latest);

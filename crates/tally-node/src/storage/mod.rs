@@ -3,6 +3,7 @@
 mod appender;
 mod batches;
 mod cache;
+mod ended;
 mod files;
 mod keys;
 mod log;
@@ -26,6 +27,7 @@ use tally_replica::{ArchivePlan, StoredState, get_current_round};
 pub(crate) use self::batches::BatchIndex;
 use self::batches::BatchWriter;
 pub(crate) use self::cache::Cache;
+pub(crate) use self::ended::{EndedRound, Restoration, RoundFiles};
 use self::files::{PathContext, Series, create_directory, sync_directory};
 use self::keys::{KeyStore, erase_round};
 use self::log::Log;
@@ -200,7 +202,7 @@ impl Storage {
             codec: self.codec,
         };
         Ok(OpenRound {
-            cache: Cache::open(&directory, self.codec, &self.committee)?,
+            cache: self.open_cache(round)?,
             state,
             batches,
             data_store,

@@ -30,7 +30,18 @@ impl Storage {
         self.data_rounds.get_path(round.0).join("exported")
     }
 
-    fn list_segments(&self, round: RoundId) -> Result<Vec<PathBuf>> {
+    /// Returns when this node learned that `round`, or a later one, had ended.
+    pub fn get_end_time(&self, round: RoundId) -> Option<Timestamp> {
+        let endings = self.endings.read();
+        Some(endings.iter().find(|ending| ending.round() >= round)?.time)
+    }
+
+    pub fn has_batches(&self, round: RoundId) -> bool {
+        self.list_segments(round)
+            .is_ok_and(|paths| !paths.is_empty())
+    }
+
+    pub(super) fn list_segments(&self, round: RoundId) -> Result<Vec<PathBuf>> {
         let segments = Series::new(&self.data_rounds.get_path(round.0), SEGMENT_PREFIX);
         Ok(segments
             .list_numbers()?
@@ -43,14 +54,9 @@ impl Storage {
     pub fn list_ended_rounds(&self) -> Result<Vec<StoredRound>> {
         let mut rounds = Vec::new();
         for round in self.data_rounds.list_numbers()?.into_iter().map(RoundId) {
-            let endings = self.endings.read();
-            let ending = endings
-                .iter()
-                .find(|ending| ending.checkpoint.statement.round >= round);
-            let Some(end_time) = ending.map(|ending| ending.time) else {
+            let Some(end_time) = self.get_end_time(round) else {
                 break;
             };
-            drop(endings);
             let mut batch_bytes = 0;
             for path in self.list_segments(round)? {
                 let metadata = allow_missing(fs::metadata(&path)).with_path("read", &path)?;

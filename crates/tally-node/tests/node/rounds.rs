@@ -251,14 +251,61 @@ async fn node_whose_disk_fails_stops_and_later_skips_the_cancelled_round() {
     nodes.start_node(2);
     wait_for_second_round(&client, 3).await;
     assert!(!nodes.configs[2].key_directory.join("round-1").exists());
-    assert_eq!(download_archive(&nodes, 2).await, None);
+    nodes.wait_until_ready(2).await;
     let report = audit_archive(
         &nodes.committee,
-        &download_archive(&nodes, 0).await.unwrap()[..],
+        &download_archive(&nodes, 2).await.unwrap()[..],
         1,
     )
     .unwrap();
     assert_eq!(report.state(), ArchiveState::Cancelled);
+}
+
+#[tokio::test]
+async fn archive_and_receipts_survive_a_missed_checkpoint_and_the_replacement_of_every_disk() {
+    let (mut nodes, client) = start_committee().await;
+    let round = open_round_with_bids(&client, Duration::from_secs(10), 1_000).await;
+    nodes.stop_node(0).unwrap();
+    client.wait_for_result(&round, TIMEOUT).await.unwrap();
+    for node in 2..=4 {
+        wait_for_second_round(&client, node).await;
+    }
+    nodes.start_node(0);
+    wait_for_second_round(&client, 1).await;
+    nodes.wait_until_ready(0).await;
+    for index in 1..4 {
+        nodes.stop_node(index).unwrap();
+        std::fs::remove_dir_all(&nodes.configs[index].data_directory).unwrap();
+        nodes.start_node(index);
+        nodes.wait_until_ready(index).await;
+    }
+
+    let (http, carrier) = (
+        create_http_client().build().unwrap(),
+        create_key(CARRIERS.start).public_key(),
+    );
+    for index in 0..3 {
+        let archive = download_archive(&nodes, index).await.unwrap();
+        let report = audit_archive(&nodes.committee, &archive[..], 1).unwrap();
+        assert_eq!(
+            (report.state(), report.bids.len()),
+            (ArchiveState::Completed, CARRIERS.len())
+        );
+
+        let url = nodes.get_api_url(
+            index,
+            &format!("/v1/rounds/1/carriers/{carrier}/submissions"),
+        );
+        let bytes = http.get(url).send().await.unwrap().bytes().await.unwrap();
+        let submissions: Vec<tally_protocol::archive::ArchivedSubmission> =
+            tally_protocol::encoding::decode_versioned(&bytes).unwrap();
+        let query = serde_json::json!({ "kind": "bid", "ids": submissions[0].header.item_ids });
+        let request = http
+            .post(nodes.get_api_url(index, "/v1/rounds/1/outcomes"))
+            .body(query.to_string());
+        let answers = request.send().await.unwrap().text().await.unwrap();
+        assert!(answers.contains("\"accepted\""), "{answers}");
+    }
 }
 
 #[tokio::test]

@@ -105,9 +105,14 @@ impl Execution {
         }
     }
 
-    /// The number of items that wait for verification.
+    /// The number of items without an outcome that wait for verification.
     pub fn backlog(&self) -> usize {
-        self.scheduler.backlog() + self.backlog.item_count()
+        self.scheduler.backlog()
+    }
+
+    /// Like [`Self::backlog`], with the items whose outcomes are imported or restored.
+    pub fn unverified_count(&self) -> usize {
+        self.backlog() + self.backlog.item_count()
     }
 
     /// Takes a synced batch. `content` is the batch and its sender, if it has just arrived.

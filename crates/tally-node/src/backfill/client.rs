@@ -1,0 +1,215 @@
+//! Finds the archives that this node lacks, and the peers that have them.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use parking_lot::Mutex;
+use rand_core::Rng;
+use tally_protocol::encoding::{encode, hash};
+use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
+use tally_replica::Message;
+
+use super::protocol::{ArchiveState, Query, Reply, Request};
+use super::{Inventory, SendMessage};
+use crate::clock::get_wall_time;
+use crate::workers::SYSTEM_RNG;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STATE_TIMEOUT: Duration = Duration::from_secs(2);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause after a pass that left an archive missing. It doubles up to the maximum.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// No transfer runs within this time of a close that has no result yet.
+const CLOSE_MARGIN: Duration = Duration::from_secs(300);
+
+pub(super) struct Client {
+    pub inventory: Arc<Inventory>,
+    pub peers: NodeSet,
+    pub send_message: SendMessage,
+    pub replies: Receiver<(NodeId, Vec<u8>)>,
+    pub awaited: Arc<Mutex<(u64, NodeSet)>>,
+}
+
+impl Inventory {
+    fn has_expired(&self, end_time: Timestamp) -> bool {
+        end_time + self.retention_period <= get_wall_time()
+    }
+
+    /// Records what the disk has of `round`, if that is unknown or retention may have deleted it.
+    pub(super) fn inspect_round(&self, round: RoundId) {
+        let is_current = match self.get_state(round) {
+            Some(ArchiveState::Complete { end_time, .. }) if self.has_expired(end_time) => {
+                self.storage.has_batches(round)
+            }
+            state => state.is_some(),
+        };
+        let Some(end_time) = self.storage.get_end_time(round).filter(|_| !is_current) else {
+            return;
+        };
+        let stored = self
+            .storage
+            .open_ended_round(round)
+            .unwrap_or_else(|error| {
+                tracing::warn!(%round, error = format!("{error:#}"), "cannot open an ended round");
+                None
+            });
+        let state = match stored.map(|stored| stored.plan) {
+            Some(plan) => {
+                let content = hash(
+                    "tally v2 archive content",
+                    &(plan.records, plan.bids, plan.claim_batches),
+                );
+                ArchiveState::Complete { end_time, content }
+            }
+            None if self.has_expired(end_time) => ArchiveState::Expired,
+            None => ArchiveState::Missing,
+        };
+        self.states.lock().insert(round, state);
+    }
+}
+
+impl Client {
+    /// Returns when the node stops.
+    pub fn run(&self) {
+        let inventory = &self.inventory;
+        let (mut next_pass, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
+        let mut latest_round = None;
+        loop {
+            let round = inventory.list_rounds().next();
+            if std::mem::replace(&mut latest_round, round) != round {
+                (next_pass, retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
+            }
+            if Instant::now() >= next_pass {
+                inventory
+                    .list_rounds()
+                    .for_each(|round| inventory.inspect_round(round));
+                for round in inventory.list_missing().into_iter().rev() {
+                    let state = self.backfill_round(round);
+                    if inventory.states.lock().insert(round, state) != Some(state)
+                        && state == ArchiveState::Lost
+                    {
+                        tracing::error!(%round, "no node has the archive of an ended round");
+                    }
+                }
+                next_pass = Instant::now() + retry_delay;
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+            }
+            if self.sleep(POLL_INTERVAL).is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Fails once the node is stopping.
+    pub fn sleep(&self, duration: Duration) -> Result<()> {
+        let result = self.replies.recv_timeout(duration);
+        ensure!(
+            result != Err(RecvTimeoutError::Disconnected),
+            "the node is stopping"
+        );
+        Ok(())
+    }
+
+    fn ask_peers(
+        &self,
+        peers: NodeSet,
+        round: RoundId,
+        query: Query,
+        timeout: Duration,
+    ) -> Vec<(NodeId, Reply)> {
+        let (nonce, deadline) = ({ SYSTEM_RNG }.next_u64(), Instant::now() + timeout);
+        *self.awaited.lock() = (nonce, peers);
+        (self.send_message)(
+            peers,
+            Message::BackfillRequest(encode(&Request {
+                nonce,
+                round,
+                query,
+            })),
+        );
+        std::iter::from_fn(|| self.replies.recv_deadline(deadline).ok())
+            .filter(|(_, bytes)| bytes.starts_with(&nonce.to_le_bytes()))
+            .take(peers.len())
+            .filter_map(|(peer, bytes)| {
+                Some((peer, borsh::from_slice::<(u64, Reply)>(&bytes).ok()?.1))
+            })
+            .collect()
+    }
+
+    /// Asks for a part of an archive, unless a close is near.
+    pub fn fetch_part(&self, peer: NodeId, round: RoundId, query: Query) -> Result<Reply> {
+        let is_near = |close: Timestamp| {
+            Duration::from_millis(close.0.abs_diff(get_wall_time().0)) < CLOSE_MARGIN
+        };
+        while { *self.inventory.pending_close.lock() }.is_some_and(is_near) {
+            self.sleep(POLL_INTERVAL)?;
+        }
+        let reply = self
+            .ask_peers(peer.into(), round, query, TRANSFER_TIMEOUT)
+            .pop();
+        Ok(reply
+            .with_context(|| format!("node {peer} sent no valid reply"))?
+            .1)
+    }
+
+    /// Tries each peer that has the archive of `round`, and returns the new state.
+    fn backfill_round(&self, round: RoundId) -> ArchiveState {
+        let (mut offers, mut expired_count, mut missing_count) = (Vec::new(), 0, 0);
+        for (peer, reply) in self.ask_peers(self.peers, round, Query::State, STATE_TIMEOUT) {
+            match reply {
+                Reply::State(ArchiveState::Complete { end_time, content })
+                    if !self.inventory.has_expired(end_time) =>
+                {
+                    offers.push((end_time, content, peer))
+                }
+                Reply::State(ArchiveState::Complete { .. } | ArchiveState::Expired) => {
+                    expired_count += 1
+                }
+                _ => missing_count += 1,
+            }
+        }
+        offers.sort_unstable();
+        let end_time = offers
+            .get(offers.len() / 2)
+            .map_or(Timestamp(0), |offer| offer.0.min(get_wall_time()));
+        // The most common content comes first, and the random order spreads the load.
+        let mut sources = offers.clone();
+        sources.sort_by_cached_key(|(_, content, _)| {
+            (
+                Reverse(offers.iter().filter(|offer| offer.1 == *content).count()),
+                { SYSTEM_RNG }.next_u32(),
+            )
+        });
+        let mut sources: Vec<_> = sources.into_iter().map(|(.., peer)| peer).collect();
+        for _ in 0..sources.len() {
+            let peer = sources[0];
+            match self.restore_archive(round, &sources, end_time) {
+                Ok(byte_count) => {
+                    tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
+                    self.inventory.states.lock().remove(&round);
+                    self.inventory.inspect_round(round);
+                    return self
+                        .inventory
+                        .get_state(round)
+                        .unwrap_or(ArchiveState::Missing);
+                }
+                Err(_) if self.sleep(Duration::ZERO).is_err() => break,
+                Err(error) => {
+                    tracing::warn!(%round, %peer, error = format!("{error:#}"), "cannot restore an archive")
+                }
+            }
+            sources.rotate_left(1);
+        }
+        if expired_count >= self.inventory.committee.weak_quorum() {
+            ArchiveState::Expired
+        } else if expired_count + missing_count == self.peers.len() {
+            ArchiveState::Lost
+        } else {
+            ArchiveState::Missing
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Fetches one round's plan, batches and outcomes, and audits them.
+
+use std::collections::{HashSet, VecDeque};
+use std::io::{self, BufReader, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_protocol::{Certificate, Checkpoint, NodeId, RoundId, Timestamp};
+use tally_replica::{ArchivePlan, Batch, BatchSource, StoredOutcomes};
+
+use super::client::Client;
+use super::protocol::{MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
+use crate::storage::{BatchIndex, Restoration};
+
+const MAX_PLAN_SIZE: usize = 256 << 20;
+
+impl Client {
+    /// Restores the archive that the first of `sources` lays out, and returns the bytes of batches fetched.
+    pub fn restore_archive(
+        &self,
+        round: RoundId,
+        sources: &[NodeId],
+        end_time: Timestamp,
+    ) -> Result<u64> {
+        let (plan, checkpoint) = self.fetch_plan(round, sources[0])?;
+        checkpoint.verify(&self.inventory.committee)?;
+        ensure!(
+            checkpoint.statement.round == round && plan.is_final(&checkpoint.statement),
+            "the plan does not match the checkpoint of round {round}"
+        );
+        let mut restoration = self.inventory.storage.start_restoration(round)?;
+        let byte_count = self.fetch_batches(round, sources, &plan, &mut restoration)?;
+        self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
+        if plan.result.is_some()
+            && StoredOutcomes::load(&restoration.open_files()?, &plan).is_none()
+        {
+            let mut results = sources
+                .iter()
+                .map(|peer| self.fetch_outcomes(round, *peer, &plan, &restoration));
+            if !results.any(|result| result.is_ok()) {
+                self.sleep(Duration::ZERO)?;
+                tracing::warn!(%round, "no peer supplied the receipts of an ended round");
+            }
+        }
+        restoration.finish(&plan, checkpoint, end_time)?;
+        Ok(byte_count)
+    }
+
+    fn fetch_plan(
+        &self,
+        round: RoundId,
+        peer: NodeId,
+    ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
+        let mut bytes = Vec::new();
+        while bytes.len() < MAX_PLAN_SIZE {
+            let Reply::Plan(part) =
+                self.fetch_part(peer, round, Query::Plan(bytes.len() as u32))?
+            else {
+                bail!("the peer no longer has the archive");
+            };
+            bytes.extend_from_slice(&part);
+            if part.len() < REPLY_SIZE {
+                return borsh::from_slice(&bytes).context("the plan is malformed");
+            }
+        }
+        bail!("the plan has more than {MAX_PLAN_SIZE} bytes")
+    }
+
+    /// Fetches the missing and damaged batches, from each of `sources` until it supplies no more.
+    fn fetch_batches(
+        &self,
+        round: RoundId,
+        sources: &[NodeId],
+        plan: &ArchivePlan,
+        restoration: &mut Restoration,
+    ) -> Result<u64> {
+        let mut missing = VecDeque::from(plan.list_batches());
+        missing.retain(|id| restoration.batches.read_batch(id).is_none());
+        // The plan is not audited yet, so it must not be able to fill the disk.
+        let (mut byte_count, max_byte_count) =
+            (0, self.inventory.storage.get_data_available_bytes()? / 2);
+        for peer in sources {
+            while !missing.is_empty() {
+                let ids: Vec<_> = missing
+                    .drain(..missing.len().min(MAX_REQUESTED_BATCHES))
+                    .collect();
+                let encodings = match self.fetch_part(*peer, round, Query::Batches(ids.clone())) {
+                    Ok(Reply::Batches(encodings)) => encodings,
+                    _ => Vec::new(),
+                };
+                let mut unanswered: HashSet<_> = ids.iter().copied().collect();
+                let batches = encodings
+                    .into_iter()
+                    .filter_map(|bytes| Batch::parse(bytes.into()).ok());
+                let batches: Vec<_> = batches
+                    .filter(|batch| unanswered.remove(&batch.id()))
+                    .map(Arc::new)
+                    .collect();
+                ids.into_iter()
+                    .rev()
+                    .filter(|id| unanswered.contains(id))
+                    .for_each(|id| missing.push_front(id));
+                if batches.is_empty() {
+                    break;
+                }
+                byte_count += batches
+                    .iter()
+                    .map(|batch| batch.bytes().len() as u64)
+                    .sum::<u64>();
+                ensure!(
+                    byte_count <= max_byte_count,
+                    "the archive exceeds half of the free space, which is {max_byte_count} bytes"
+                );
+                restoration.store_batches(batches)?;
+            }
+        }
+        ensure!(
+            missing.is_empty(),
+            "no peer supplied {} of the batches",
+            missing.len()
+        );
+        Ok(byte_count)
+    }
+
+    fn audit_archive(
+        &self,
+        plan: &ArchivePlan,
+        checkpoint: &Certificate<Checkpoint>,
+        batches: &BatchIndex,
+    ) -> Result<()> {
+        let (reader, mut writer) = io::pipe()?;
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(move || {
+                plan.list_pieces(Some(checkpoint))
+                    .iter()
+                    .try_for_each(|piece| {
+                        self.sleep(Duration::ZERO)?;
+                        anyhow::Ok(writer.write_all(&piece.encode(batches)?)?)
+                    })
+            });
+            let audit =
+                tally_audit::audit_archive(&self.inventory.committee, BufReader::new(reader), 1);
+            // An archive that stops after its result also passes the audit.
+            let written = thread.join().expect("encoding an archive does not panic");
+            audit.context("the archive fails the audit").and(written)
+        })
+    }
+
+    /// Each block is certified, but a peer can leave one out. [`StoredOutcomes::load`] notices that
+    /// unless the block has only refusals.
+    fn fetch_outcomes(
+        &self,
+        round: RoundId,
+        peer: NodeId,
+        plan: &ArchivePlan,
+        restoration: &Restoration,
+    ) -> Result<()> {
+        restoration.delete_caches()?;
+        let (files, mut index, mut height) = (restoration.open_files()?, 0, 0);
+        while let Reply::Outcomes(blocks) = self.fetch_part(peer, round, Query::Outcomes(index))?
+            && !blocks.is_empty()
+        {
+            for block in blocks {
+                let previous_height =
+                    std::mem::replace(&mut height, block.certificate.statement.height);
+                ensure!(
+                    height > previous_height && block.is_valid(&self.inventory.committee, round),
+                    "the outcomes of block {height} are invalid"
+                );
+                block
+                    .into_writes(index)
+                    .into_iter()
+                    .try_for_each(|write| files.cache.write(write))?;
+                index += 1;
+            }
+        }
+        files.cache.sync()?;
+        StoredOutcomes::load(&files, plan)
+            .map(drop)
+            .context("the outcomes are incomplete")
+    }
+}

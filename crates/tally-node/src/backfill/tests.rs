@@ -1,0 +1,129 @@
+//! Restores the archive of the 0.1.0 fixture onto an empty disk, from peers that may lie.
+
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use tally_protocol::encoding::encode;
+use tally_protocol::key_file::read_key_file;
+use tally_protocol::{Certificate, Checkpoint};
+use tally_replica::ArchivePlan;
+
+use super::protocol::{Reply, Request};
+use super::server::Server;
+use super::*;
+
+const ROUND: RoundId = RoundId(1);
+const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+/// Runs backfill until it settles, while all peers answer from the fixture through `alter_reply`.
+/// Returns the final state, and whether the restored plan equals the fixture's.
+fn run_backfill(alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static) -> (ArchiveState, bool) {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("fixture");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures/0.1.0");
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-r")
+            .args([&fixture, &root])
+            .status()
+            .unwrap()
+            .success()
+    );
+    std::fs::set_permissions(root.join("keys/identity"), PermissionsExt::from_mode(0o600)).unwrap();
+    let committee =
+        Committee::from_toml(&std::fs::read_to_string(root.join("committee.toml")).unwrap())
+            .unwrap();
+    let identity = read_key_file(&root.join("keys/identity")).unwrap();
+    let open_inventory = |root: &Path| {
+        let storage = Storage::open(
+            &root.join("keys"),
+            &root.join("data"),
+            &committee,
+            &identity,
+        );
+        Arc::new(Inventory::new(
+            Arc::new(storage.unwrap()),
+            committee.clone(),
+            CENTURY,
+        ))
+    };
+    let (source, target) = (open_inventory(&root), open_inventory(directory.path()));
+    source.inspect_round(ROUND);
+    let (expected_plan, checkpoint) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
+    target
+        .storage
+        .end_round(checkpoint, crate::get_wall_time())
+        .unwrap();
+
+    let receiver = Arc::new(OnceLock::<std::sync::Weak<Backfill>>::new());
+    let send_message = {
+        let receiver = receiver.clone();
+        move |peers: NodeSet, message| {
+            let Message::BackfillRequest(bytes) = message else {
+                panic!("nobody sends the target a request")
+            };
+            let request: Request = borsh::from_slice(&bytes).unwrap();
+            for peer in peers.iter() {
+                let mut reply = Server::default().answer_request(&source, &request).unwrap();
+                alter_reply(&mut reply);
+                if let Some(backfill) = receiver.wait().upgrade() {
+                    backfill.handle_reply(peer, encode(&(request.nonce, reply)));
+                }
+            }
+        }
+    };
+    let node = committee.find_node(&identity.public_key()).unwrap();
+    let backfill =
+        Arc::new(Backfill::start(&target, node, &Arc::default(), Arc::new(send_message)).unwrap());
+    receiver.set(Arc::downgrade(&backfill)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while target.find_pending().is_some() {
+        assert!(Instant::now() < deadline, "backfill does not settle");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    let restored = target.storage.open_ended_round(ROUND).unwrap();
+    (
+        target.get_state(ROUND).unwrap(),
+        restored.is_some_and(|stored| stored.plan == expected_plan),
+    )
+}
+
+#[test]
+fn plans_that_fail_the_audit_and_forged_batches_are_discarded() {
+    let plan_count = Arc::new(AtomicUsize::new(0));
+    let counter = plan_count.clone();
+    let (_, is_restored) = run_backfill(move |reply| match reply {
+        Reply::Plan(bytes) => {
+            let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
+                borsh::from_slice(bytes).unwrap();
+            match counter.fetch_add(1, Ordering::Relaxed) {
+                0 => _ = plan.bids.pop(),
+                1 => plan.claim_batches.clear(),
+                _ => {}
+            }
+            *bytes = encode(&(plan, checkpoint));
+        }
+        Reply::Batches(batches) if counter.load(Ordering::Relaxed) == 3 => {
+            *batches[0].last_mut().unwrap() ^= 1
+        }
+        _ => {}
+    });
+    assert!(is_restored);
+    assert_eq!(plan_count.load(Ordering::Relaxed), 4);
+}
+
+#[test]
+fn archive_that_no_peer_has_is_lost_or_expired() {
+    for (peer_state, expected) in [
+        (ArchiveState::Missing, ArchiveState::Lost),
+        (ArchiveState::Expired, ArchiveState::Expired),
+    ] {
+        assert_eq!(
+            run_backfill(move |reply| *reply = Reply::State(peer_state)),
+            (expected, false)
+        );
+    }
+}

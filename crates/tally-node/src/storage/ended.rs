@@ -1,0 +1,164 @@
+//! Reads the rounds that have ended, and writes the ones that are restored from peers.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use bytes::Bytes;
+use tally_protocol::encoding::encode_versioned;
+use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
+use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, CacheKey};
+
+use super::batches::BatchWriter;
+use super::cache::FILE_NAMES;
+use super::files::{PathContext, allow_missing, create_directory};
+use super::{BatchIndex, Cache, Storage, get_available_bytes};
+
+/// A round's batches and caches.
+pub(crate) struct RoundFiles {
+    pub batches: Arc<BatchIndex>,
+    pub cache: Cache,
+}
+
+impl BatchSource for RoundFiles {
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        self.batches.read_batch(id)
+    }
+
+    fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
+        self.cache.read(key)
+    }
+}
+
+/// A round that has ended, and of whose archive every batch is stored.
+pub(crate) struct EndedRound {
+    pub plan: ArchivePlan,
+    pub checkpoint: Certificate<Checkpoint>,
+    pub files: Arc<RoundFiles>,
+}
+
+/// An attempt to complete a round's archive. Dropping it unfinished deletes the batches that it added.
+pub(crate) struct Restoration<'a> {
+    storage: &'a Storage,
+    round: RoundId,
+    pub batches: Arc<BatchIndex>,
+    writer: BatchWriter,
+    /// The segments to keep, unless all are kept.
+    earlier_segments: Option<Vec<PathBuf>>,
+}
+
+impl Storage {
+    /// Returns the whole plan and the checkpoint of a round that has ended.
+    pub fn read_final_plan(
+        &self,
+        round: RoundId,
+    ) -> Result<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
+        let Some(checkpoint) = self.get_checkpoint(round) else {
+            return Ok(None);
+        };
+        let plan = self.read_archive_plan(round)?;
+        Ok(plan
+            .filter(|plan| plan.is_final(&checkpoint.statement))
+            .zip(Some(checkpoint)))
+    }
+
+    /// Returns `None` if a part of the round's archive is missing.
+    pub fn open_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
+        let Some((plan, checkpoint)) = self.read_final_plan(round)? else {
+            return Ok(None);
+        };
+        let batches = Arc::new(self.load_batches(round)?);
+        if !plan.list_batches().iter().all(|id| batches.contains(id)) {
+            return Ok(None);
+        }
+        let files = Arc::new(RoundFiles {
+            batches,
+            cache: self.open_cache(round)?,
+        });
+        Ok(Some(EndedRound {
+            plan,
+            checkpoint,
+            files,
+        }))
+    }
+
+    pub(super) fn open_cache(&self, round: RoundId) -> Result<Cache> {
+        Cache::open(
+            &self.data_rounds.get_path(round.0),
+            self.codec,
+            &self.committee,
+        )
+    }
+
+    pub fn get_data_available_bytes(&self) -> Result<u64> {
+        get_available_bytes(&self.data_rounds.directory)
+    }
+
+    /// `round` must have ended.
+    pub fn start_restoration(&self, round: RoundId) -> Result<Restoration<'_>> {
+        let directory = self.data_rounds.get_path(round.0);
+        create_directory(&directory)?;
+        let batches = Arc::new(self.load_batches(round)?);
+        Ok(Restoration {
+            storage: self,
+            round,
+            writer: BatchWriter::new(&directory, self.codec, batches.clone()),
+            batches,
+            earlier_segments: Some(self.list_segments(round)?),
+        })
+    }
+}
+
+impl Restoration<'_> {
+    pub fn store_batches(&mut self, batches: Vec<Arc<Batch>>) -> Result<()> {
+        batches
+            .into_iter()
+            .for_each(|batch| self.writer.append(batch));
+        self.writer.sync()
+    }
+
+    pub fn open_files(&self) -> Result<RoundFiles> {
+        Ok(RoundFiles {
+            batches: self.batches.clone(),
+            cache: self.storage.open_cache(self.round)?,
+        })
+    }
+
+    pub fn delete_caches(&self) -> Result<()> {
+        let directory = self.storage.data_rounds.get_path(self.round.0);
+        for path in FILE_NAMES.map(|name| directory.join(name)) {
+            allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
+        }
+        Ok(())
+    }
+
+    /// Makes the audited archive the one that this node serves.
+    pub fn finish(
+        mut self,
+        plan: &ArchivePlan,
+        checkpoint: Certificate<Checkpoint>,
+        end_time: Timestamp,
+    ) -> Result<()> {
+        self.earlier_segments = None;
+        let storage = self.storage;
+        storage
+            .codec
+            .replace_single_record(&storage.get_plan_path(self.round), &encode_versioned(plan))?;
+        storage.end_round(checkpoint, end_time)
+    }
+}
+
+impl Drop for Restoration<'_> {
+    fn drop(&mut self) {
+        let Some(kept) = &self.earlier_segments else {
+            return;
+        };
+        let segments = self.storage.list_segments(self.round).unwrap_or_default();
+        for path in segments.iter().filter(|path| !kept.contains(path)) {
+            if let Err(error) = fs::remove_file(path) {
+                tracing::warn!(path = %path.display(), %error, "cannot delete an unaudited segment");
+            }
+        }
+    }
+}
