@@ -240,8 +240,8 @@ fn multiply_block<C: Cpu>(cpu: C, windows: &[Window<C>], secret: &Scalar) -> Ext
                     let word = std::hint::black_box(cpu.splat(words[index / 4]));
                     let biased = word.shift_right(shift) & cpu.splat(15);
                     let negation_mask = !biased.test_bits(eight);
-                    let magnitude = (biased - eight)
-                        .replace_lanes(cpu.create_selector(negation_mask), eight - biased);
+                    let is_negative = compare_lanes(biased & eight, cpu.splat(0));
+                    let magnitude = biased - eight + (is_negative & (eight - biased).double());
                     let addend = select_addend(cpu, window, magnitude);
                     product = product.add_affine(addend, negation_mask).to_extended();
                 }
