@@ -21,7 +21,7 @@ pub struct Config {
     pub limits: Limits,
     /// The number of jobs that the host runs at once.
     pub worker_count: usize,
-    /// The arithmetic on public points. It affects only speed, so nodes need not agree on it.
+    /// The curve arithmetic. It affects only speed, so nodes need not agree on it.
     pub backend: Backend,
 }
 

@@ -4,6 +4,8 @@
 //! so a node that starts late, or has lost messages, needs one round trip. Nothing is stored: after a
 //! restart, the node asks again in the same way.
 
+use std::time::Duration;
+
 use tally_crypto::bid::{CollisionSearch, Decoder, LanePlaintext, Solution, Trail, Walks};
 use tally_protocol::NodeId;
 
@@ -13,6 +15,9 @@ use crate::job::Output;
 
 /// The trails or solutions that are read from one message: twice what a job yields.
 const MAX_MESSAGE_ENTRIES: usize = 8 * Walks::DEFAULT_COUNT;
+
+/// A search of a corrupt total never ends. A long search is only logged, since it proves nothing.
+const WARNING_INTERVAL: Duration = Duration::from_secs(120);
 
 /// How a node decodes totals. Only simulations, whose lanes have few bids, change it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +44,7 @@ pub(crate) struct SharedSearch {
     idle_walks: Vec<Walks>,
     running_job_count: usize,
     is_finished: bool,
+    warning_time: Option<Duration>,
 }
 
 impl SharedSearch {
@@ -64,6 +70,15 @@ impl SharedSearch {
                 .get_histograms()
                 .inspect_err(|error| super::report_undecodable(error))
                 .ok();
+        }
+        let next_warning_time = context.now.monotonic + WARNING_INTERVAL;
+        if *self.warning_time.get_or_insert(next_warning_time) <= context.now.monotonic {
+            self.warning_time = Some(next_warning_time);
+            let element_count = state.count_unsolved();
+            tracing::warn!(
+                element_count,
+                "the search for hard elements is still running"
+            );
         }
         while self.running_job_count < context.worker_count() {
             let walk_count = context.limits().search.walk_count;
