@@ -1,18 +1,25 @@
-// Sends the requests that the Rust client decides on. Nothing here interprets a response.
+// Drives the Rust client's state machines with `fetch` and a timer. They decide every request, and
+// nothing here interprets a response.
 
-import { type HttpRequest, HttpResponse } from "tally-web";
+import {
+  type Download,
+  type HttpRequest,
+  HttpResponse,
+  type Network,
+  type Transfer,
+  type Watch,
+} from "tally-web";
 
+import { Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
 
-const FETCH_OPTIONS: RequestInit = { cache: "no-store", credentials: "omit", redirect: "error" };
-
-/** The time without a byte after which a download moves to the next node. */
-const DOWNLOAD_IDLE_TIMEOUT_MS = 4_000;
+/** `fetch` includes the name lookup, which takes this long if the first resolver is dead. */
+const LOOKUP_ALLOWANCE_MS = 5_000;
 
 async function readBody(
   response: Response,
   maxSize: number,
-  onChunk?: () => void,
+  onChunk: (size: number) => void,
 ): Promise<Uint8Array> {
   const chunks: Uint8Array<ArrayBuffer>[] = [];
   let size = 0;
@@ -22,7 +29,7 @@ async function readBody(
         size += chunk.length;
         if (size > maxSize) throw new Error(`the response exceeds ${maxSize} bytes`);
         chunks.push(chunk);
-        onChunk?.();
+        onChunk(size);
       },
     }),
   );
@@ -32,49 +39,85 @@ async function readBody(
 }
 
 /** Sends `request`. A failure or timeout is also a response. */
-export async function sendRequest(
+async function sendRequest(
   request: HttpRequest,
-  signal?: AbortSignal,
+  controller: AbortController,
+  onProgress: (size: number) => void,
 ): Promise<HttpResponse> {
-  const timeout = AbortSignal.timeout(request.timeoutMs);
-  const { contentType } = request;
+  let timer: number | undefined;
+  const restartTimer = (timeoutMs: number) => {
+    clearTimeout(timer);
+    timer = window.setTimeout(
+      () => controller.abort(new Error(`no data for ${timeoutMs} ms`)),
+      timeoutMs,
+    );
+  };
+  restartTimer(request.timeoutMs + LOOKUP_ALLOWANCE_MS);
+  const { body } = request;
   try {
     const response = await fetch(request.url, {
-      ...FETCH_OPTIONS,
-      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
-      ...(contentType && {
-        method: "POST",
-        headers: { "content-type": contentType },
-        body: request.body as BodyInit,
-      }),
+      cache: request.isDocument ? "default" : "no-store",
+      credentials: "omit",
+      redirect: "error",
+      signal: controller.signal,
+      // Without a content type there is no CORS preflight, which would cost a round trip.
+      ...(body && { method: "POST", body: body as BodyInit }),
     });
+    const handleChunk = (size: number) => {
+      restartTimer(request.idleTimeoutMs);
+      if (response.ok) onProgress(size);
+    };
+    handleChunk(0);
     return request.parseResponse(
       response.status,
-      await readBody(response, request.maxResponseSize),
+      await readBody(response, request.maxResponseSize, handleChunk),
     );
   } catch (error) {
     return HttpResponse.fromFailure(formatError(error));
+  } finally {
+    clearTimeout(timer);
   }
 }
 
-/** Returns the body of `url`. Throws if the node does not have it or stalls. */
-export async function downloadDocument(url: string, maxSize: number): Promise<Uint8Array> {
-  const controller = new AbortController();
-  let timer: number | undefined;
-  const restartTimer = () => {
-    clearTimeout(timer);
-    timer = window.setTimeout(
-      () => controller.abort(new Error("the download timed out")),
-      DOWNLOAD_IDLE_TIMEOUT_MS,
-    );
+/** Runs `operation` to its end. `onPoll` follows each event, and `wakeup` causes one from outside. */
+export async function runOperation(
+  operation: Transfer | Download | Watch,
+  network: Network,
+  onPoll?: () => void,
+  wakeup = new Wakeup(),
+): Promise<void> {
+  const controllers = new Map<number, AbortController>();
+  const cancelRequest = (id: number) => {
+    controllers.get(id)?.abort();
+    controllers.delete(id);
   };
-  restartTimer();
-  try {
-    const response = await fetch(url, { ...FETCH_OPTIONS, signal: controller.signal });
-    if (!response.ok) throw new Error(`HTTP status ${response.status}`);
-    return await readBody(response, maxSize, restartTimer);
-  } finally {
-    clearTimeout(timer);
-    controller.abort();
+  const exchange = async (id: number, pending: HttpRequest) => {
+    using request = pending;
+    const controller = new AbortController();
+    controllers.set(id, controller);
+    const response = await sendRequest(request, controller, (size) => {
+      if (!controllers.has(id)) return;
+      operation.handleProgress(performance.now(), network, id, request, size);
+      wakeup.set();
+    });
+    // A request that was cancelled says nothing about its node.
+    if (!controllers.delete(id)) {
+      response.free();
+      return;
+    }
+    operation.handleResponse(performance.now(), network, id, request, response);
+    wakeup.set();
+  };
+  for (;;) {
+    for (using command of operation.pollCommands(performance.now(), network)) {
+      const request = command.takeRequest();
+      if (request) void exchange(command.id, request);
+      else cancelRequest(command.id);
+    }
+    onPoll?.();
+    const { nextWakeupMs } = operation;
+    if (nextWakeupMs === undefined) break;
+    await wakeup.wait(Math.ceil(nextWakeupMs - performance.now()));
   }
+  for (const id of controllers.keys()) cancelRequest(id);
 }

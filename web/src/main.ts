@@ -22,6 +22,19 @@ function readEmbeddedBytes(id: string): Uint8Array<ArrayBuffer> {
   return bytes;
 }
 
+/** Returns the same seed after a reload, so that the same node's cached documents are used. */
+function loadNodeSeed(): number {
+  const seed = Math.floor(Math.random() * 2 ** 32);
+  try {
+    const stored = sessionStorage.getItem("tally-node-seed");
+    if (stored) return Number(stored);
+    sessionStorage.setItem("tally-node-seed", String(seed));
+  } catch {
+    // Without storage, a reload downloads the documents again.
+  }
+  return seed;
+}
+
 function createRoundSelector(monitor: Monitor, onSelect: (round: string) => void): HTMLElement {
   const select = createElement("select", {
     ariaLabel: "Round",
@@ -52,7 +65,7 @@ async function startPage(): Promise<void> {
     );
   });
   await initializeModule({ module_or_path: module });
-  const monitor = new Monitor(new Network(committeeText));
+  const monitor = new Monitor(new Network(committeeText, loadNodeSeed()));
   const jobs = new JobRunner(module, committeeText);
   const views = [
     {

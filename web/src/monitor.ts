@@ -1,61 +1,37 @@
 // Follows the committee's status, and loads the verified documents of the selected round.
 
-import type {
-  CommitteeView,
-  DocumentKind,
-  LaneResultView,
-  LaneView,
-  Network,
-  Overview,
-  Phase,
-  Round,
-  RoundView,
-} from "tally-web";
+import { type CommitteeView, type Network, type Overview, type Phase, Watch } from "tally-web";
 
-import { downloadDocument, sendRequest } from "./http";
+import { runOperation } from "./http";
+import { LoadedRound, RETRY_INTERVAL_MS } from "./loaded-round";
 import { Observable, Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
 
-/** The time between status requests while the round only waits for a deadline, and otherwise. */
-const IDLE_POLL_INTERVAL_MS = 5_000;
-const ACTIVE_POLL_INTERVAL_MS = 1_500;
-/** How long a refresh waits for a silent node before it asks the remaining ones. */
-const PROBE_HEDGE_DELAY_MS = 700;
+export type { LoadedRound };
+
+/** The curves of this many lanes are a smaller download than a carrier's receipts. */
+const MAX_PRELOADED_CURVE_COUNT = 100;
 
 /** The phase of the selected round, which may also be an earlier or a future one. */
 export type RoundPhase = Phase | "completed";
 
-/** A round whose documents the Rust client has verified. */
-export interface LoadedRound {
-  readonly core: Round;
-  readonly terms: RoundView;
-  readonly lanes: LaneView[];
-  /** The verified bytes, from which workers rebuild `core`. */
-  readonly documents: Partial<Record<DocumentKind, Uint8Array>>;
-  results?: LaneResultView[];
-}
-
 export class Monitor extends Observable {
   readonly committee: CommitteeView;
   overview: Overview;
-  /** Whether the first refresh has ended. */
-  hasPolled = false;
   /** The round in the URL, if there is one. */
   requestedRound: number | undefined;
   /** Why a document that should exist is not loaded. */
   loadError: string | undefined;
   readonly #rounds = new Map<number | undefined, LoadedRound>();
-  /** The nodes in the order in which they are asked next, so that polls visit all of them. */
-  readonly #pollOrder: number[];
-  readonly #pollWakeup = new Wakeup();
+  readonly #watch: Watch;
+  readonly #watchWakeup = new Wakeup();
   readonly #loadWakeup = new Wakeup();
 
   constructor(readonly network: Network) {
     super();
     this.committee = network.describe();
-    this.overview = network.getOverview(performance.now());
-    this.#pollOrder = [...network.rankNodes(performance.now())];
-    document.addEventListener("visibilitychange", () => this.#pollWakeup.set());
+    this.#watch = new Watch(network, performance.now(), Date.now());
+    this.overview = this.#watch.getOverview();
   }
 
   /** The requested round, or else the latest one that has opened. */
@@ -106,102 +82,65 @@ export class Monitor extends Observable {
     this.#update();
   }
 
+  /** Says whether an upload may follow just before the close, so that connections are ready. */
+  setHasUnsentBids(hasUnsentBids: boolean): void {
+    this.#watch.setHasUnsentBids(hasUnsentBids);
+    this.#watchWakeup.set();
+  }
+
   /** Polls and loads until the page is closed. */
   async run(): Promise<void> {
-    await Promise.all([this.#pollStatuses(), this.#loadDocuments()]);
+    await Promise.all([
+      runOperation(this.#watch, this.network, () => this.#update(), this.#watchWakeup),
+      this.#loadDocuments(),
+    ]);
   }
 
   #update(): void {
-    this.overview = this.network.getOverview(performance.now());
+    this.overview = this.#watch.getOverview();
     this.#loadWakeup.set();
     this.notify();
   }
 
-  async #pollStatuses(): Promise<never> {
-    for (;;) {
-      if (!document.hidden || !this.hasPolled) await this.#refreshStatuses();
-      const remainingMs = this.getDeadline()?.remainingMs;
-      const isIdle =
-        remainingMs === undefined
-          ? this.overview.progress?.phase === "awaiting_manifest"
-          : remainingMs > IDLE_POLL_INTERVAL_MS;
-      await this.#pollWakeup.wait(isIdle ? IDLE_POLL_INTERVAL_MS : ACTIVE_POLL_INTERVAL_MS);
-    }
-  }
-
-  /** Asks just enough nodes to include an honest one, and the others only if some fail. */
-  async #refreshStatuses(): Promise<void> {
-    const probeNodes = async (nodes: number[]) => {
-      const probes = nodes.map(async (node) => {
-        using request = this.network.createProbe(node, performance.now());
-        using response = await sendRequest(request);
-        this.network.handleResponse(performance.now(), request, response);
-        return response.isStatus;
-      });
-      return (await Promise.all(probes)).every(Boolean);
-    };
-    const sleep = () => new Wakeup().wait(PROBE_HEDGE_DELAY_MS);
-    const firstNodes = this.#pollOrder.splice(0, this.committee.weakQuorum);
-    const otherNodes = [...this.#pollOrder];
-    this.#pollOrder.push(...firstNodes);
-    const first = probeNodes(firstNodes);
-    if (!(await Promise.race([first, sleep()]))) {
-      const all = Promise.all([first, probeNodes(otherNodes)]);
-      await Promise.race([all, sleep()]);
-      this.#update();
-      await all;
-    }
-    this.hasPolled = true;
-    this.#update();
-  }
-
-  #findMissingDocument(): DocumentKind | undefined {
-    const { phase, round } = this;
-    if (!phase || phase === "awaiting_manifest" || phase === "key_generation") return undefined;
-    if (!round) return "round";
-    const hasResult = phase === "claiming" || phase === "concluding" || phase === "completed";
-    if (hasResult && !round.documents.result) return "result";
-    return phase === "completed" && !round.documents.claims ? "claims" : undefined;
-  }
-
   async #loadDocuments(): Promise<never> {
     for (;;) {
-      const kind = this.#findMissingDocument();
       const id = this.selectedRound;
-      const error = kind && id !== undefined ? await this.#loadDocument(id, kind) : undefined;
-      this.loadError = id === this.selectedRound ? error : undefined;
-      this.notify();
-      if (!kind || error) await this.#loadWakeup.wait(IDLE_POLL_INTERVAL_MS);
+      let message: string | undefined;
+      try {
+        if (id !== undefined) await this.#loadRound(id);
+      } catch (error) {
+        message = `${formatError(error)} The page keeps trying.`;
+        this.#watch.confirmStatus(performance.now());
+        this.#watchWakeup.set();
+      }
+      const loadError = id === this.selectedRound ? message : undefined;
+      if (loadError !== this.loadError) {
+        this.loadError = loadError;
+        this.notify();
+      }
+      // Each attempt asks every node, so the statuses that arrive meanwhile start no further one.
+      const retryAt = performance.now() + RETRY_INTERVAL_MS;
+      do await this.#loadWakeup.wait(retryAt - performance.now());
+      while (message && id === this.selectedRound && performance.now() < retryAt);
     }
   }
 
-  /** Tries each node until one serves a document that verifies, or returns the last error. */
-  async #loadDocument(id: number, kind: DocumentKind): Promise<string | undefined> {
-    let lastError = "";
-    for (const node of this.network.rankNodes(performance.now())) {
-      try {
-        const url = this.network.getDocumentUrl(node, id, kind);
-        const bytes = await downloadDocument(url, this.committee.maxDocumentSize);
-        const round = this.#rounds.get(id);
-        if (round) {
-          round.core.addDocument(kind, bytes);
-          round.documents[kind] = bytes;
-          round.results = round.core.listResults();
-        } else {
-          const core = this.network.decodeRound(id, bytes);
-          const documents = { round: bytes };
-          this.#rounds.set(id, {
-            core,
-            terms: core.describe(),
-            lanes: core.listLanes(),
-            documents,
-          });
-        }
-        return undefined;
-      } catch (error) {
-        lastError = `node ${node}: ${formatError(error)}`;
-      }
+  /** Loads what the phase of round `id` has published. */
+  async #loadRound(id: number): Promise<void> {
+    const { phase } = this;
+    if (!phase || phase === "awaiting_manifest" || phase === "key_generation") return;
+    let round = this.#rounds.get(id);
+    if (!round) {
+      round = await LoadedRound.open(this.network, id, () => this.notify());
+      this.#rounds.set(id, round);
+      this.#watch.addRound(performance.now(), round.core);
+      this.#watchWakeup.set();
+      this.notify();
     }
-    return `No node served a valid ${kind} document for round ${id} (${lastError}). The page keeps trying.`;
+    if (phase !== "claiming" && phase !== "concluding" && phase !== "completed") return;
+    await round.loadDocument("overview");
+    if (round.lanes.length <= MAX_PRELOADED_CURVE_COUNT) await round.loadDocument("result");
+    if (phase === "completed")
+      for (const kind of ["roster", "result", "claims"] as const) await round.loadDocument(kind);
   }
 }

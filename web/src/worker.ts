@@ -19,13 +19,10 @@ async function handleMessage(message: WorkerSetup | Uint8Array): Promise<Uint8Ar
     return round.runJob(message);
   }
   await initializeModule({ module_or_path: message.module });
-  const { documents } = message;
-  round = new Network(message.committeeText).decodeRound(
-    message.round,
-    documents.round ?? new Uint8Array(),
-  );
-  if (documents.result) round.addDocument("result", documents.result);
-  if (documents.claims) round.addDocument("claims", documents.claims);
+  const { terms = new Uint8Array(), ...documents } = message.documents;
+  round = new Network(message.committeeText, 0).decodeRound(message.round, terms);
+  for (const [kind, bytes] of Object.entries(documents))
+    round.addDocument(kind as DocumentKind, bytes);
   return new Uint8Array();
 }
 

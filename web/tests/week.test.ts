@@ -140,6 +140,7 @@ test("a carrier creates a key, backs it up and enrols", async () => {
   await choosePassphrase(carrier);
   await checkLayout(carrier, "new-key");
   keyFile = (await downloadFile(carrier, "Download key backup")).content;
+  await carrier.getByText("The only copy of this key").waitFor({ state: "detached" });
   await carrier.getByLabel("Your carrier ID").fill("MC-<1>");
   const request = await downloadFile(carrier, "Download enrolment request");
   await Promise.all(
@@ -353,7 +354,7 @@ test("the public view shows verified results and awards, despite a corrupt first
   await waitForText(carrier, "You were awarded 2 lanes.");
   await waitForText(getRow(getCard(carrier, "Your awards"), "ATL-MIA"), "Not claimed");
   let resultRequestCount = 0;
-  await visitor.route("**/result", async (route) => {
+  await visitor.route(/\/result\?/, async (route) => {
     const response = await route.fetch();
     const body = await response.body();
     // The byte is within the first lane's supply curve.

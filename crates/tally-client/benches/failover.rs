@@ -4,9 +4,13 @@
 #[path = "../tests/client/fixture.rs"]
 mod fixture;
 #[allow(dead_code)]
+#[path = "../tests/client/link.rs"]
+mod link;
+#[allow(dead_code)]
 #[path = "../tests/client/model.rs"]
 mod model;
 
+use link::{Queueing, Uplink};
 use model::{Fault, Scenario, ms};
 use tally_protocol::api::ErrorCode;
 
@@ -58,7 +62,7 @@ fn main() {
         ),
     ];
     println!(
-        "| Scenario | Client | Accepted | p50 ms | p99 ms | Max ms | Uploads | Queries | Probes |"
+        "| Scenario | Client | Accepted | p50 ms | p99 ms | Max ms | Uploads | Queries | Probes | Connections |"
     );
     for (name, scenario) in scenarios {
         for (client, is_client_shared) in [("shared", true), ("new", false)] {
@@ -73,13 +77,51 @@ fn main() {
                     .get(latencies.len().saturating_sub(1) * percent / 100)
                     .map_or(0, |time| time.as_millis())
             });
-            let [uploads, queries, probes] =
-                [run.get_upload_count(), run.query_count, run.probe_count]
-                    .map(|count| count as f64 / run.reports.len() as f64);
+            let [uploads, queries, probes, connections] = [
+                run.get_upload_count(),
+                run.query_count,
+                run.probe_count,
+                run.connection_count,
+            ]
+            .map(|count| count as f64 / run.reports.len() as f64);
             let accepted_count = run.count_verdicts(None);
             println!(
-                "| {name} | {client} | {accepted_count} | {p50} | {p99} | {max} | {uploads:.2} | {queries:.2} | {probes:.2} |"
+                "| {name} | {client} | {accepted_count} | {p50} | {p99} | {max} | {uploads:.2} | {queries:.2} | {probes:.2} | {connections:.2} |"
             );
+        }
+    }
+    print_uplink_table();
+}
+
+fn print_uplink_table() {
+    println!(
+        "\n| kbit/s | Queueing | Bids | One copy ms | Last receipt ms | Sent / payload | Connections |"
+    );
+    for kbit_per_second in [128, 1_000, 5_000, 50_000] {
+        for queueing in [Queueing::FirstInFirstOut, Queueing::Fair] {
+            for bid_count in [20, 500, 3_000] {
+                let uplink = Some(Uplink {
+                    kbit_per_second,
+                    queueing,
+                });
+                let run = Scenario {
+                    is_client_shared: false,
+                    bid_count,
+                    uplink,
+                    ..Scenario::new(1, ms(0))
+                }
+                .run();
+                let size = bid_count * model::BID_SIZE;
+                let (copy_ms, ratio) = (
+                    8 * size / kbit_per_second as usize,
+                    run.sent_size as f64 / size as f64,
+                );
+                let last_ms = run.get_latencies().pop().unwrap_or_default().as_millis();
+                let connection_count = run.connection_count;
+                println!(
+                    "| {kbit_per_second} | {queueing:?} | {bid_count} | {copy_ms} | {last_ms} | {ratio:.3} | {connection_count} |"
+                );
+            }
         }
     }
 }

@@ -4,12 +4,38 @@ use serde::Serialize;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
-    Committee, PublishedClaims, PublishedResult, ResultError, RoundError, RoundId, Timestamp,
-    VerifiedRound,
+    Committee, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultError,
+    ResultOverview, Roster, RosterEntry, RoundError, RoundId, Timestamp, VerifiedRound,
 };
 
 /// The largest round, result or claim list that a driver has to read.
 pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
+
+/// Something that nodes serve about a round.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Document {
+    /// The path and query, to be appended to a node's `api_url`.
+    pub path: String,
+    /// What it is, for error messages.
+    pub subject: String,
+}
+
+impl Document {
+    /// Names `/v1/rounds/{round}/{resource}`, or the round itself if `resource` is empty.
+    pub fn new(committee: &Committee, round: RoundId, resource: &str) -> Self {
+        let subject = match resource.split('/').next().unwrap_or_default() {
+            "" | "terms" => format!("round {round}"),
+            name => format!("the {name} of round {round}"),
+        };
+        let separator = if resource.is_empty() { "" } else { "/" };
+        // With the committee in it, a URL always has the same content, which browsers may cache.
+        let path = format!(
+            "/v1/rounds/{round}{separator}{resource}?committee={}",
+            committee.id()
+        );
+        Self { path, subject }
+    }
+}
 
 /// Why a served document is not used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,12 +54,31 @@ pub enum DocumentError {
         /// The requested round.
         expected: RoundId,
     },
+    /// It is not the requested key's entry on the certified roster.
+    #[error("the entry is not the one of this key on the certified roster")]
+    RosterEntry,
+    /// It has the terms, where the whole round was requested.
+    #[error("the round lacks its roster")]
+    MissingRoster,
     /// The committee did not certify this result or claim list.
     #[error("invalid result or claim list: {0}")]
     Result(#[from] ResultError),
 }
 
 /// Decodes and verifies the body of `GET /v1/rounds/{expected}`.
+pub fn decode_whole_round(
+    committee: &Committee,
+    expected: RoundId,
+    bytes: &[u8],
+) -> Result<VerifiedRound, DocumentError> {
+    let round = decode_round(committee, expected, bytes)?;
+    match round.manifest().carriers {
+        Roster::Complete(_) => Ok(round),
+        Roster::Omitted { .. } => Err(DocumentError::MissingRoster),
+    }
+}
+
+/// Decodes and verifies round `expected`, with or without its roster.
 pub fn decode_round(
     committee: &Committee,
     expected: RoundId,
@@ -59,6 +104,42 @@ pub fn decode_result(
     Ok(result)
 }
 
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/carriers/{key}`.
+pub fn decode_roster_entry(
+    round: &VerifiedRound,
+    key: &PublicKey,
+    bytes: &[u8],
+) -> Result<RosterEntry, DocumentError> {
+    let entry: RosterEntry = decode_versioned(bytes)?;
+    let is_valid =
+        entry.carrier.public_key == *key && round.manifest().carriers.contains_entry(&entry);
+    is_valid.then_some(entry).ok_or(DocumentError::RosterEntry)
+}
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/result/overview`.
+pub fn decode_overview(
+    round: &VerifiedRound,
+    bytes: &[u8],
+) -> Result<ResultOverview, DocumentError> {
+    let overview: ResultOverview = decode_versioned(bytes)?;
+    overview.verify(round)?;
+    Ok(overview)
+}
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/result/lanes/{lane}`.
+pub fn decode_curve(
+    overview: &ResultOverview,
+    lane: LaneIndex,
+    bytes: &[u8],
+) -> Result<LaneCurve, DocumentError> {
+    let curve = LaneCurve {
+        lane,
+        ..decode_versioned(bytes)?
+    };
+    overview.verify_curve(&curve)?;
+    Ok(curve)
+}
+
 /// Decodes and verifies the body of `GET /v1/rounds/{round}/claims`.
 pub fn decode_claims(
     round: &VerifiedRound,
@@ -70,7 +151,7 @@ pub fn decode_claims(
     Ok(claims)
 }
 
-/// How far the committee is, by the word of [`Committee::weak_quorum`] nodes.
+/// How far the committee is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct RoundStatus {
     /// The current round.
@@ -81,6 +162,17 @@ pub struct RoundStatus {
     pub close_time: Option<Timestamp>,
     /// The end of the claim period.
     pub claim_deadline: Option<Timestamp>,
+}
+
+impl From<&NodeStatus> for RoundStatus {
+    fn from(status: &NodeStatus) -> Self {
+        Self {
+            round: status.round,
+            phase: status.phase,
+            close_time: status.close_time,
+            claim_deadline: status.claim_deadline,
+        }
+    }
 }
 
 /// Combines `statuses`, at most one per node, or returns `None` if there are too few.

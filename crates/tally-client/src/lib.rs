@@ -3,9 +3,10 @@
 //!
 //! | Step | Without I/O | With the `http` feature |
 //! |---|---|---|
-//! | Find the round | [`summarize_statuses`], [`decode_round`] | `Client::get_current_round`, `Client::get_round` |
+//! | Find and follow the round | [`Watch`] | `Client::create_watcher` |
+//! | Get its documents | [`Download`], [`decode_round`] | `Client::get_terms` |
 //! | Encrypt and sign | [`prepare_bid`], [`sign_submissions`] | |
-//! | Submit with failover | [`Delivery`], [`NodeHealth`] | `Client::submit` |
+//! | Submit with failover | [`Transfer`], [`NodeHealth`] | `Client::submit` |
 //! | Check an answer offline | [`Verdict::verify`] | |
 //! | Claim an award | [`decode_result`], [`prepare_claim`] | `Client::get_result` |
 //!
@@ -16,25 +17,32 @@
 mod book;
 mod delivery;
 mod document;
+mod download;
 mod health;
 #[cfg(feature = "http")]
 mod http;
+mod operation;
 mod prepare;
 mod request;
 mod verdict;
+mod watch;
 
 pub use book::{BidBook, BidPlan, BookError, ClaimPreview, MergeReport, SavedItem, SavedLane};
-pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report};
+pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
-    DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_result, decode_round,
+    Document, DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_curve,
+    decode_overview, decode_result, decode_roster_entry, decode_round, decode_whole_round,
     summarize_statuses,
 };
-pub use health::{NodeHealth, get_median};
+pub use download::Download;
+pub use health::{NodeHealth, Profile, get_median, is_status_usable};
 #[cfg(feature = "http")]
-pub use http::{Client, ClientError, SubmitOptions};
+pub use http::{Client, ClientError, Socket, SocketLayer, SubmitOptions, Watcher};
+pub use operation::{Command, Operation, RequestId};
 pub use prepare::{
-    ITEMS_PER_SUBMISSION, PrepareError, PreparedBid, prepare_bid, prepare_bid_from_answers,
-    prepare_claim, sign_submissions,
+    ITEMS_PER_SUBMISSION, PrepareError, PreparedBid, SUBMISSION_SIZE, prepare_bid,
+    prepare_bid_from_answers, prepare_claim, sign_submissions, sign_submissions_of_size,
 };
-pub use request::{Call, Request, Response};
+pub use request::{Call, Failure, Request, Response};
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
+pub use watch::{Activity, WARM_UP_LEAD, Watch};

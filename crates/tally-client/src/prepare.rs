@@ -12,6 +12,12 @@ use tally_protocol::{
 /// The usual largest number of items in a submission. A node verifies a submission as a whole, so
 /// a larger one would delay the submissions behind it.
 pub const ITEMS_PER_SUBMISSION: usize = 64;
+/// The usual largest size of a submission's items: 10 bids, or 2 s at 128 kbit/s. A submission counts
+/// only if all of it arrives in time.
+pub const SUBMISSION_SIZE: usize = 32 << 10;
+/// A later submission may have the size of all earlier ones divided by this. Each submission costs
+/// every node a signature check, and the deadline cuts off only a small fraction of a long upload.
+const GROWTH_DIVISOR: usize = 16;
 
 /// Why a bid or claim cannot be prepared.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -147,7 +153,7 @@ pub fn prepare_claim(
     })
 }
 
-/// Signs `items` as submissions of about [`ITEMS_PER_SUBMISSION`] items, in ascending order of lane.
+/// Signs `items` as submissions of about [`SUBMISSION_SIZE`] bytes, in ascending order of lane.
 ///
 /// The first valid item of a lane is the one that counts, and submissions can overtake each other.
 /// The items of one lane therefore stay in one submission and in their order, unless there are
@@ -159,17 +165,35 @@ pub fn sign_submissions(
     round: RoundId,
     items: &[Item],
 ) -> Result<Vec<Submission>, SubmissionError> {
+    sign_submissions_of_size(committee, key, kind, round, items, SUBMISSION_SIZE)
+}
+
+/// Does what [`sign_submissions`] does, with `submission_size` instead of [`SUBMISSION_SIZE`].
+pub fn sign_submissions_of_size(
+    committee: &Committee,
+    key: &SigningKey,
+    kind: ItemKind,
+    round: RoundId,
+    items: &[Item],
+    submission_size: usize,
+) -> Result<Vec<Submission>, SubmissionError> {
+    let get_size = |items: &[Item]| items.iter().map(|item| item.bytes.len()).sum::<usize>();
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
     for item in items {
         lanes.entry(item.lane).or_default().push(item.clone());
     }
-    let mut groups: Vec<Vec<Item>> = Vec::new();
+    let (mut groups, mut total_size) = (Vec::<Vec<Item>>::new(), 0);
     for lane_items in lanes
         .values()
         .flat_map(|items| items.chunks(Submission::MAX_ITEMS))
     {
+        let max_size = submission_size.max(total_size / GROWTH_DIVISOR);
+        total_size += get_size(lane_items);
         match groups.last_mut() {
-            Some(group) if group.len() + lane_items.len() <= ITEMS_PER_SUBMISSION => {
+            Some(group)
+                if group.len() + lane_items.len() <= ITEMS_PER_SUBMISSION
+                    && get_size(group) + get_size(lane_items) <= max_size =>
+            {
                 group.extend_from_slice(lane_items);
             }
             _ => groups.push(lane_items.to_vec()),

@@ -1,16 +1,25 @@
-//! The requests that a [`Delivery`](crate::Delivery) makes, and their form in HTTP.
+//! The requests that an [`Operation`](crate::Operation) makes, and their form in HTTP.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::api::{AnswersResponse, ApiError, NodeStatus, OutcomesRequest};
-use tally_protocol::{Answers, NodeId, RoundId, Submission};
+use tally_protocol::{Answers, Committee, NodeId, RoundId, Submission};
+
+use crate::{Document, MAX_DOCUMENT_SIZE};
 
 /// What a node is asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
     /// Uploads a submission.
     Submit {
+        /// The submission.
+        submission: Submission,
+        /// How long the node may wait for the outcomes.
+        wait: Duration,
+    },
+    /// Uploads a submission, and has the response start as soon as the node has all of it.
+    AcknowledgedSubmit {
         /// The submission.
         submission: Submission,
         /// How long the node may wait for the outcomes.
@@ -27,6 +36,17 @@ pub enum Call {
     },
     /// Asks for the node's status, which is also the liveness probe.
     Status,
+    /// Asks for the node's status once its round, phase or deadlines have changed.
+    StatusChange {
+        /// [`NodeStatus::get_state_tag`] of the node's last status.
+        since: String,
+        /// How long the node may wait for a change.
+        wait: Duration,
+    },
+    /// Asks for a byte at short intervals.
+    Heartbeats,
+    /// Asks for a document.
+    Document(Document),
 }
 
 /// One request to one node.
@@ -47,24 +67,75 @@ pub enum Response {
     Answers(Answers),
     /// The reply to [`Call::Status`].
     Status(Box<NodeStatus>),
+    /// The reply to [`Call::Document`] or [`Call::Heartbeats`].
+    Body(Bytes),
     /// The node answered with an error.
     Error(ApiError),
     /// The connection failed, the request timed out, or the reply cannot be parsed.
     Failed(String),
 }
 
-impl Request {
-    /// The largest reply that a driver has to read: two receipts for each of 256 items, from a
-    /// committee of 64.
-    pub const MAX_RESPONSE_SIZE: usize = 4 << 20;
+/// Why a node gave no usable answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// It answered with an error.
+    #[error("{0}")]
+    Api(ApiError),
+    /// It did not answer, or its answer is invalid.
+    #[error("{0}")]
+    Other(String),
+}
 
-    /// The time after which the driver gives up and reports [`Response::Failed`]. Failover does not
-    /// wait for it.
+impl Response {
+    /// Describes a response that is not the expected reply.
+    pub(crate) fn into_failure(self) -> Failure {
+        match self {
+            Self::Error(error) => Failure::Api(error),
+            Self::Failed(message) => Failure::Other(message),
+            _ => Failure::Other("invalid response: it answers another request".to_owned()),
+        }
+    }
+
+    /// Returns the status, if this is one of a node of `committee`.
+    pub(crate) fn into_status(self, committee: &Committee) -> Result<Box<NodeStatus>, Failure> {
+        match self {
+            Self::Status(status) if status.committee == *committee.id() => Ok(status),
+            Self::Status(status) => Err(Failure::Other(format!(
+                "it runs committee {:.16}, but the committee file is {:.16}",
+                status.committee,
+                committee.id()
+            ))),
+            response => Err(response.into_failure()),
+        }
+    }
+}
+
+impl Request {
+    /// The time without a byte of a response's body after which the request has failed.
+    pub const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+    /// The largest reply that a driver has to read.
+    pub fn max_response_size(&self) -> usize {
+        match self.call {
+            Call::Document(_) => MAX_DOCUMENT_SIZE,
+            // Two receipts for each of 256 items, from a committee of 64.
+            _ => 4 << 20,
+        }
+    }
+
+    /// The time without the response's headers after which the driver reports [`Response::Failed`].
+    /// Failover does not wait for it.
     pub fn timeout(&self) -> Duration {
         match self.call {
             Call::Submit { wait, .. } => wait + Duration::from_secs(55),
-            Call::Outcomes { wait, .. } => wait + Duration::from_secs(5),
+            // A full window takes this long if the uplink drops to 128 kbit/s.
+            Call::AcknowledgedSubmit { .. } => Duration::from_secs(600),
+            Call::Outcomes { wait, .. } | Call::StatusChange { wait, .. } => {
+                wait + Duration::from_secs(5)
+            }
             Call::Status => Duration::from_secs(3),
+            Call::Heartbeats => Self::IDLE_TIMEOUT,
+            Call::Document(_) => Duration::from_secs(5),
         }
     }
 
@@ -75,32 +146,52 @@ impl Request {
             Call::Outcomes { round, wait, .. } => {
                 format!("/v1/rounds/{round}/outcomes?wait_ms={}", wait.as_millis())
             }
+            Call::AcknowledgedSubmit { wait, .. } => format!(
+                "/v1/submissions?wait_ms={}&acknowledge=true",
+                wait.as_millis()
+            ),
             Call::Status => "/v1/status".to_owned(),
+            Call::StatusChange { since, wait } => {
+                format!("/v1/status?since={since}&wait_ms={}", wait.as_millis())
+            }
+            Call::Heartbeats => "/v1/heartbeats".to_owned(),
+            Call::Document(document) => document.path.clone(),
         }
     }
 
     /// Returns the content type and body of a `POST`, or `None` for a `GET`.
     pub fn get_body(&self) -> Option<(&'static str, Bytes)> {
         match &self.call {
-            Call::Submit { submission, .. } => {
+            Call::Submit { submission, .. } | Call::AcknowledgedSubmit { submission, .. } => {
                 Some(("application/octet-stream", submission.bytes().clone()))
             }
             Call::Outcomes { query, .. } => {
                 let body = serde_json::to_vec(query).expect("a query has only strings");
                 Some(("application/json", body.into()))
             }
-            Call::Status => None,
+            _ => None,
         }
     }
 
     /// Parses the HTTP response to this request.
     pub fn parse_response(&self, http_status: u16, body: &[u8]) -> Response {
-        if http_status != 200 {
+        // After an acknowledgement, only the body can report an error.
+        if http_status == 202
+            && let Ok(error) = parse_error(http_status, body)
+        {
+            return Response::Error(error);
+        }
+        if !matches!(http_status, 200 | 202) {
             return parse_error(http_status, body).map_or_else(Response::Failed, Response::Error);
         }
         let parse = || -> Result<_, Box<dyn std::error::Error>> {
             Ok(match self.call {
-                Call::Status => Response::Status(serde_json::from_slice(body)?),
+                Call::Status | Call::StatusChange { .. } => {
+                    Response::Status(serde_json::from_slice(body)?)
+                }
+                Call::Heartbeats | Call::Document(_) => {
+                    Response::Body(Bytes::copy_from_slice(body))
+                }
                 _ => {
                     Response::Answers(serde_json::from_slice::<AnswersResponse>(body)?.try_into()?)
                 }

@@ -2,6 +2,8 @@
 //!
 //! `docs/api.md` lists the requests. Every response with a status other than 200 is an [`ApiError`].
 
+use std::time::Duration;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,6 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
 use crate::{Answer, Answers, Digest, ItemId, ItemKind, NodeId, Reason, RoundId, Timestamp};
+
+/// The time between two bytes of `GET /v1/heartbeats`.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The time after which a node ends that response.
+pub const HEARTBEAT_DURATION: Duration = Duration::from_secs(20);
 
 macro_rules! define_json {
     ($($item:item)+) => {$(

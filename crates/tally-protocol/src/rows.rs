@@ -3,7 +3,8 @@
 use serde::Serialize;
 
 use crate::{
-    CarrierIndex, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, Manifest, Price,
+    CarrierIndex, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, LaneSummary, Manifest,
+    Price,
 };
 
 /// The result of one lane.
@@ -54,19 +55,26 @@ pub fn list_results<'a>(
     manifest: &'a Manifest,
     results: &'a [LaneResult],
 ) -> impl Iterator<Item = ResultRow<'a>> {
-    manifest.lanes.iter().zip(results).map(|(lane, result)| {
-        let clearing_supply = result
-            .clearing_step
-            .and_then(|step| result.supply.get(usize::from(step)));
-        ResultRow {
+    list_summaries(manifest, results.iter().map(LaneSummary::from))
+}
+
+/// Does what [`list_results`] does without the curves.
+pub fn list_summaries(
+    manifest: &Manifest,
+    summaries: impl IntoIterator<Item = LaneSummary>,
+) -> impl Iterator<Item = ResultRow<'_>> {
+    manifest
+        .lanes
+        .iter()
+        .zip(summaries)
+        .map(|(lane, result)| ResultRow {
             lane_id: &lane.id,
             status: result.status(),
-            bid_count: result.bids.bid_count,
+            bid_count: result.bid_count,
             demand: lane.demand,
             clearing_price: result.clearing_step.map(|step| lane.get_price(step)),
-            supply: clearing_supply.or(result.supply.last()).copied(),
-        }
-    })
+            supply: result.supply,
+        })
 }
 
 /// Returns one row per step of every decrypted lane.

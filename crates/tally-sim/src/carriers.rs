@@ -226,6 +226,7 @@ impl Simulation<'_> {
                 },
                 wait,
             ),
+            _ => unreachable!("a delivery only uploads, queries and probes"),
         };
         if let Some(answers) = self.forge_answers(node, &request)? {
             self.send_response(id, Response::Answers(answers));

@@ -17,6 +17,8 @@ pub const COMMITTEE_FILE_NAME: &str = "committee.toml";
 pub const EXCHANGE_KEY_FILE_NAME: &str = "exchange.key";
 /// The name of the configuration file in a node's directory.
 pub const NODE_CONFIG_FILE_NAME: &str = "node.toml";
+const TLS_CERTIFICATE_FILE_NAME: &str = "api-certificate.pem";
+const TLS_KEY_FILE_NAME: &str = "api-key.pem";
 
 /// One setting of `node.toml` in TOML syntax, such as `limits.screen_proofs=false`.
 #[derive(Clone, Debug)]
@@ -70,11 +72,13 @@ pub struct Deployment {
 }
 
 impl Deployment {
-    /// Generates keys and writes all files. `threshold` defaults to two thirds, rounded up.
+    /// Generates keys and writes all files. `threshold` defaults to two thirds, rounded up. With
+    /// `uses_tls`, each API gets a self-signed certificate, which the committee file pins.
     pub fn create(
         directory: &Path,
         nodes: &[NodeAddresses],
         threshold: Option<u8>,
+        uses_tls: bool,
         overrides: &[ConfigOverride],
     ) -> Result<Self> {
         let mut rng = crate::create_rng()?;
@@ -83,6 +87,13 @@ impl Deployment {
             .iter()
             .map(|_| SigningKey::generate(&mut rng))
             .collect();
+        let create_certificate = |node: &NodeAddresses| {
+            let (host, _) = node.api_address.rsplit_once(':').unwrap_or_default();
+            rcgen::generate_simple_self_signed([host.to_owned()])
+        };
+        let certificates = nodes.iter().filter(|_| uses_tls).map(create_certificate);
+        let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
+        let scheme = if uses_tls { "https" } else { "http" };
         let members = nodes
             .iter()
             .zip(&identities)
@@ -91,8 +102,10 @@ impl Deployment {
                 name: format!("Firm {number}"),
                 public_key: key.public_key(),
                 peer_address: node.peer_address.clone(),
-                api_url: format!("http://{}", node.api_address),
-                api_certificate: None,
+                api_url: format!("{scheme}://{}", node.api_address),
+                api_certificate: certificates
+                    .get(number - 1)
+                    .map(|tls: &rcgen::CertifiedKey<_>| tls.cert.pem()),
             });
         let committee = Committee::new(CommitteeFile {
             version: CommitteeFile::VERSION,
@@ -101,7 +114,9 @@ impl Deployment {
             exchange_key: exchange_key.public_key(),
             members: members.collect(),
         })?;
-        let configs = nodes.iter().map(|node| create_config(node, overrides));
+        let configs = nodes
+            .iter()
+            .map(|node| create_config(node, uses_tls, overrides));
         let configs = configs.collect::<Result<Vec<_>>>()?;
 
         let deployment = Self {
@@ -129,6 +144,17 @@ impl Deployment {
                 std::fs::write(
                     node_directory.join(NODE_CONFIG_FILE_NAME),
                     config.to_toml()?,
+                )?;
+            }
+            for (tls, number) in certificates.iter().zip(1..) {
+                let node_directory = deployment.get_node_directory(NodeId(number));
+                std::fs::write(
+                    node_directory.join(TLS_CERTIFICATE_FILE_NAME),
+                    tls.cert.pem(),
+                )?;
+                std::fs::write(
+                    node_directory.join(TLS_KEY_FILE_NAME),
+                    tls.signing_key.serialize_pem(),
                 )?;
             }
             Ok(())
@@ -169,12 +195,18 @@ pub(crate) fn read_committee(directory: &Path) -> Result<Committee> {
     })?)?)
 }
 
-fn create_config(node: &NodeAddresses, overrides: &[ConfigOverride]) -> Result<NodeConfig> {
+fn create_config(
+    node: &NodeAddresses,
+    uses_tls: bool,
+    overrides: &[ConfigOverride],
+) -> Result<NodeConfig> {
     let committee_path = Path::new("..").join(COMMITTEE_FILE_NAME);
     let mut config = NodeConfig::new(committee_path, node.peer_listen, node.api_listen);
     config.admin_listen = Some(node.admin_listen);
     config.peer_addresses = node.peer_overrides.clone();
-    // A test committee serves cleartext HTTP.
+    config.api.tls_certificate = uses_tls.then(|| TLS_CERTIFICATE_FILE_NAME.into());
+    config.api.tls_key = uses_tls.then(|| TLS_KEY_FILE_NAME.into());
+    // This allows cleartext, and lifts the per-address limits for a generator's thousands of clients.
     config.api.is_behind_proxy = !node.api_listen.ip().is_loopback();
 
     let mut table = config.to_toml()?.parse()?;

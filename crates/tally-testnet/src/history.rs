@@ -12,7 +12,7 @@ use tally_history::{
 };
 use tally_node::NodeConfig;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, NodeId, Reason, RoundId};
+use tally_protocol::{Committee, Reason, RoundId};
 
 use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
@@ -27,13 +27,15 @@ pub const INVENTORY_DIRECTORY_NAME: &str = "inventories";
 
 /// An upload to a running node without faults is taken to arrive within this time.
 const UPLOAD_TIMEOUT_MS: i64 = 990;
+/// A node is taken to judge an upload within this time of acknowledging it.
+const ADMISSION_DELAY_MS: i64 = 250;
 
 /// What the history needs of one row beyond its outcome.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct RowEvidence {
     pub(crate) verdict: Option<Verdict>,
     /// It is empty until every row of the submission has a verdict.
-    pub(crate) uploads: Vec<NodeId>,
+    pub(crate) uploads: Vec<tally_client::Upload>,
 }
 
 fn list_states(conditions: &Conditions) -> Vec<NodeState> {
@@ -95,11 +97,18 @@ pub(crate) fn create_history(
     for (index, (outcome, evidence)) in run.outcomes.iter().zip(evidence).enumerate() {
         let Some(outcome) = outcome else { continue };
         let mut send = create_send(workload, index, outcome, stop_ms);
-        let nodes = evidence.uploads.iter();
-        send.uploads = nodes
-            .map(|node| Upload::not_before(*node, send.sent_at_ms))
-            .collect();
-        if let Some(upload) = send.uploads.first_mut() {
+        let convert_time = |delay: std::time::Duration| send.sent_at_ms + delay.as_millis() as i64;
+        let convert_upload = |upload: &tally_client::Upload| Upload {
+            latest_arrival_ms: (upload.acknowledged_after.or(upload.answered_after))
+                .map(|delay| convert_time(delay) + ADMISSION_DELAY_MS),
+            ..Upload::not_before(upload.node, convert_time(upload.sent_after))
+        };
+        send.uploads = evidence.uploads.iter().map(convert_upload).collect();
+        if let Some(upload) = send
+            .uploads
+            .first_mut()
+            .filter(|_| run.record.crowd.is_none())
+        {
             let states = history
                 .timeline
                 .get_states(upload.node, &(send.sent_at_ms..=0));

@@ -38,6 +38,12 @@ async fn sleep_until_wall_time(time_ms: f64) {
     }
 }
 
+/// Parses `MIN-MAX` with `MIN <= MAX`, or one number as both.
+fn parse_range(text: &str) -> Option<(u32, u32)> {
+    let (min_text, max_text) = text.split_once('-').unwrap_or((text, text));
+    Some((min_text.parse().ok()?, max_text.parse().ok()?)).filter(|(min, max)| min <= max)
+}
+
 fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }

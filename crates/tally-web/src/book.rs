@@ -10,11 +10,11 @@ use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_views;
-use crate::delivery::Delivery;
 use crate::identity::Identity;
 use crate::job::{EncodedBid, Job, JobOutput};
 use crate::network::Network;
 use crate::offer::OfferView;
+use crate::operation::Transfer;
 use crate::round::Round;
 
 /// Small enough to spread 20 bids over several workers, and to report progress often.
@@ -172,7 +172,7 @@ impl Book {
             .as_ref()
             .map(|result| self.book.preview_claims(result))
             .unwrap_or_default();
-        let carrier_index = round.verified.find_carrier(&self.carrier);
+        let carrier_index = round.find_entry(&self.carrier).map(|entry| entry.index);
         let describe_lane = |(&lane, saved): (&LaneIndex, &SavedLane)| {
             let terms = round.verified.manifest().get_lane(lane)?;
             let preview = previews
@@ -261,10 +261,10 @@ impl Book {
         Ok(())
     }
 
-    /// Returns the deliveries of the sent items without a verdict. With `should_send_unsent`, it
-    /// first marks the unsent items as sent. **Save the book before polling the deliveries.**
-    #[wasm_bindgen(js_name = releaseDeliveries)]
-    pub fn release_deliveries(
+    /// Returns the transfer of the sent items without a verdict. With `should_send_unsent`, it
+    /// first marks the unsent items as sent. **Save the book before polling the transfer.**
+    #[wasm_bindgen(js_name = releaseTransfer)]
+    pub fn release_transfer(
         &mut self,
         network: &Network,
         round: &Round,
@@ -272,34 +272,31 @@ impl Book {
         kind: Ts<Kind>,
         should_send_unsent: bool,
         now_ms: f64,
-    ) -> Result<Vec<Delivery>, JsError> {
+    ) -> Result<Transfer, JsError> {
         let kind = convert_kind(kind)?;
         let sign = match should_send_unsent {
             true => BidBook::release_submissions,
             false => BidBook::resume_submissions,
         };
         let submissions = sign(&mut self.book, &round.verified, &identity.0, kind)?;
-        Ok(submissions
-            .into_iter()
-            .map(|submission| Delivery::new(network, submission, now_ms))
-            .collect())
+        Ok(Transfer::new(network, kind, submissions, now_ms))
     }
 
-    /// Records the new verdicts of `delivery`, and returns whether there were any.
+    /// Records the new verdicts of `transfer`, and returns whether there were any.
     #[wasm_bindgen(js_name = recordVerdicts)]
-    pub fn record_verdicts(&mut self, round: &Round, delivery: &Delivery) -> bool {
+    pub fn record_verdicts(&mut self, round: &Round, transfer: &mut Transfer) -> bool {
         let mut has_changed = false;
-        for report in delivery.machine.items() {
+        for (_, _, report) in transfer.machine.take_verdicts() {
             let saved = self
                 .book
                 .lanes()
                 .get(&report.lane)
-                .and_then(|saved| saved.get_item(delivery.kind));
+                .and_then(|saved| saved.get_item(transfer.kind));
             if report.verdict.status() != ItemStatus::Unknown
                 && saved.is_some_and(|item| item.verdict().status() == ItemStatus::Unknown)
             {
                 self.book
-                    .record_verdict(&round.verified, delivery.kind, report);
+                    .record_verdict(&round.verified, transfer.kind, report);
                 has_changed = true;
             }
         }

@@ -42,10 +42,9 @@ impl Identity {
         Ok(EnrolmentRequest::new(carrier_id, &self.0)?.to_toml())
     }
 
-    /// Returns the id under which this key is on the roster of `round`.
+    /// Returns the id under which this key is on the roster of `round`, once its entry is loaded.
     #[wasm_bindgen(js_name = findCarrierId)]
     pub fn find_carrier_id(&self, round: &Round) -> Option<String> {
-        let index = round.verified.find_carrier(&self.0.public_key())?;
-        Some(round.verified.manifest().get_carrier(index)?.id.clone())
+        Some(round.find_entry(&self.0.public_key())?.carrier.id.clone())
     }
 }

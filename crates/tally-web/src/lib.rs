@@ -19,11 +19,11 @@ macro_rules! define_views {
 }
 
 mod book;
-mod delivery;
 mod identity;
 mod job;
 mod network;
 mod offer;
+mod operation;
 mod overview;
 mod request;
 mod round;

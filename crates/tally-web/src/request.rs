@@ -11,24 +11,49 @@ pub struct HttpRequest {
     url: String,
 }
 
+/// A request to start or to cancel.
+#[wasm_bindgen]
+pub struct Command {
+    /// The request's id within its operation.
+    #[wasm_bindgen(readonly)]
+    pub id: u32,
+    request: Option<HttpRequest>,
+}
+
 /// How an [`HttpRequest`] ended.
 #[wasm_bindgen]
 pub struct HttpResponse(pub(crate) Response);
 
 /// Returns the URL of `path` on the API of `node`.
-pub(crate) fn get_url(committee: &Committee, node: NodeId, path: &str) -> Result<String, JsError> {
+fn get_url(committee: &Committee, node: NodeId, path: &str) -> Result<String, JsError> {
     let member = committee
         .get_member(node)
         .ok_or_else(|| JsError::new(&format!("the committee has no node {node}")))?;
     Ok(format!("{}{path}", member.api_url.trim_end_matches('/')))
 }
 
-impl HttpRequest {
-    pub(crate) fn new(committee: &Committee, request: Request) -> Result<Self, JsError> {
-        Ok(Self {
-            url: get_url(committee, request.node, &request.get_path())?,
-            request,
-        })
+impl Command {
+    pub(crate) fn new(
+        committee: &Committee,
+        command: tally_client::Command,
+    ) -> Result<Self, JsError> {
+        let (id, request) = match command {
+            tally_client::Command::Cancel(id) => (id, None),
+            tally_client::Command::Send(id, request) => {
+                let url = get_url(committee, request.node, &request.get_path())?;
+                (id, Some(HttpRequest { request, url }))
+            }
+        };
+        Ok(Self { id: id.0, request })
+    }
+}
+
+#[wasm_bindgen]
+impl Command {
+    /// Returns the request to start, or `None` for a cancellation.
+    #[wasm_bindgen(js_name = takeRequest)]
+    pub fn take_request(&mut self) -> Option<HttpRequest> {
+        self.request.take()
     }
 }
 
@@ -40,27 +65,25 @@ impl HttpRequest {
         self.url.clone()
     }
 
-    /// The content type of a `POST`, or `None` for a `GET`.
-    #[wasm_bindgen(getter, js_name = contentType)]
-    pub fn content_type(&self) -> Option<String> {
-        self.request
-            .get_body()
-            .map(|(content_type, _)| content_type.to_owned())
-    }
-
     /// The body of a `POST`.
     #[wasm_bindgen(getter)]
     pub fn body(&self) -> Option<Vec<u8>> {
         self.request.get_body().map(|(_, body)| body.into())
     }
 
-    /// Whether this is a status probe, which is worth finishing after its delivery has ended.
-    #[wasm_bindgen(getter, js_name = isProbe)]
-    pub fn is_probe(&self) -> bool {
-        self.request.call == Call::Status
+    /// Whether the response is a document, which the browser may cache.
+    #[wasm_bindgen(getter, js_name = isDocument)]
+    pub fn is_document(&self) -> bool {
+        matches!(self.request.call, Call::Document(_))
     }
 
-    /// The time after which the request has failed.
+    /// The time without a byte of the body after which the request has failed.
+    #[wasm_bindgen(getter, js_name = idleTimeoutMs)]
+    pub fn idle_timeout_ms(&self) -> f64 {
+        Request::IDLE_TIMEOUT.as_millis() as f64
+    }
+
+    /// The time without headers after which the request has failed.
     #[wasm_bindgen(getter, js_name = timeoutMs)]
     pub fn timeout_ms(&self) -> f64 {
         self.request.timeout().as_millis() as f64
@@ -69,7 +92,7 @@ impl HttpRequest {
     /// The largest response to read, in bytes.
     #[wasm_bindgen(getter, js_name = maxResponseSize)]
     pub fn max_response_size(&self) -> usize {
-        Request::MAX_RESPONSE_SIZE
+        self.request.max_response_size()
     }
 
     /// Parses what the node sent.
@@ -85,11 +108,5 @@ impl HttpResponse {
     #[wasm_bindgen(js_name = fromFailure)]
     pub fn from_failure(message: String) -> Self {
         Self(Response::Failed(message))
-    }
-
-    /// Whether the node answered a probe.
-    #[wasm_bindgen(getter, js_name = isStatus)]
-    pub fn is_status(&self) -> bool {
-        matches!(self.0, Response::Status(_))
     }
 }

@@ -1,22 +1,32 @@
 //! A verified round, with its result and awards once they are published.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
-use tally_client::{decode_claims, decode_result};
+use tally_client::{
+    decode_claims, decode_curve, decode_overview, decode_result, decode_roster_entry,
+    decode_whole_round,
+};
 use tally_protocol::{
-    CarrierIndex, Lane, LaneAward, LaneIndex, LaneStatus, Price, PublishedResult, VerifiedRound,
-    draw_awards,
+    CarrierIndex, Lane, LaneAward, LaneIndex, LaneResult, LaneStatus, Price, PublicKey,
+    PublishedResult, ResultOverview, RosterEntry, VerifiedRound, draw_awards,
 };
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_views;
+use crate::identity::Identity;
 
 /// What a node serves about a round.
 #[derive(Clone, Copy, Debug, Deserialize, Tsify)]
 #[serde(rename_all = "snake_case")]
 pub enum DocumentKind {
-    /// The manifest and keys.
-    Round,
+    /// The lanes and keys.
+    Terms,
+    /// The same with every carrier.
+    Roster,
+    /// The clearing prices.
+    Overview,
     /// The curves and clearing prices.
     Result,
     /// The accepted claims.
@@ -73,6 +83,9 @@ define_views! {
 #[wasm_bindgen]
 pub struct Round {
     pub(crate) verified: VerifiedRound,
+    entries: Vec<RosterEntry>,
+    pub(crate) overview: Option<ResultOverview>,
+    curves: BTreeMap<usize, LaneResult>,
     pub(crate) result: Option<PublishedResult>,
     /// In ascending order of lane.
     pub(crate) awards: Option<Vec<LaneAward>>,
@@ -82,9 +95,24 @@ impl Round {
     pub(crate) fn new(verified: VerifiedRound) -> Self {
         Self {
             verified,
+            entries: Vec::new(),
+            overview: None,
+            curves: BTreeMap::new(),
             result: None,
             awards: None,
         }
+    }
+
+    pub(crate) fn find_entry(&self, key: &PublicKey) -> Option<&RosterEntry> {
+        self.entries
+            .iter()
+            .find(|entry| entry.carrier.public_key == *key)
+    }
+
+    pub(crate) fn get_overview(&self) -> Result<&ResultOverview, JsError> {
+        self.overview
+            .as_ref()
+            .ok_or_else(|| JsError::new("the round's clearing prices are not loaded"))
     }
 
     pub(crate) fn get_result(&self) -> Result<&PublishedResult, JsError> {
@@ -148,11 +176,16 @@ impl Round {
         }))
     }
 
-    /// Verifies and keeps the result, or after it the claims.
+    /// Verifies and keeps a document. The claims need the roster and the result.
     #[wasm_bindgen(js_name = addDocument)]
     pub fn add_document(&mut self, kind: Ts<DocumentKind>, bytes: &[u8]) -> Result<(), JsError> {
         match kind.to_rust()? {
-            DocumentKind::Round => return Err(JsError::new("the manifest is already loaded")),
+            DocumentKind::Terms => return Err(JsError::new("the terms are already loaded")),
+            DocumentKind::Roster => {
+                self.verified =
+                    decode_whole_round(self.verified.committee(), self.verified.id(), bytes)?
+            }
+            DocumentKind::Overview => self.overview = Some(decode_overview(&self.verified, bytes)?),
             DocumentKind::Result => self.result = Some(decode_result(&self.verified, bytes)?),
             DocumentKind::Claims => {
                 let result = self.get_result()?;
@@ -160,6 +193,25 @@ impl Round {
                 self.awards = Some(draw_awards(self.verified.manifest(), result, &claims));
             }
         }
+        Ok(())
+    }
+
+    /// Verifies and keeps the roster entry of `identity`.
+    #[wasm_bindgen(js_name = addRosterEntry)]
+    pub fn add_roster_entry(&mut self, identity: &Identity, bytes: &[u8]) -> Result<(), JsError> {
+        self.entries.push(decode_roster_entry(
+            &self.verified,
+            &identity.0.public_key(),
+            bytes,
+        )?);
+        Ok(())
+    }
+
+    /// Verifies and keeps the curve of `lane`.
+    #[wasm_bindgen(js_name = addCurve)]
+    pub fn add_curve(&mut self, lane: u32, bytes: &[u8]) -> Result<(), JsError> {
+        let curve = decode_curve(self.get_overview()?, LaneIndex(lane), bytes)?;
+        self.curves.insert(lane as usize, curve.result);
         Ok(())
     }
 
@@ -171,12 +223,12 @@ impl Round {
             .manifest()
             .lanes
             .iter()
-            .zip(&self.get_result()?.lanes);
+            .zip(&self.get_overview()?.summaries.lanes);
         convert_views(lanes.zip(0..).map(|((lane, result), index)| {
             let award = self.find_award(LaneIndex(index));
             LaneResultView {
                 status: result.status(),
-                bid_count: result.bids.bid_count,
+                bid_count: result.bid_count,
                 clearing_step: result.clearing_step,
                 clearing_price: result.clearing_step.map(|step| lane.get_price(step)),
                 winner_count: award.map(|award| award.winners.len()),
@@ -185,13 +237,17 @@ impl Round {
         }))
     }
 
-    /// Returns the supply at each step of `lane`, which is empty unless the lane is decrypted.
+    /// Returns the supply at each step of `lane`, which is empty unless its curve is decrypted and
+    /// loaded.
     #[wasm_bindgen(js_name = getSupply)]
-    pub fn get_supply(&self, lane: usize) -> Result<Vec<u32>, JsError> {
-        let result = self.get_result()?.lanes.get(lane);
-        Ok(result
+    pub fn get_supply(&self, lane: usize) -> Vec<u32> {
+        let result = match &self.result {
+            Some(result) => result.lanes.get(lane),
+            None => self.curves.get(&lane),
+        };
+        result
             .map(|result| result.supply.clone())
-            .unwrap_or_default())
+            .unwrap_or_default()
     }
 
     /// Returns the price of `step` on `lane`.

@@ -2,7 +2,7 @@
 
 import { Identity } from "tally-web";
 
-import type { Monitor } from "../monitor";
+import type { LoadedRound, Monitor } from "../monitor";
 import { type Action, Actions, saveFile } from "../ui/actions";
 import {
   type Child,
@@ -45,6 +45,8 @@ export class KeyCard {
   identity: Identity | undefined;
   readonly #actions = new Actions();
   readonly #content = createElement("div");
+  readonly #lookupGuard = createChangeGuard();
+  readonly #carrierIds = new Map<LoadedRound, string | undefined>();
   readonly #guard = createChangeGuard();
 
   constructor(
@@ -134,8 +136,17 @@ export class KeyCard {
     const { identity } = this;
     if (!identity) return;
     const { round } = this.monitor;
-    this.#guard([round, this.vault.isBackedUp], () => {
-      const carrierId = round && identity.findCarrierId(round.core);
+    this.#lookupGuard(
+      [round],
+      () =>
+        void round?.findCarrierId(identity).then((id) => {
+          this.#carrierIds.set(round, id);
+          this.#showKey();
+        }),
+    );
+    const isLookupPending = round !== undefined && !this.#carrierIds.has(round);
+    this.#guard([round, isLookupPending, this.vault.isBackedUp], () => {
+      const carrierId = round && this.#carrierIds.get(round);
       const backupButton = this.#actions.createButton(
         "Download key backup",
         async () => {
@@ -162,15 +173,17 @@ export class KeyCard {
             "The only copy of this key is in this browser. Download a backup and keep it private: whoever has the file can bid as you.",
             createRow(backupButton),
           ),
-        carrierId === undefined
-          ? this.#createEnrolmentForm(identity)
-          : createElement(
-              "p",
-              {},
-              createBadge("good", "Enrolled"),
-              " as ",
-              createElement("strong", {}, createUserText(carrierId)),
-            ),
+        isLookupPending
+          ? createHint("Checking the enrolment…")
+          : carrierId === undefined
+            ? this.#createEnrolmentForm(identity)
+            : createElement(
+                "p",
+                {},
+                createBadge("good", "Enrolled"),
+                " as ",
+                createElement("strong", {}, createUserText(carrierId)),
+              ),
         createElement("details", {}, createElement("summary", {}, "Manage the key"), ...details),
       );
     });

@@ -8,13 +8,14 @@ import {
   type MergeView,
   type OfferView,
   type SavedLaneView,
+  type Transfer,
 } from "tally-web";
 
+import { runOperation } from "../http";
 import type { JobRunner } from "../jobs";
 import type { LoadedRound, Monitor } from "../monitor";
 import { Observable } from "../signal";
 import { formatError } from "../ui/dom";
-import { runDelivery } from "./delivery";
 import { BookVault } from "./vault";
 
 /** The shortest time between two updates of the view while verdicts arrive. */
@@ -187,7 +188,7 @@ export class Session extends Observable {
   async #startDeliveries(kind: Kind, shouldSendUnsent: boolean): Promise<void> {
     const { network } = this.monitor;
     const { core } = this.round;
-    const deliveries = this.#book.releaseDeliveries(
+    const transfer = this.#book.releaseTransfer(
       network,
       core,
       this.identity,
@@ -196,24 +197,22 @@ export class Session extends Observable {
       performance.now(),
     );
     await this.#commitBook();
-    this.deliveryCount += deliveries.length;
-    const runs = deliveries.map((delivery) =>
-      runDelivery(delivery, network, () => {
-        if (this.#book.recordVerdicts(core, delivery))
-          this.#refreshTimer ??= window.setTimeout(() => this.refresh(), REFRESH_INTERVAL_MS);
-      }),
-    );
-    void this.#finishDeliveries(kind, runs);
+    void this.#runTransfer(kind, transfer);
   }
 
-  /** Saves the verdicts. If the page is closed first, a resend fetches them again. */
-  async #finishDeliveries(kind: Kind, runs: Promise<string | undefined>[]): Promise<void> {
+  /** Gets and saves the verdicts. If the page is closed first, a resend fetches them again. */
+  async #runTransfer(kind: Kind, transfer: Transfer): Promise<void> {
+    this.deliveryCount++;
     try {
-      const lastError = (await Promise.all(runs)).findLast(Boolean);
+      await runOperation(transfer, this.monitor.network, () => {
+        if (this.#book.recordVerdicts(this.round.core, transfer))
+          this.#refreshTimer ??= window.setTimeout(() => this.refresh(), REFRESH_INTERVAL_MS);
+      });
+      const lastError = transfer.intoLastError();
       this.refresh();
       if (
         lastError &&
-        this.deliveryCount === runs.length &&
+        this.deliveryCount === 1 &&
         this.lanes.some((lane) => isUndecided(lane[kind]))
       ) {
         this.error = `Some answers are not yet known. The last error was: ${lastError}`;
@@ -222,7 +221,7 @@ export class Session extends Observable {
     } catch (error) {
       this.error = formatError(error);
     }
-    this.deliveryCount -= runs.length;
+    this.deliveryCount--;
     this.notify();
   }
 }

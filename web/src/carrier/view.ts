@@ -15,7 +15,7 @@ import { createBidsCard, createProgressCard, createRestoreCard } from "./bids";
 import { createClaimsCard } from "./claims";
 import { KeyCard } from "./key";
 import { PricesCard } from "./prices";
-import { Session } from "./session";
+import { Session, isUnsent } from "./session";
 import { createUnsentNotice } from "./unsent";
 import { KeyVault } from "./vault";
 
@@ -35,14 +35,24 @@ async function createSessionCards(
   monitor: Monitor,
   jobs: JobRunner,
 ): Promise<HTMLElement[]> {
-  if (identity.findCarrierId(round.core) === undefined) return [];
+  if ((await round.findCarrierId(identity)) === undefined) return [];
   const session = await Session.open(round, identity, monitor, jobs);
   const prices = new PricesCard(session, jobs);
   const guard = createChangeGuard();
   monitor.subscribe(() => {
     prices.element.hidden = monitor.phase !== "bidding";
     guard([round.results], () => session.refresh());
+    // A claim's preview needs the curves.
+    if (round.results && session.lanes.length > 0)
+      round.loadDocument("result").catch(() => undefined);
   });
+  const unsentGuard = createChangeGuard();
+  const reportUnsentBids = () => {
+    const hasUnsentBids =
+      prices.hasUnsavedChanges || session.lanes.some((lane) => isUnsent(lane.bid));
+    unsentGuard([hasUnsentBids], () => monitor.setHasUnsentBids(hasUnsentBids));
+  };
+  setInterval(reportUnsentBids, 1_000);
   addEventListener("beforeunload", (event) => {
     if (
       session.task ||

@@ -51,7 +51,7 @@ function listWarnings(monitor: Monitor): string[] {
   const { overview, committee, phase, round } = monitor;
   const { progress } = overview;
   const warnings: string[] = [];
-  if (monitor.hasPolled && !overview.isCurrent) {
+  if (overview.isUnavailable) {
     warnings.push(
       `Fewer than ${committee.weakQuorum} nodes answer, so this page may be out of date. Check your connection; the page keeps trying.`,
     );

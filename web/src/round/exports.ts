@@ -18,6 +18,7 @@ export function createExportButtons(
 ): HTMLElement {
   const buttons = FORMATS.map((format) => {
     const button = actions.createButton(`↓ ${format}`, async () => {
+      if (kind !== "lanes") await round.loadDocument("result");
       for (const output of await jobs.runJobs(round, [createExportJob(kind, format)])) {
         saveFile(`round-${round.terms.id}-${kind}.${format}`, output);
       }

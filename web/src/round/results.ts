@@ -16,6 +16,7 @@ import {
   createHint,
   createNotice,
   createUserText,
+  formatError,
   openDialog,
   setChildren,
 } from "../ui/dom";
@@ -74,13 +75,17 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
     explanation && createNotice("neutral", explanation),
   );
   const plot = dialog.appendChild(createElement("div"));
-  const curve = getCurve(round, row);
   const guard = createChangeGuard();
-  const drawPlot = () =>
-    guard([plot.clientWidth], () =>
-      setChildren(plot, curve && createPlot(curve, plot.clientWidth)),
+  const drawPlot = () => {
+    const curve = getCurve(round, row);
+    if (curve)
+      guard([plot.clientWidth], () => setChildren(plot, createPlot(curve, plot.clientWidth)));
+  };
+  round
+    .loadCurve(lane.index)
+    .then(drawPlot, (error: unknown) =>
+      setChildren(plot, createNotice("error", formatError(error))),
     );
-  drawPlot();
   addEventListener("resize", drawPlot);
   dialog.addEventListener("close", () => removeEventListener("resize", drawPlot));
   const award = round.core.getAward(lane.index);
@@ -153,14 +158,22 @@ export function createResultsCard(
     title: "Supply curve",
     render: (row) => {
       const curve = getCurve(round, row);
-      return (
-        curve &&
-        createElement(
-          "div",
-          { className: "sparkline", onclick: () => openLaneDialog(round, row) },
-          createSparkline(curve),
-        )
-      );
+      return !curve
+        ? (row.status === "cleared" || row.status === "uncleared") &&
+            createElement(
+              "button",
+              {
+                className: "link",
+                ariaLabel: `Show the curve of ${row.lane.id}`,
+                onclick: () => openLaneDialog(round, row),
+              },
+              "Show",
+            )
+        : createElement(
+            "div",
+            { className: "sparkline", onclick: () => openLaneDialog(round, row) },
+            createSparkline(curve),
+          );
     },
   });
   const table = new LaneTable<Row>({

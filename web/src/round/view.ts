@@ -51,7 +51,7 @@ function listFigures({
 }: Monitor): [string, string][] {
   const { progress } = overview;
   if (!progress || progress.round !== selectedRound) return [];
-  const liveCount = overview.isCurrent
+  const liveCount = !overview.isUnavailable
     ? `${overview.liveNodes.length} of ${committee.nodes.length}`
     : "Unknown";
   const figures: [string, string][] = [[`Live nodes (${committee.threshold} needed)`, liveCount]];
@@ -69,11 +69,12 @@ function listFigures({
 function listNodes({ committee, overview }: Monitor): Child[] {
   return committee.nodes.map(({ id, name }) => {
     const isLive = overview.liveNodes.includes(id);
-    const badge = !overview.isCurrent
-      ? createBadge("neutral", "Unknown")
-      : isLive
-        ? createBadge("good", "Live")
-        : createBadge("error", "Down");
+    const badge =
+      overview.isUnavailable || !overview.progress
+        ? createBadge("neutral", "Unknown")
+        : isLive
+          ? createBadge("good", "Live")
+          : createBadge("error", "Down");
     return createElement(
       "li",
       {},
@@ -115,7 +116,7 @@ export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement 
             : createLanesCard(round, jobs)),
       ),
     );
-    nodesGuard([overview.isCurrent, overview.liveNodes.join()], () =>
+    nodesGuard([overview.isUnavailable, overview.liveNodes.join()], () =>
       setChildren(nodes, ...listNodes(monitor)),
     );
   });

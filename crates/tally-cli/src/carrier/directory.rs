@@ -12,10 +12,10 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use tally_client::{BidBook, decode_round};
+use tally_client::{BidBook, decode_roster_entry, decode_round};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, PublicKey, RoundId, SigningKey, VerifiedRound};
+use tally_protocol::{Committee, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound};
 use zeroize::Zeroizing;
 
 use crate::exit::ExitStatus;
@@ -124,6 +124,25 @@ impl Directory {
             return Ok(());
         }
         self.save_file(round, "round", &encode_versioned(round.certified()))
+    }
+
+    /// Returns the saved roster entry of `round`, unless it is damaged or for another `key`.
+    pub fn read_roster_entry(
+        &self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+    ) -> anyhow::Result<Option<RosterEntry>> {
+        let bytes =
+            read_optional_file(&self.get_round_path(round.committee(), round.id(), "entry"))?;
+        Ok(bytes.and_then(|bytes| decode_roster_entry(round, key, &bytes).ok()))
+    }
+
+    pub fn save_roster_entry(
+        &self,
+        round: &VerifiedRound,
+        entry: &RosterEntry,
+    ) -> anyhow::Result<()> {
+        self.save_file(round, "entry", &encode_versioned(entry))
     }
 
     /// Returns the saved bids of `round`, or an empty book.

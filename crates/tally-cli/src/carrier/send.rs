@@ -3,7 +3,6 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use rayon::prelude::*;
 use tally_client::{SubmitOptions, Verdict};
 use tally_protocol::{ItemKind, Timestamp};
@@ -65,13 +64,11 @@ pub fn send_items(
         first_node: None,
     };
     let answered_count = AtomicU64::new(0);
-    let deliveries = submissions.into_iter().map(|submission| {
-        session
-            .client
-            .submit_with_progress(submission, options, |_, _| {
-                answered_count.fetch_add(1, Ordering::Relaxed);
-            })
-    });
+    let transfer = session
+        .client
+        .submit_with_progress(submissions, options, |_, _, _| {
+            answered_count.fetch_add(1, Ordering::Relaxed);
+        });
     let show_progress = async {
         let progress = output.start_progress("Sending");
         loop {
@@ -84,7 +81,7 @@ pub fn send_items(
     };
     let reports = session.runtime.block_on(async {
         tokio::select! {
-            reports = join_all(deliveries) => reports,
+            reports = transfer => reports,
             reports = show_progress => reports,
         }
     });

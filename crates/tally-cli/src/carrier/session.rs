@@ -4,9 +4,11 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use tally_client::{BidBook, Client, RoundStatus};
+use tally_client::{BidBook, Client, RoundStatus, Watcher};
 use tally_protocol::api::Phase;
-use tally_protocol::{CarrierIndex, Lane, LaneIndex, RoundId, SigningKey, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Lane, LaneIndex, PublicKey, RoundId, SigningKey, VerifiedRound,
+};
 use tokio::runtime::Runtime;
 
 use super::directory::Directory;
@@ -52,6 +54,19 @@ pub struct Carrier {
     _lock: Option<File>,
 }
 
+/// Returns the current round, unless it has no keys yet.
+fn check_round_is_open(status: RoundStatus) -> anyhow::Result<RoundId> {
+    let cause = match status.phase {
+        Phase::AwaitingManifest => "the exchange has not opened it yet",
+        Phase::KeyGeneration => "the committee is still generating its keys",
+        _ => return Ok(status.round),
+    };
+    Err(ExitStatus::Unavailable.attach(anyhow!(
+        "round {} does not take bids: {cause}",
+        status.round
+    )))
+}
+
 impl Session {
     pub fn open(options: Options, default_round: DefaultRound) -> anyhow::Result<Self> {
         let Options {
@@ -61,42 +76,54 @@ impl Session {
         } = options;
         let client = Client::new(committee.load()?)?;
         let runtime = create_runtime()?;
-        let (round_id, status) = match (round, default_round) {
-            (Some(round), _) => (RoundId(round), None),
+        let load_round = |id| {
+            if let Some(round) = directory.read_round(client.committee(), id)? {
+                return Ok(Arc::new(round));
+            }
+            let round = runtime
+                .block_on(client.get_terms(id))
+                .map_err(attach_status)?;
+            // The saved round must suffice offline. A command that needs the entry reports a failure.
+            if let Ok(key) = directory.read_key()
+                && let Ok(Some(entry)) =
+                    runtime.block_on(client.find_roster_entry(&round, &key.public_key()))
+            {
+                directory.save_roster_entry(&round, &entry)?;
+            }
+            directory.save_round(&round)?;
+            anyhow::Ok(round)
+        };
+        let (round, status) = match (round, default_round) {
+            (Some(round), _) => (load_round(RoundId(round))?, None),
             (None, DefaultRound::LatestSaved) => {
                 directory.read_key()?;
                 let round = directory.find_latest_round(client.committee());
                 (
-                    round.context(
+                    load_round(round.context(
                         "no bids are saved for this committee: run `tally carrier submit SHEET`",
-                    )?,
+                    )?)?,
                     None,
                 )
             }
             (None, DefaultRound::Current) => {
-                let status = runtime
-                    .block_on(client.get_current_round())
-                    .map_err(attach_status)?;
-                let cause = match status.phase {
-                    Phase::AwaitingManifest => Some("the exchange has not opened it yet"),
-                    Phase::KeyGeneration => Some("the committee is still generating its keys"),
-                    _ => None,
+                let mut watcher = client.create_watcher();
+                let wait_for_status = |watcher: &mut Watcher| {
+                    runtime
+                        .block_on(watcher.get_status())
+                        .map_err(attach_status)
                 };
-                if let Some(cause) = cause {
-                    let error = anyhow!("round {} does not take bids: {cause}", status.round);
-                    return Err(ExitStatus::Unavailable.attach(error));
+                // This may be one node's word, which the certified terms or else more nodes confirm.
+                let reported = wait_for_status(&mut watcher)?;
+                let mut round = check_round_is_open(reported).and_then(load_round);
+                match &round {
+                    Ok(round) => watcher.add_round(round),
+                    Err(_) => watcher.confirm_status(),
                 }
-                (status.round, Some(status))
-            }
-        };
-        let round = match directory.read_round(client.committee(), round_id)? {
-            Some(round) => Arc::new(round),
-            None => {
-                let round = runtime
-                    .block_on(client.get_round(round_id))
-                    .map_err(attach_status)?;
-                directory.save_round(&round)?;
-                round
+                let status = wait_for_status(&mut watcher)?;
+                if (status.round, status.phase) != (reported.round, reported.phase) {
+                    round = check_round_is_open(status).and_then(load_round);
+                }
+                (round?, Some(status))
             }
         };
         Ok(Self {
@@ -108,11 +135,27 @@ impl Session {
         })
     }
 
+    /// Returns the roster position of `key`. Its entry is downloaded once, and saved.
+    fn find_carrier_index(&self, key: &PublicKey) -> anyhow::Result<Option<CarrierIndex>> {
+        if let Some(index) = self.round.find_carrier(key) {
+            return Ok(Some(index));
+        }
+        if let Some(entry) = self.directory.read_roster_entry(&self.round, key)? {
+            return Ok(Some(entry.index));
+        }
+        let request = self.client.find_roster_entry(&self.round, key);
+        let Some(entry) = self.runtime.block_on(request).map_err(attach_status)? else {
+            return Ok(None);
+        };
+        self.directory.save_roster_entry(&self.round, &entry)?;
+        Ok(Some(entry.index))
+    }
+
     /// Loads the carrier's state for reading.
     pub fn read_carrier(&self) -> anyhow::Result<Carrier> {
         let key = self.directory.read_key()?;
         let public_key = key.public_key();
-        let index = self.round.find_carrier(&public_key).ok_or_else(|| {
+        let index = self.find_carrier_index(&public_key)?.ok_or_else(|| {
             ExitStatus::Failed.attach(anyhow!(
                 "the key {public_key} is not on the roster of round {}: it is not enrolled, or is \
                  suspended or replaced. To enrol for the next round, send {} to the exchange",

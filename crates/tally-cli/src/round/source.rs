@@ -2,13 +2,13 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use tally_audit::AuditError;
-use tally_client::Client;
+use tally_client::{Client, RoundStatus};
 use tally_protocol::api::Phase;
-use tally_protocol::{Claim, Committee, PublishedResult, RoundId, VerifiedRound};
+use tally_protocol::{Claim, Committee, LaneSummary, PublishedResult, RoundId, VerifiedRound};
 
 use super::describe_phase;
 use crate::archive::audit_file;
@@ -18,7 +18,7 @@ use crate::network::{block_on, collect_statuses};
 use crate::output::Output;
 use crate::time::parse_duration;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The options that select a round of a running committee.
 #[derive(clap::Args)]
@@ -48,7 +48,7 @@ impl RoundArguments {
         milestone: Milestone,
         output: &Output,
     ) -> anyhow::Result<RoundId> {
-        let (progress, start_time) = (output.start_progress("Waiting"), Instant::now());
+        let progress = output.start_progress("Waiting");
         let (first_round, mut selected) = (
             client.committee().file().first_round,
             self.round.map(RoundId),
@@ -57,33 +57,22 @@ impl RoundArguments {
             selected.is_none_or(|round| round >= first_round),
             "this committee starts at round {first_round}"
         );
+        let mut watcher = client.create_watcher();
+        let mut timeout = std::pin::pin!(tokio::time::sleep(self.wait));
+        let mut result = watcher.get_status().await;
+        let mut terms_round = None;
         loop {
-            let error = match client.get_current_round().await {
+            let status = result.as_ref().ok().copied();
+            let error = match result {
                 Ok(status) => {
                     let is_between_rounds =
                         status.phase == Phase::AwaitingManifest && status.round > first_round;
                     let round = *selected
                         .get_or_insert(RoundId(status.round.0 - u64::from(is_between_rounds)));
-                    let has_result = matches!(status.phase, Phase::Claiming | Phase::Concluding);
-                    if round < status.round
-                        || (round == status.round && has_result && milestone == Milestone::Result)
-                    {
-                        return Ok(round);
+                    match milestone.check_status(round, status) {
+                        Ok(()) => return Ok(round),
+                        Err(error) => error,
                     }
-                    let subject = if milestone == Milestone::Result {
-                        "has no result yet"
-                    } else {
-                        "has not ended yet"
-                    };
-                    let cause = if round == status.round {
-                        "it".to_owned()
-                    } else {
-                        format!("round {}", status.round)
-                    };
-                    ExitStatus::Unavailable.attach(anyhow!(
-                        "round {round} {subject}: {cause} {}",
-                        describe_phase(&status)
-                    ))
                 }
                 // Documents are certified, so one reachable node is enough for a round given by number.
                 Err(_)
@@ -94,12 +83,51 @@ impl RoundArguments {
                 }
                 Err(error) => error.into(),
             };
-            if start_time.elapsed() >= self.wait {
+            if self.wait.is_zero() {
                 return Err(error);
             }
             progress.set_text(&error.to_string());
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let wait_for_change = async {
+                // With the terms, one node's word suffices when the result is published.
+                if let Some(current) = status
+                    && current.phase == Phase::Bidding
+                    && terms_round.replace(current.round) != Some(current.round)
+                    && let Ok(terms) = client.get_terms(current.round).await
+                {
+                    watcher.add_round(&terms);
+                }
+                watcher
+                    .wait_until(|new_status| Some(new_status) != status)
+                    .await
+            };
+            result = tokio::select! {
+                result = wait_for_change => result,
+                () = &mut timeout => return Err(error),
+            };
         }
+    }
+}
+
+impl Milestone {
+    /// Checks that `round` has reached this milestone or has ended.
+    fn check_status(self, round: RoundId, status: RoundStatus) -> anyhow::Result<()> {
+        let has_result =
+            round == status.round && matches!(status.phase, Phase::Claiming | Phase::Concluding);
+        let subject = match self {
+            _ if round < status.round => return Ok(()),
+            Self::Result if has_result => return Ok(()),
+            Self::Result => "has no result yet",
+            Self::End => "has not ended yet",
+        };
+        let cause = if round == status.round {
+            "it".to_owned()
+        } else {
+            format!("round {}", status.round)
+        };
+        Err(ExitStatus::Unavailable.attach(anyhow!(
+            "round {round} {subject}: {cause} {}",
+            describe_phase(&status)
+        )))
     }
 }
 
@@ -136,13 +164,46 @@ impl SourceArguments {
         if let Some(path) = &self.archive {
             return read_archive(&committee, path, milestone, output);
         }
+        self.download(committee, milestone, output, async |client, round| {
+            fetch_documents(client, round, milestone).await
+        })
+    }
+
+    /// Returns the round and its result without the roster and the curves, which are most of the bytes.
+    pub fn load_summaries(
+        &self,
+        output: &Output,
+    ) -> anyhow::Result<(Arc<VerifiedRound>, Vec<LaneSummary>)> {
+        if self.archive.is_some() {
+            let Documents { round, result, .. } = self.load_documents(Milestone::Result, output)?;
+            return Ok((round, result.lanes.iter().map(LaneSummary::from).collect()));
+        }
+        self.download(
+            self.round.committee.load()?,
+            Milestone::Result,
+            output,
+            async |client, round| {
+                let round = client.get_terms(round).await?;
+                let overview = client.get_result_overview(&round).await?;
+                Ok((round, overview.summaries.lanes))
+            },
+        )
+    }
+
+    fn download<T>(
+        &self,
+        committee: Committee,
+        milestone: Milestone,
+        output: &Output,
+        fetch: impl AsyncFnOnce(&Client, RoundId) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
         block_on(async {
             let client = Client::new(committee)?;
             let round = self
                 .round
                 .wait_for_round(&client, milestone, output)
                 .await?;
-            match fetch_documents(&client, round, milestone).await {
+            match fetch(&client, round).await {
                 Err(_) if is_cancelled(&client, round).await => Err(report_cancellation(round)),
                 result => result,
             }
@@ -170,7 +231,7 @@ async fn fetch_documents(
 
 /// Returns whether enough nodes to include an honest one report `round` as cancelled.
 pub async fn is_cancelled(client: &Client, round: RoundId) -> bool {
-    let mut statuses = collect_statuses(client, POLL_INTERVAL).await;
+    let mut statuses = collect_statuses(client, STRAGGLER_TIMEOUT).await;
     statuses.retain(|status| {
         status
             .ended_rounds

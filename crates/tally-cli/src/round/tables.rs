@@ -7,9 +7,9 @@ use anyhow::bail;
 use serde::Serialize;
 use tally_protocol::rows::{
     AWARD_COLUMNS, AwardRow, AwardStatus, CURVE_COLUMNS, CurveRow, RESULT_COLUMNS, ResultRow,
-    list_awards, list_curves, list_results,
+    list_awards, list_curves, list_summaries,
 };
-use tally_protocol::{RoundId, draw_awards};
+use tally_protocol::{RoundId, VerifiedRound, draw_awards};
 use tally_sheets::{Format, WriteError, write_awards, write_curves, write_results};
 
 use super::source::{Documents, Milestone, SourceArguments};
@@ -47,39 +47,40 @@ impl Arguments {
         milestone: Milestone,
         output: &Output,
     ) -> anyhow::Result<(Documents, impl Fn(&str) -> bool)> {
-        self.output.as_deref().map(Format::from_path).transpose()?;
+        self.check_output_format()?;
         let documents = self.source.load_documents(milestone, output)?;
-        let known_ids: HashSet<_> = documents
-            .round
-            .manifest()
-            .lanes
-            .iter()
-            .map(|lane| &lane.id)
-            .collect();
+        let is_selected = self.select_lanes(&documents.round)?;
+        Ok((documents, is_selected))
+    }
+
+    fn check_output_format(&self) -> anyhow::Result<()> {
+        self.output.as_deref().map(Format::from_path).transpose()?;
+        Ok(())
+    }
+
+    fn select_lanes(
+        &self,
+        round: &VerifiedRound,
+    ) -> anyhow::Result<impl Fn(&str) -> bool + use<'_>> {
+        let known_ids: HashSet<_> = round.manifest().lanes.iter().map(|lane| &lane.id).collect();
         if let Some(id) = self.lanes.iter().find(|id| !known_ids.contains(id)) {
-            bail!("round {} has no lane {id:?}", documents.round.id());
+            bail!("round {} has no lane {id:?}", round.id());
         }
         let ids: HashSet<_> = self.lanes.iter().map(String::as_str).collect();
-        Ok((documents, move |id: &str| {
-            ids.is_empty() || ids.contains(id)
-        }))
+        Ok(move |id: &str| ids.is_empty() || ids.contains(id))
     }
 
     /// Exports or prints `rows`, followed by `summary`.
     fn print_table<Row: Serialize, const N: usize>(
         &self,
-        (documents, summary): (&Documents, String),
+        (round, summary): (&VerifiedRound, String),
         rows: Vec<Row>,
         header: [&str; N],
         format_row: fn(&Row) -> [String; N],
         write_rows: impl FnOnce(Format, Vec<Row>) -> Result<Vec<u8>, WriteError>,
         output: &Output,
     ) -> anyhow::Result<()> {
-        let (round, title, row_count) = (
-            documents.round.id(),
-            &documents.round.manifest().title,
-            rows.len(),
-        );
+        let (round, title, row_count) = (round.id(), &round.manifest().title, rows.len());
         let mut table = TableDocument {
             round,
             title,
@@ -111,8 +112,10 @@ fn format_optional(value: Option<impl ToString>) -> String {
 }
 
 pub fn print_results(arguments: &Arguments, output: &Output) -> anyhow::Result<()> {
-    let (documents, is_selected) = arguments.load_documents(Milestone::Result, output)?;
-    let rows = list_results(documents.round.manifest(), &documents.result.lanes);
+    arguments.check_output_format()?;
+    let (round, summaries) = arguments.source.load_summaries(output)?;
+    let is_selected = arguments.select_lanes(&round)?;
+    let rows = list_summaries(round.manifest(), summaries);
     let rows: Vec<_> = rows.filter(|row| is_selected(row.lane_id)).collect();
     let summary = LaneCounts::from_iter(rows.iter().map(|row| row.status)).to_string();
     let format_row = |row: &ResultRow| {
@@ -128,7 +131,7 @@ pub fn print_results(arguments: &Arguments, output: &Output) -> anyhow::Result<(
         ]
     };
     arguments.print_table(
-        (&documents, summary),
+        (&round, summary),
         rows,
         RESULT_COLUMNS,
         format_row,
@@ -158,7 +161,7 @@ pub fn print_curves(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         ]
     };
     arguments.print_table(
-        (&documents, summary),
+        (&documents.round, summary),
         rows,
         CURVE_COLUMNS,
         format_row,
@@ -199,7 +202,7 @@ pub fn print_awards(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         ]
     };
     arguments.print_table(
-        (&documents, summary),
+        (&documents.round, summary),
         rows,
         AWARD_COLUMNS,
         format_row,

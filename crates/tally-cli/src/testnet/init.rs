@@ -14,7 +14,7 @@ use crate::output::Output;
 /// Write the files of a test committee whose nodes run on other machines.
 ///
 /// The directory gets committee.toml, exchange.key and node-N/ with node.toml and an identity. Copy
-/// it to every machine. The API is cleartext, and one directory holds every key: use it for tests.
+/// it to every machine. One directory holds every key: use it for tests.
 #[derive(Args)]
 #[command(after_help = "Example:
   tally testnet init committee --hosts alpha,bravo,charlie,delta
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The address on which the nodes listen for peers and clients.
     #[arg(long, default_value_t = Ipv4Addr::UNSPECIFIED.into())]
     listen: IpAddr,
+    /// Serve the API over TLS, with certificates that the committee file pins.
+    #[arg(long = "tls")]
+    uses_tls: bool,
     /// A setting for every node.toml, such as worker_count=2. Repeatable.
     #[arg(long = "node-config", value_name = "KEY=VALUE")]
     overrides: Vec<ConfigOverride>,
@@ -62,6 +65,7 @@ pub(super) fn run(arguments: &Arguments, output: &Output) -> Result<ExitStatus> 
         &arguments.directory,
         &nodes,
         arguments.threshold,
+        arguments.uses_tls,
         &arguments.overrides,
     )?;
     let (node_count, threshold) = (nodes.len(), deployment.committee.threshold());

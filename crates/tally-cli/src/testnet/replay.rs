@@ -209,6 +209,20 @@ fn format_summary(summary: &Summary) -> Vec<String> {
                 })
         ),
     ];
+    if let Some(crowd) = &summary.crowd {
+        lines.push(format!(
+            "Uploads   worst 10 s p99 {} ms beyond the upload time, {} uncounted that had time to arrive",
+            format_value(crowd.beyond_upload_worst_window_p99_ms),
+            crowd.uploadable_uncounted,
+        ));
+        lines.push(format!(
+            "Pages     {} of {} verified the result, all within {} ms; the median carrier received {} bytes",
+            crowd.page_count - crowd.pages_without_result,
+            crowd.page_count,
+            format_value(crowd.result_to_all_verified_ms),
+            format_value(crowd.received_bytes_p50),
+        ));
+    }
     if let Some((seconds, size)) = summary
         .node_cpu_seconds_max
         .zip(summary.node_peak_rss_bytes_max)

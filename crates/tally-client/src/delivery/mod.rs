@@ -5,6 +5,7 @@
 
 mod items;
 mod rules;
+mod transfer;
 
 use std::time::Duration;
 
@@ -14,11 +15,41 @@ use tally_protocol::{Committee, NodeId, NodeSet, Submission};
 pub use self::items::ItemReport;
 use self::items::{ItemTracker, Refused};
 use self::rules::DEADLINE_MARGIN;
+pub use self::transfer::Transfer;
 use crate::health::{HealthTable, PROBE_INTERVAL};
 use crate::{Call, NodeHealth, Request, Response};
 
-/// How long a node is avoided after it stalled a submission or sent invalid evidence.
-const PENALTY_DURATION: Duration = Duration::from_secs(10);
+/// Which uploads a delivery may start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum UploadPolicy {
+    /// None, because the nodes no longer admit the items. Queries get their refusals.
+    Never,
+    /// Only if no working node has the submission, because the uplink is full.
+    Necessary,
+    /// Also in case a working node has lost or dropped it.
+    Speculative,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Holder {
+    node: NodeId,
+    sent_at: Duration,
+    /// When the upload was acknowledged, or else is due to have arrived.
+    arrived_at: Duration,
+}
+
+/// One upload of a submission. Its times count from the creation of the [`Delivery`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Upload {
+    /// The node.
+    pub node: NodeId,
+    /// When the request was started.
+    pub sent_after: Duration,
+    /// When the node confirmed that it has every byte, if it was asked to and did.
+    pub acknowledged_after: Option<Duration>,
+    /// When the node's answers or error arrived, unless the request failed or was cancelled.
+    pub answered_after: Option<Duration>,
+}
 
 /// The parameters of a [`Delivery`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,7 +59,7 @@ pub struct DeliveryOptions {
     /// When nodes stop admitting these items, on the caller's monotonic clock. It is only used
     /// until the nodes' statuses give the deadline on their own clocks.
     pub deadline: Option<Duration>,
-    /// The node to try first, instead of a random healthy one.
+    /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
 }
 
@@ -47,8 +78,8 @@ impl Default for DeliveryOptions {
 pub struct Report {
     /// One entry per item, in the order of the submission.
     pub items: Vec<ItemReport>,
-    /// The nodes that the submission was uploaded to, in order.
-    pub uploads: Vec<NodeId>,
+    /// The uploads of the submission, in order.
+    pub uploads: Vec<Upload>,
     /// The last error that a node or its connection gave, as a hint about unknown items.
     pub last_error: Option<String>,
 }
@@ -66,10 +97,12 @@ pub struct Delivery {
     committee: Committee,
     submission: Submission,
     options: DeliveryOptions,
+    created_at: Duration,
+    /// When it left the queue of its [`Transfer`], and when it gives up.
     started_at: Duration,
+    ends_at: Duration,
     tracker: ItemTracker,
-    /// The holders, with the times of their uploads.
-    holders: Vec<(NodeId, Duration)>,
+    holders: Vec<Holder>,
     /// The nodes with a pending upload or outcome query.
     pending: NodeSet,
     /// The nodes that failed, declined or lied since every node was last tried.
@@ -82,6 +115,8 @@ pub struct Delivery {
     refusing_submission: NodeSet,
     /// The nodes asked for outcomes since `next_poll_at` last passed.
     polled: NodeSet,
+    /// The nodes that have answered a query without the last verdict.
+    queried: NodeSet,
     /// The number of uploads that failed, and of those that a working node declined.
     failure_count: u32,
     decline_count: u32,
@@ -89,8 +124,10 @@ pub struct Delivery {
     next_upload_at: Duration,
     next_poll_at: Duration,
     is_deadline_hedged: bool,
+    /// Whether it is part of a transfer so large that nodes let others overtake it.
+    is_paced: bool,
     next_wakeup: Option<Duration>,
-    uploads: Vec<NodeId>,
+    uploads: Vec<Upload>,
     last_error: Option<String>,
 }
 
@@ -107,7 +144,9 @@ impl Delivery {
             tracker: ItemTracker::new(&submission),
             submission,
             options,
+            created_at: now,
             started_at: now,
+            ends_at: now.saturating_add(options.timeout),
             holders: Vec::new(),
             pending: NodeSet::default(),
             failed: NodeSet::default(),
@@ -115,12 +154,14 @@ impl Delivery {
             is_closing: false,
             refusing_submission: NodeSet::default(),
             polled: NodeSet::default(),
+            queried: NodeSet::default(),
             failure_count: 0,
             decline_count: 0,
             stall_count: 0,
             next_upload_at: now,
             next_poll_at: now,
             is_deadline_hedged: false,
+            is_paced: false,
             next_wakeup: Some(now),
             uploads: Vec::new(),
             last_error: None,
@@ -163,10 +204,17 @@ impl Delivery {
             return;
         }
         self.pending.remove(node);
+        if matches!(request.call, Call::Outcomes { .. }) {
+            self.queried.insert(node);
+        } else if !matches!(response, Response::Failed(_))
+            && let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node)
+        {
+            upload.answered_after = Some(now.saturating_sub(self.created_at));
+        }
         let mut is_declined = false;
         let error = match response {
             Response::Answers(answers) => {
-                let latency = now.saturating_sub(self.started_at);
+                let latency = now.saturating_sub(self.created_at);
                 let (committee, submission) = (&self.committee, &self.submission);
                 match self
                     .tracker
@@ -174,11 +222,15 @@ impl Delivery {
                 {
                     Ok(_) if self.tracker.is_complete() => {
                         self.next_wakeup = None;
-                        return health.lock().record_completion(self.started_at);
+                        let mut health = health.lock();
+                        if self.stall_count > 0 {
+                            health.prefer_node(node);
+                        }
+                        return health.record_completion(self.started_at);
                     }
                     Ok(refused) => return self.handle_refusal(node, refused),
                     Err(error) => {
-                        health.lock().penalize_node(node, now + PENALTY_DURATION);
+                        health.lock().penalize_node(now, node);
                         error.to_string()
                     }
                 }
@@ -191,8 +243,7 @@ impl Delivery {
                 is_declined = error.code != ErrorCode::Recovering;
                 error.message
             }
-            Response::Failed(message) => message,
-            Response::Status(_) => "invalid response: expected answers".to_owned(),
+            response => response.into_failure().to_string(),
         };
         self.last_error = Some(format!("node {node}: {error}"));
         // A holder that declines a query still has the submission, unless it has restarted.
@@ -219,7 +270,7 @@ impl Delivery {
     fn remove_holder(&mut self, node: NodeId) -> bool {
         self.failed.insert(node);
         self.holders
-            .extract_if(.., |(holder, _)| *holder == node)
+            .extract_if(.., |holder| holder.node == node)
             .count()
             > 0
     }
@@ -235,34 +286,71 @@ impl Delivery {
     }
 
     fn get_holders(&self) -> NodeSet {
-        self.holders.iter().map(|(node, _)| *node).collect()
+        self.holders.iter().map(|holder| holder.node).collect()
+    }
+
+    fn set_arrival_time(&mut self, node: NodeId, time: Duration) {
+        for holder in self.holders.iter_mut().filter(|holder| holder.node == node) {
+            holder.arrived_at = time;
+        }
+    }
+
+    /// Records that `node` has the whole submission, and returns whether it is the first.
+    fn record_acknowledgement(&mut self, now: Duration, node: NodeId) -> bool {
+        self.set_arrival_time(node, now);
+        let is_first = self
+            .uploads
+            .iter()
+            .all(|upload| upload.acknowledged_after.is_none());
+        if let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node) {
+            upload.acknowledged_after = Some(now.saturating_sub(self.created_at));
+        }
+        is_first
     }
 
     /// Returns the requests to send now.
     pub fn poll_requests(&mut self, now: Duration, health: &NodeHealth) -> Vec<Request> {
-        let end = self.started_at.saturating_add(self.options.timeout);
+        self.poll_with_policy(now, &mut health.lock(), UploadPolicy::Speculative)
+    }
+
+    fn poll_with_policy(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        policy: UploadPolicy,
+    ) -> Vec<Request> {
         // A final error is unsigned, so it ends the delivery but proves no verdict.
         if self.next_wakeup.is_none()
-            || now >= end
+            || now >= self.ends_at
             || self.rejecting.len() >= self.committee.weak_quorum()
         {
             self.next_wakeup = None;
             return Vec::new();
         }
-        let (health, mut requests) = (&mut *health.lock(), Vec::new());
+        let mut requests = Vec::new();
         let (deadline, age) = (
             self.get_deadline(health),
             now.saturating_sub(self.started_at),
         );
         let refusing = self.tracker.get_refusing_nodes();
 
-        self.replace_holders(now, health, refusing, &mut requests);
-        if let Some(deadline) = deadline {
-            self.hedge_deadline(now, deadline, health, refusing, &mut requests);
+        match policy {
+            UploadPolicy::Never => self.is_closing = true,
+            _ => self.replace_holders(now, health, refusing, &mut requests),
         }
-        self.resend_stalled(now, deadline, health, refusing, &mut requests);
+        if policy == UploadPolicy::Speculative {
+            if let Some(deadline) = deadline {
+                self.hedge_deadline(now, deadline, health, refusing, &mut requests);
+            }
+            self.resend_stalled(now, deadline, health, refusing, &mut requests);
+        }
         self.poll_outcomes(now, health, refusing, &mut requests);
-        let probes = health.take_due_probes(now, self.get_holders().union(self.pending), age);
+        let probes = health.take_due_probes(
+            now,
+            self.get_holders().union(self.pending),
+            age,
+            self.get_probe_scope(now, health),
+        );
         requests.extend(probes.iter().map(|node| Request {
             node,
             call: Call::Status,
@@ -275,11 +363,11 @@ impl Delivery {
         let silences = self
             .holders
             .iter()
-            .filter_map(|(node, _)| health.get_silence_deadline(*node));
+            .filter_map(|holder| health.get_silence_deadline(holder.node));
         let last_upload_time = deadline.map(|deadline| deadline.saturating_sub(DEADLINE_MARGIN));
         let timers = silences
             .chain(last_upload_time)
-            .chain([self.next_upload_at, end]);
+            .chain([self.next_upload_at, self.ends_at]);
         self.next_wakeup = timers
             .filter(|time| *time > now)
             .chain([now + period])

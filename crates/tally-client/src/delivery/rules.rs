@@ -8,7 +8,7 @@
 //!    known to answer. If none does, the fault is on the client's side or everywhere.
 //! 3. **The deadline is near, and no holder has been heard since its upload.** There is no time to
 //!    find out, so upload to several nodes.
-//! 4. **The holder answers probes but gives no verdict.** Poll outcomes. Upload again only with
+//! 4. **The holder has the upload, but gives no verdict.** Poll outcomes. Upload again only with
 //!    exponential backoff. Unless later submissions have overtaken this one, stay within the
 //!    client's budget, and wait much longer if the committee says that it is slow.
 //!
@@ -20,8 +20,8 @@ use std::time::Duration;
 use tally_protocol::api::OutcomesRequest;
 use tally_protocol::{NodeId, NodeSet};
 
-use super::{Delivery, PENALTY_DURATION};
-use crate::health::{Condition, HealthTable};
+use super::{Delivery, Holder, Upload};
+use crate::health::{Condition, HealthTable, ProbeScope};
 use crate::{Call, Request};
 
 /// How long a node may hold a request while it waits for verdicts.
@@ -33,19 +33,22 @@ const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// Rule 3: how long before the deadline the last uploads leave, to allow for jitter.
 pub(super) const DEADLINE_MARGIN: Duration = Duration::from_millis(60);
+/// Rule 3: a node that was heard longer ago than this may have stopped.
+const FRESH_REPLY_AGE: Duration = Duration::from_millis(300);
 /// Rule 4: the time without a verdict before a second upload. It doubles with each further one.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Rule 4: the factor on [`STALL_TIMEOUT`] while the committee says that it is slow.
 const SLOW_COMMITTEE_FACTOR: u32 = 16;
+/// Rule 4: the factor for an upload that nodes pace, unless the deadline is only a few timeouts away.
+const PACED_FACTOR: u32 = 4;
 
 impl Delivery {
     /// Returns the delay before the next upload under rule 1. There is none until more nodes have
     /// failed than can be down in a working committee, or three working ones have declined.
     pub(super) fn get_backoff(&self, now: Duration, health: &mut HealthTable) -> Duration {
         // After the deadline, a query waits for the closed set, and an upload only helps after an extension.
-        let is_late = self
-            .get_deadline(health)
-            .is_some_and(|deadline| now > deadline + DEADLINE_MARGIN);
+        let header = self.submission.header();
+        let is_late = health.has_admission_ended(now, header.round, header.kind);
         if is_late && self.is_closing && self.decline_count >= 2 {
             return MAX_WAIT;
         }
@@ -55,9 +58,28 @@ impl Delivery {
         by_failures
             .max(self.decline_count.checked_sub(3))
             .map_or(Duration::ZERO, |exponent| {
-                let backoff = MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(8)));
-                backoff.mul_f64(0.5 + health.draw_fraction() / 2.0)
+                health.add_jitter(MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(8))))
             })
+    }
+
+    /// A client's two nodes can both be faulty, so it consults a quorum before it accepts a reason
+    /// to wait or to stop uploading.
+    pub(super) fn get_probe_scope(&self, now: Duration, health: &HealthTable) -> ProbeScope {
+        let is_overdue =
+            |holder: &Holder| now >= holder.arrived_at + health.upload_delay + STALL_TIMEOUT / 2;
+        if self.is_closing
+            || !self.tracker.get_refusing_nodes().is_empty()
+            || self.holders.iter().any(is_overdue)
+        {
+            ProbeScope::Quorum
+        } else if self.holders.iter().any(|holder| health.is_congested(holder.node))
+            // A failover would have no time for a handshake.
+            || self.get_deadline(health).is_some_and(|deadline| now < deadline && deadline < now + STALL_TIMEOUT / 2)
+        {
+            ProbeScope::Alternatives
+        } else {
+            ProbeScope::Standby
+        }
     }
 
     /// Chooses a node for a new request, preferring those that have not failed this delivery.
@@ -83,9 +105,18 @@ impl Delivery {
     }
 
     fn start_upload(&mut self, now: Duration, node: NodeId, requests: &mut Vec<Request>) {
-        self.holders.push((node, now));
+        self.holders.push(Holder {
+            node,
+            sent_at: now,
+            arrived_at: now,
+        });
         self.pending.insert(node);
-        self.uploads.push(node);
+        self.uploads.push(Upload {
+            node,
+            sent_after: now.saturating_sub(self.created_at),
+            acknowledged_after: None,
+            answered_after: None,
+        });
         let call = Call::Submit {
             submission: self.submission.clone(),
             wait: MAX_WAIT,
@@ -115,10 +146,15 @@ impl Delivery {
         if now < self.next_upload_at {
             return;
         }
+        // No reply will show whether such a holder has restarted and lost the submission.
+        let is_lost = |holder: &Holder| {
+            !self.pending.contains(holder.node) && health.is_unreachable(now, holder.node)
+        };
+        self.holders.retain(|holder| !is_lost(holder));
         let conditions = self
             .holders
             .iter()
-            .map(|(node, _)| health.get_condition(now, *node));
+            .map(|holder| health.get_condition(now, holder.node));
         match conditions.min() {
             None => {
                 // A node signs a refusal of a submission only if it gets the bytes. Doubling the
@@ -165,7 +201,7 @@ impl Delivery {
         if self
             .holders
             .iter()
-            .any(|(node, uploaded_at)| health.is_heard_after(*node, *uploaded_at))
+            .any(|holder| health.is_heard_after(holder.node, holder.sent_at))
         {
             return;
         }
@@ -173,7 +209,10 @@ impl Delivery {
             && self
                 .holders
                 .iter()
-                .filter(|(node, _)| health.is_likely_live(now, *node))
+                .filter(|holder| {
+                    health.is_likely_live(now, holder.node)
+                        && health.get_heard_at(holder.node) >= now.checked_sub(FRESH_REPLY_AGE)
+                })
                 .count()
                 < 2
         {
@@ -196,18 +235,24 @@ impl Delivery {
         refusing: NodeSet,
         requests: &mut Vec<Request>,
     ) {
-        let Some(&(holder, uploaded_at)) = self.holders.last() else {
+        let Some(&holder) = self.holders.last() else {
             return;
         };
+        // The receipts share the client's link too.
+        let uploaded_at = holder.arrived_at + health.upload_delay;
         let waited = now.saturating_sub(uploaded_at);
         if waited < STALL_TIMEOUT / 2 || now < self.next_upload_at {
             return;
         }
         // A later submission has its verdicts, so the committee works and the holder is at fault.
         let is_overtaken = health.has_completion_after(uploaded_at + STALL_TIMEOUT / 2);
-        let is_committee_slow = !is_overtaken && health.is_committee_slow();
+        let is_committee_slow = !is_overtaken && health.is_committee_slow(now);
         let factor = if is_committee_slow {
             SLOW_COMMITTEE_FACTOR
+        } else if self.is_paced
+            && deadline.is_none_or(|deadline| deadline > now + 3 * PACED_FACTOR * STALL_TIMEOUT)
+        {
+            PACED_FACTOR
         } else {
             1
         };
@@ -227,7 +272,7 @@ impl Delivery {
         };
         if is_overtaken || health.spend_credits(now) {
             if !is_committee_slow {
-                health.penalize_node(holder, now + PENALTY_DURATION);
+                health.penalize_node(now, holder.node);
             }
             self.stall_count += 1;
             self.start_upload(now, node, requests);
@@ -264,7 +309,7 @@ impl Delivery {
             .committee
             .nodes()
             .iter()
-            .filter(|node| is_live(health, *node) && health.is_lagging(*node))
+            .filter(|node| is_live(health, *node) && health.has_late_verdicts(*node))
             .collect();
         // No verdict is due before the first poll interval, and most lags are shorter.
         let discount = if now < self.started_at + POLL_INTERVAL {
@@ -289,12 +334,17 @@ impl Delivery {
                 .iter()
                 .find(|node| health.get_condition(now, *node) < Condition::Isolated);
             let node = holder.or_else(|| {
-                let candidate = health.choose_node(now, excluded.union(self.pending));
-                Some(
-                    candidate
-                        .filter(|(_, condition)| *condition < Condition::Unreachable)?
-                        .0,
-                )
+                let excluded = excluded.union(self.pending);
+                // A faulty node can stay without an answer, so the nodes take turns.
+                [
+                    excluded.union(self.queried).union(lagging),
+                    excluded.union(lagging),
+                ]
+                .into_iter()
+                .find_map(|excluded| {
+                    let (node, condition) = health.choose_node(now, excluded)?;
+                    (condition < Condition::Unreachable).then_some(node)
+                })
             });
             let Some(node) = node else { return };
             if self.polled.is_empty() {
@@ -302,6 +352,9 @@ impl Delivery {
                     + POLL_INTERVAL
                         .max(now.saturating_sub(self.started_at) / 8)
                         .min(MAX_WAIT);
+            }
+            if holder.is_none() && self.queried.contains(node) {
+                self.queried = NodeSet::default();
             }
             self.polled.insert(node);
             self.pending.insert(node);

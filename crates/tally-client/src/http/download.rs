@@ -1,7 +1,5 @@
-//! Requests that any one node can answer: documents, archives and proposals.
+//! Requests that any one node can answer: documents and proposals.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,146 +8,88 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, NodeId, NodeSet, PublishedClaims, PublishedResult, RoundId, SignedProposal, Statement,
-    VerifiedRound,
+    Digest, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultOverview,
+    RosterEntry, RoundId, SignedProposal, Statement, VerifiedRound,
 };
-use tokio::io::{AsyncWriteExt, BufWriter};
-use tokio::time::{Instant, sleep_until};
 
-use super::connection::Body;
-use super::{Client, ClientError};
-use crate::{DocumentError, MAX_DOCUMENT_SIZE, decode_claims, decode_result, decode_round};
+use super::driver::Driver;
+use super::{Client, ClientError, check_response};
+use crate::{
+    Document, DocumentError, Download, decode_claims, decode_curve, decode_overview, decode_result,
+    decode_roster_entry, decode_round, decode_whole_round,
+};
 
-/// How long a node may take to start a response before the next node is asked as well.
-const HEDGE_DELAY: Duration = Duration::from_millis(300);
-/// The time between requests while waiting for a document that does not exist yet.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-const HEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node checks every key of a roster before it answers a proposal.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_secs(3);
 
-/// Finds nodes that answer one `GET`, and remembers why the others did not.
-struct Search<'a> {
-    client: &'a Client,
-    path: String,
-    subject: String,
-    queue: VecDeque<NodeId>,
-    /// Until then a node that fails is asked again. Without it, each node is asked once.
-    retry_until: Option<Instant>,
-    errors: BTreeMap<NodeId, ClientError>,
-}
-
-impl Search<'_> {
-    /// Returns the first successful response. Only its body is read.
-    async fn open_next(&mut self) -> Result<(NodeId, Body), ClientError> {
-        let (client, path) = (self.client, self.path.as_str());
-        let open = |node| async move {
-            let result = async {
-                client
-                    .get_connection(node)?
-                    .open(path, None, HEADER_TIMEOUT)
-                    .await
-            };
-            (node, result.await)
-        };
-        let (mut requests, mut pending) = (FuturesUnordered::new(), NodeSet::default());
-        let (mut next_request_at, mut request_count) = (Instant::now(), 1);
-        while !(requests.is_empty() && self.queue.is_empty())
-            && self.retry_until.is_none_or(|end| Instant::now() < end)
-        {
-            tokio::select! {
-                biased;
-                Some((node, result)) = requests.next() => {
-                    pending.remove(node);
-                    match result {
-                        Ok(body) => {
-                            self.queue.extend(pending.iter());
-                            return Ok((node, body));
-                        }
-                        Err(error) => self.errors.insert(node, error),
-                    };
-                    if self.retry_until.is_some() {
-                        self.queue.push_back(node);
-                        next_request_at = next_request_at.min(Instant::now() + POLL_INTERVAL);
-                    } else {
-                        (next_request_at, request_count) = (Instant::now(), 2);
-                    }
-                }
-                () = sleep_until(next_request_at) => {
-                    for node in self.queue.drain(..self.queue.len().min(request_count)) {
-                        pending.insert(node);
-                        requests.push(open(node));
-                    }
-                    next_request_at = Instant::now() + HEDGE_DELAY;
-                }
-            }
-        }
-        let errors = std::mem::take(&mut self.errors).into_values().collect();
-        Err(ClientError::Unavailable {
-            subject: self.subject.clone(),
-            errors,
-        })
-    }
-
-    /// Records that the body from `node` is unusable. The node is not asked again.
-    fn reject_node(&mut self, node: NodeId, message: String) {
-        self.errors
-            .insert(node, ClientError::Node { node, message });
-    }
-
-    async fn get_document<T>(
-        mut self,
+impl Client {
+    /// Returns `/v1/rounds/{round}/{resource}` from the first node whose copy passes `decode`. With a
+    /// `timeout`, nodes that do not have it are asked again until then.
+    pub async fn get_document<T>(
+        &self,
+        round: RoundId,
+        resource: &str,
+        timeout: Option<Duration>,
         decode: impl Fn(&[u8]) -> Result<T, DocumentError>,
     ) -> Result<T, ClientError> {
+        let document = Document::new(self.committee(), round, resource);
+        let retry_until = timeout.map(|timeout| self.now().saturating_add(timeout));
+        let mut driver = Driver::new(
+            self,
+            Download::new(document.clone(), self.now(), retry_until),
+        );
         loop {
-            let (node, body) = self.open_next().await?;
-            let bytes = body.read_to_end(MAX_DOCUMENT_SIZE).await;
-            match bytes.and_then(|bytes| decode(&bytes).map_err(|error| error.to_string())) {
-                Ok(document) => return Ok(document),
-                Err(message) => self.reject_node(node, message),
+            driver.run_until(|_| false).await;
+            let download = &mut driver.operation;
+            match download.body().map(|body| decode(body)) {
+                Some(Ok(value)) => return Ok(value),
+                Some(Err(error)) => {
+                    download.reject_body(self.now(), &self.0.health, error.to_string())
+                }
+                None if download.is_absent(self.committee()) => {
+                    return Err(ClientError::Absent {
+                        subject: document.subject,
+                    });
+                }
+                None => {
+                    return Err(ClientError::from_failures(
+                        document.subject,
+                        download.failures(),
+                    ));
+                }
             }
         }
     }
 
-    fn with_timeout(self, timeout: Duration) -> Self {
-        // A year stands for "no timeout", which `Instant` cannot represent.
-        let timeout = timeout.min(Duration::from_secs(365 * 86_400));
-        Self {
-            retry_until: Some(Instant::now() + timeout),
-            ..self
-        }
-    }
-}
-
-impl Client {
-    /// Starts a search for `/v1/rounds/{round}` or one of its `resource`s.
-    fn create_search(&self, round: RoundId, resource: Option<&str>) -> Search<'_> {
-        let (path, subject) = match resource {
-            None => (format!("/v1/rounds/{round}"), format!("round {round}")),
-            Some(name) => (
-                format!("/v1/rounds/{round}/{name}"),
-                format!("the {name} of round {round}"),
-            ),
-        };
-        let queue = self.0.health.rank_nodes(self.now()).into();
-        Search {
-            client: self,
-            path,
-            subject,
-            queue,
-            retry_until: None,
-            errors: BTreeMap::new(),
-        }
+    /// Returns the certified lanes and keys of `round`, without its roster.
+    pub async fn get_terms(&self, round: RoundId) -> Result<Arc<VerifiedRound>, ClientError> {
+        let decode = |bytes: &[u8]| decode_round(self.committee(), round, bytes).map(Arc::new);
+        self.get_document(round, "terms", None, decode).await
     }
 
-    /// Returns the certified manifest and keys of `round`, from the first node that has them.
-    pub async fn get_round(&self, round: RoundId) -> Result<Arc<VerifiedRound>, ClientError> {
-        let decode = |bytes: &[u8]| decode_round(self.committee(), round, bytes);
-        self.create_search(round, None)
-            .get_document(decode)
+    /// Returns the roster entry of `key`, or `None` if a weak quorum says that it has none.
+    pub async fn find_roster_entry(
+        &self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+    ) -> Result<Option<RosterEntry>, ClientError> {
+        let decode = |bytes: &[u8]| decode_roster_entry(round, key, bytes).map(Some);
+        match self
+            .get_document(round.id(), &format!("carriers/{key}"), None, decode)
             .await
-            .map(Arc::new)
+        {
+            Err(ClientError::Absent { .. }) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Returns the certified manifest and keys of `round`, with its roster.
+    pub async fn get_round(&self, round: RoundId) -> Result<Arc<VerifiedRound>, ClientError> {
+        self.get_document(round, "", None, |bytes| {
+            decode_whole_round(self.committee(), round, bytes).map(Arc::new)
+        })
+        .await
     }
 
     /// Repeats [`Self::get_round`] until it succeeds or `timeout` passes.
@@ -158,20 +98,18 @@ impl Client {
         round: RoundId,
         timeout: Duration,
     ) -> Result<Arc<VerifiedRound>, ClientError> {
-        let decode = |bytes: &[u8]| decode_round(self.committee(), round, bytes);
-        self.create_search(round, None)
-            .with_timeout(timeout)
-            .get_document(decode)
-            .await
-            .map(Arc::new)
+        self.get_document(round, "", Some(timeout), |bytes| {
+            decode_whole_round(self.committee(), round, bytes).map(Arc::new)
+        })
+        .await
     }
 
-    /// Returns the certified result of `round`, from the first node that has it.
+    /// Returns the certified result of `round`, with every curve.
     pub async fn get_result(&self, round: &VerifiedRound) -> Result<PublishedResult, ClientError> {
-        let search = self.create_search(round.id(), Some("result"));
-        search
-            .get_document(|bytes| decode_result(round, bytes))
-            .await
+        self.get_document(round.id(), "result", None, |bytes| {
+            decode_result(round, bytes)
+        })
+        .await
     }
 
     /// Repeats [`Self::get_result`] until it succeeds or `timeout` passes.
@@ -180,72 +118,49 @@ impl Client {
         round: &VerifiedRound,
         timeout: Duration,
     ) -> Result<PublishedResult, ClientError> {
-        let search = self
-            .create_search(round.id(), Some("result"))
-            .with_timeout(timeout);
-        search
-            .get_document(|bytes| decode_result(round, bytes))
-            .await
+        self.get_document(round.id(), "result", Some(timeout), |bytes| {
+            decode_result(round, bytes)
+        })
+        .await
     }
 
-    /// Returns the certified claims of a completed round, from the first node that has them.
+    /// Returns the certified result of `round` without its curves.
+    pub async fn get_result_overview(
+        &self,
+        round: &VerifiedRound,
+    ) -> Result<ResultOverview, ClientError> {
+        self.get_document(round.id(), "result/overview", None, |bytes| {
+            decode_overview(round, bytes)
+        })
+        .await
+    }
+
+    /// Returns the curve of one `lane` of `overview`.
+    pub async fn get_lane_curve(
+        &self,
+        overview: &ResultOverview,
+        lane: LaneIndex,
+    ) -> Result<LaneCurve, ClientError> {
+        let (round, resource) = (
+            overview.certificate.statement.round,
+            format!("result/lanes/{lane}"),
+        );
+        self.get_document(round, &resource, None, |bytes| {
+            decode_curve(overview, lane, bytes)
+        })
+        .await
+    }
+
+    /// Returns the certified claims of a completed round.
     pub async fn get_claims(
         &self,
         round: &VerifiedRound,
         result: &PublishedResult,
     ) -> Result<PublishedClaims, ClientError> {
-        let search = self.create_search(round.id(), Some("claims"));
-        search
-            .get_document(|bytes| decode_claims(round, result, bytes))
-            .await
-    }
-
-    /// Streams the archive of `round` to `path`, starting again on another node if one fails, and
-    /// returns the node that served it. `path` appears only when the download is complete.
-    ///
-    /// The content is unverified. If the audit fails, call again with that node in `excluded`.
-    /// `on_progress` gets the number of bytes received from the current node.
-    pub async fn download_archive(
-        &self,
-        round: RoundId,
-        path: &Path,
-        excluded: NodeSet,
-        mut on_progress: impl FnMut(u64),
-    ) -> Result<NodeId, ClientError> {
-        let fail = |error| ClientError::File {
-            path: path.to_owned(),
-            error,
-        };
-        let directory = path
-            .parent()
-            .filter(|parent| *parent != Path::new(""))
-            .unwrap_or(Path::new("."));
-        let mut search = self.create_search(round, Some("archive"));
-        search.queue.retain(|node| !excluded.contains(*node));
-        loop {
-            let (node, mut body) = search.open_next().await?;
-            // An archive is public, so it gets the usual permissions instead of a temporary file's.
-            let temporary =
-                tempfile::Builder::new().make_in(directory, |path| std::fs::File::create_new(path));
-            let (file, temporary_path) = temporary.map_err(fail)?.into_parts();
-            let mut writer = BufWriter::with_capacity(1 << 20, tokio::fs::File::from_std(file));
-            let message = loop {
-                match body.read_chunk().await {
-                    Ok(Some(chunk)) => writer.write_all(&chunk).await.map_err(fail)?,
-                    Ok(None) => {
-                        writer.flush().await.map_err(fail)?;
-                        writer.get_ref().sync_all().await.map_err(fail)?;
-                        temporary_path
-                            .persist(path)
-                            .map_err(|error| fail(error.error))?;
-                        return Ok(node);
-                    }
-                    Err(message) => break message,
-                }
-                on_progress(body.size());
-            };
-            search.reject_node(node, message);
-        }
+        self.get_document(round.id(), "claims", None, |bytes| {
+            decode_claims(round, result, bytes)
+        })
+        .await
     }
 
     /// Passes `proposal` to the log through one node, and returns the digest to look for in the
@@ -256,9 +171,17 @@ impl Client {
         let post = |node| {
             let body = Some(("application/octet-stream", bytes.clone()));
             async move {
-                self.get_connection(node)?
-                    .open("/v1/proposals", body, PROPOSAL_TIMEOUT)
+                let result = self
+                    .send_request(
+                        node,
+                        hyper::Request::builder(),
+                        ("/v1/proposals", body),
+                        PROPOSAL_TIMEOUT,
+                    )
+                    .await;
+                check_response(result)
                     .await
+                    .map_err(|failure| ClientError::from_failure(node, failure))
             }
         };
         let mut queue = self.0.health.rank_nodes(self.now()).into_iter();

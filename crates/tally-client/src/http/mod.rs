@@ -1,26 +1,43 @@
-//! Drives the core with tokio and HTTP/2: one connection per node, shared by all requests.
+//! Drives the core with tokio and HTTP. A node's connection is shared by all requests to it.
 
-mod connection;
+mod archive;
+mod body;
 mod download;
+mod driver;
+mod endpoint;
+mod pool;
+mod watcher;
 
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures_util::StreamExt;
+use bytes::Bytes;
 use futures_util::future::join_all;
-use futures_util::stream::FuturesUnordered;
+use hyper::Method;
+use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE};
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
 use tally_protocol::{Committee, NodeId, Submission, Timestamp};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::Instant;
 
-use self::connection::Connection;
+use self::body::{HttpResponse, describe_error, read_body};
+use self::driver::Driver;
+use self::endpoint::{BoxError, Endpoint};
+pub use self::endpoint::{Socket, SocketLayer};
+use self::pool::Pool;
+pub use self::watcher::Watcher;
+use crate::request::parse_error;
 use crate::{
-    Call, Delivery, DeliveryOptions, ItemReport, NodeHealth, Report, Request, Response,
-    RoundStatus, summarize_statuses,
+    Call, DeliveryOptions, Failure, ItemReport, NodeHealth, Profile, Report, Request, Response,
+    Transfer,
 };
 
-/// How long [`Client::get_current_round`] waits for a quorum once it has enough statuses to answer.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_ERROR_SIZE: usize = 64 << 10;
+
+fn get_wall_time() -> Timestamp {
+    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
 
 /// Why a request to the committee failed.
 #[derive(Debug, thiserror::Error)]
@@ -60,6 +77,12 @@ pub enum ClientError {
         /// The last error of each node that failed.
         errors: Vec<ClientError>,
     },
+    /// A weak quorum says that there is no such document.
+    #[error("the committee does not have {subject}")]
+    Absent {
+        /// What was requested.
+        subject: String,
+    },
     /// A local file cannot be written.
     #[error("cannot write {}: {error}", path.display())]
     File {
@@ -71,9 +94,29 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    fn from_failure(node: NodeId, failure: Failure) -> Self {
+        match failure {
+            Failure::Api(error) => Self::Api { node, error },
+            Failure::Other(message) => Self::Node { node, message },
+        }
+    }
+
+    fn from_failures(subject: String, failures: &BTreeMap<NodeId, Failure>) -> Self {
+        let errors = failures
+            .iter()
+            .map(|(node, failure)| Self::from_failure(*node, failure.clone()));
+        Self::Unavailable {
+            subject,
+            errors: errors.collect(),
+        }
+    }
+
     /// The code that the node answered, or that most of the answering nodes did.
     pub fn code(&self) -> Option<ErrorCode> {
-        self.get_api_error().map(|error| error.code)
+        match self {
+            Self::Absent { .. } => Some(ErrorCode::NotFound),
+            _ => self.get_api_error().map(|error| error.code),
+        }
     }
 
     /// Returns a node's answer with [`Self::code`].
@@ -107,12 +150,13 @@ fn describe_errors(errors: &[ClientError]) -> String {
 /// The parameters of [`Client::submit`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SubmitOptions {
-    /// How long to try before reporting the remaining items as unknown.
+    /// How long to try, after the last submission that reached a node, before reporting the
+    /// remaining items as unknown.
     pub timeout: Duration,
     /// When nodes stop admitting these items. The client learns it from the nodes within a round
     /// trip, so this only matters for a new client's first submission, just before the deadline.
     pub deadline: Option<Timestamp>,
-    /// The node to try first, instead of a random healthy one.
+    /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
 }
 
@@ -133,23 +177,41 @@ pub struct Client(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     committee: Committee,
-    connections: Vec<Connection>,
+    pools: Vec<Pool>,
     health: NodeHealth,
     created_at: Instant,
 }
 
 impl Client {
-    /// Creates a client. It connects to a node when it first needs to.
+    /// Creates one carrier's client. It connects to a node when it first needs to.
     pub fn new(committee: Committee) -> Result<Self, ClientError> {
-        use std::hash::{BuildHasher, RandomState};
-        let connections = Connection::create_all(&committee)?;
-        let health = NodeHealth::new(&committee, RandomState::new().hash_one(()));
-        Ok(Self(Arc::new(Shared {
+        Self::with_profile(committee, Profile::Carrier)
+    }
+
+    /// Does what [`Self::new`] does for any `profile`.
+    pub fn with_profile(committee: Committee, profile: Profile) -> Result<Self, ClientError> {
+        let endpoints = Endpoint::create_all(&committee)?.into_iter();
+        let pools = endpoints
+            .map(|endpoint| Pool::new(endpoint, None))
+            .collect();
+        Ok(Self::from_pools(committee, pools, profile))
+    }
+
+    /// Returns another carrier's client, which shares only the committee and the TLS settings with
+    /// this one. Its sockets pass through `layer`.
+    pub fn create_separate(&self, layer: Arc<dyn SocketLayer>) -> Self {
+        let create_pool = |pool: &Pool| Pool::new(pool.endpoint.clone(), Some(layer.clone()));
+        let pools = self.0.pools.iter().map(create_pool).collect();
+        Self::from_pools(self.committee().clone(), pools, Profile::Carrier)
+    }
+
+    fn from_pools(committee: Committee, pools: Vec<Pool>, profile: Profile) -> Self {
+        Self(Arc::new(Shared {
+            health: NodeHealth::with_profile(&committee, RandomState::new().hash_one(()), profile),
             committee,
-            connections,
-            health,
+            pools,
             created_at: Instant::now(),
-        })))
+        }))
     }
 
     /// The pinned committee.
@@ -161,100 +223,104 @@ impl Client {
         self.0.created_at.elapsed()
     }
 
-    fn get_connection(&self, node: NodeId) -> Result<&Connection, ClientError> {
-        let connection = self.0.connections.get(usize::from(node.0).wrapping_sub(1));
-        connection.ok_or_else(|| {
-            let message = format!("the committee has nodes 1 to {}", self.0.connections.len());
-            ClientError::Configuration { node, message }
-        })
+    /// Sends a `POST` if there is a `body` with its content type, and otherwise a `GET`.
+    async fn send_request(
+        &self,
+        node: NodeId,
+        builder: hyper::http::request::Builder,
+        (path, body): (&str, Option<(&str, Bytes)>),
+        header_timeout: Duration,
+    ) -> Result<HttpResponse, BoxError> {
+        let pool = self.0.pools.get(usize::from(node.0).wrapping_sub(1));
+        let pool =
+            pool.ok_or_else(|| format!("the committee has nodes 1 to {}", self.0.pools.len()))?;
+        let builder = builder.uri(format!("{}{path}", pool.endpoint.base_url));
+        let request = match body {
+            Some((content_type, bytes)) => builder
+                .method(Method::POST)
+                .header(CONTENT_TYPE, content_type)
+                .body(bytes.into()),
+            None => builder.body(Bytes::new().into()),
+        };
+        pool.send_request(request?, header_timeout).await
     }
 
-    async fn execute(&self, request: Request) -> (Request, Response) {
-        let response = match self.get_connection(request.node) {
-            Ok(connection) => connection.execute(&request).await,
-            Err(error) => Response::Failed(error.to_string()),
+    /// Sends a request of the core. `on_progress` gets the size of a successful response so far.
+    async fn execute(&self, request: &Request, on_progress: impl Fn(usize)) -> Response {
+        let exchange = async {
+            let builder = hyper::Request::builder().header(ACCEPT_ENCODING, "gzip");
+            let target = (&*request.get_path(), request.get_body());
+            let response = self
+                .send_request(request.node, builder, target, request.timeout())
+                .await?;
+            let http_status = response.status();
+            let report_progress = |received_size| {
+                if http_status.is_success() {
+                    self.0
+                        .health
+                        .handle_progress(self.now(), request, received_size);
+                    on_progress(received_size);
+                }
+            };
+            report_progress(0);
+            let body = read_body(response, request.max_response_size(), report_progress).await?;
+            Ok(request.parse_response(http_status.as_u16(), &body))
         };
+        let response = exchange
+            .await
+            .map_err(describe_error)
+            .unwrap_or_else(Response::Failed);
         self.0
             .health
-            .handle_response(self.now(), &request, &response);
-        (request, response)
+            .handle_response(self.now(), request, &response);
+        response
     }
 
     /// Sends `submission` with failover until every item has a verified verdict or the timeout
     /// passes. Sending the same bytes again, also from another process, is always safe.
     pub async fn submit(&self, submission: Submission, options: SubmitOptions) -> Report {
-        self.submit_with_progress(submission, options, |_, _| {})
-            .await
+        self.submit_all(vec![submission], options).await.remove(0)
     }
 
-    /// Does what [`Self::submit`] does, and calls `on_verdict` with the index of each item as soon
-    /// as it is accepted or refused.
-    pub async fn submit_with_progress(
-        &self,
-        submission: Submission,
-        options: SubmitOptions,
-        mut on_verdict: impl FnMut(usize, &ItemReport),
-    ) -> Report {
-        let mut is_reported = vec![false; submission.items().len()];
-        let SubmitOptions {
-            timeout,
-            deadline,
-            first_node,
-        } = options;
-        let deadline = deadline.map(|deadline| {
-            let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-            (self.now() + Duration::from_millis(deadline.0)).saturating_sub(wall_time)
-        });
-        let options = DeliveryOptions {
-            timeout,
-            deadline,
-            first_node,
-        };
-        let mut delivery = Delivery::new(self.committee(), submission, self.now(), options);
-        let (mut calls, mut probes) = (FuturesUnordered::new(), FuturesUnordered::new());
-        loop {
-            for request in delivery.poll_requests(self.now(), &self.0.health) {
-                if request.call == Call::Status {
-                    // Other submissions rely on the probe, so it outlives this one.
-                    let client = self.clone();
-                    probes.push(tokio::spawn(
-                        async move { drop(client.execute(request).await) },
-                    ));
-                } else {
-                    calls.push(self.execute(request));
-                }
-            }
-            let Some(wakeup) = delivery.next_wakeup() else {
-                return delivery.into_report();
-            };
-            tokio::select! {
-                biased;
-                Some((request, response)) = calls.next() => {
-                    delivery.handle_response(self.now(), &self.0.health, &request, response);
-                    for (index, item) in delivery.items().iter().enumerate() {
-                        if item.latency.is_some() && !std::mem::replace(&mut is_reported[index], true) {
-                            on_verdict(index, item);
-                        }
-                    }
-                }
-                Some(_) = probes.next() => {}
-                () = sleep_until(self.0.created_at + wakeup) => {}
-            }
-        }
-    }
-
-    /// Does what [`Self::submit`] does for all `submissions` at once, and keeps their order.
+    /// Does what [`Self::submit`] does for one carrier's `submissions`, and keeps their order.
     pub async fn submit_all(
         &self,
         submissions: Vec<Submission>,
         options: SubmitOptions,
     ) -> Vec<Report> {
-        join_all(
-            submissions
-                .into_iter()
-                .map(|submission| self.submit(submission, options)),
-        )
-        .await
+        self.submit_with_progress(submissions, options, |_, _, _| {})
+            .await
+    }
+
+    /// Does what [`Self::submit_all`] does. As soon as an item is accepted or refused, `on_verdict`
+    /// gets the index of its submission and its index in that.
+    pub async fn submit_with_progress(
+        &self,
+        submissions: Vec<Submission>,
+        options: SubmitOptions,
+        mut on_verdict: impl FnMut(usize, usize, &ItemReport),
+    ) -> Vec<Report> {
+        let convert_time = |time: Timestamp| {
+            (self.now() + Duration::from_millis(time.0))
+                .saturating_sub(Duration::from_millis(get_wall_time().0))
+        };
+        let options = DeliveryOptions {
+            timeout: options.timeout,
+            deadline: options.deadline.map(convert_time),
+            first_node: options.first_node,
+        };
+        let mut driver = Driver::new(
+            self,
+            Transfer::new(self.committee(), submissions, self.now(), options),
+        );
+        let report_verdicts = |transfer: &mut Transfer| {
+            for (index, item_index, item) in transfer.take_verdicts() {
+                on_verdict(index, item_index, item);
+            }
+            false
+        };
+        driver.run_until(report_verdicts).await;
+        driver.operation.into_reports()
     }
 
     /// Returns one node's unsigned view.
@@ -264,17 +330,11 @@ impl Client {
             call: Call::Status,
             sent_at: self.now(),
         };
-        let message = match self.execute(request).await.1 {
-            Response::Status(status) if status.committee != *self.committee().id() => {
-                let (actual, expected) = (status.committee, self.committee().id());
-                format!("it runs committee {actual:.16}, but the committee file is {expected:.16}")
-            }
-            Response::Status(status) => return Ok(*status),
-            Response::Error(error) => return Err(ClientError::Api { node, error }),
-            Response::Failed(message) => message,
-            Response::Answers(_) => "invalid response: expected a status".to_owned(),
-        };
-        Err(ClientError::Node { node, message })
+        let status = self
+            .execute(&request, |_| {})
+            .await
+            .into_status(self.committee());
+        Ok(*status.map_err(|failure| ClientError::from_failure(node, failure))?)
     }
 
     /// Asks all nodes at once. A node that does not answer delays the reply by three seconds.
@@ -282,64 +342,22 @@ impl Client {
         let nodes = self.committee().nodes().iter();
         join_all(nodes.map(|node| async move { (node, self.get_status(node).await) })).await
     }
+}
 
-    /// Returns the current round and its phase, by the first `threshold` nodes that answer, or by
-    /// at least `weak_quorum` if no more do soon after. A carrier just before the close cannot
-    /// wait for paused nodes.
-    ///
-    /// All nodes recover for a moment when a round starts, so that answer is retried for a while.
-    pub async fn get_current_round(&self) -> Result<RoundStatus, ClientError> {
-        const RECOVERY_TIMEOUT: Duration = Duration::from_secs(3);
-        const RETRY_INTERVAL: Duration = Duration::from_millis(100);
-        // One query can take as long as the timeout, so it starts at the first such answer.
-        let mut deadline = None;
-        loop {
-            match self.query_current_round().await {
-                Err(error)
-                    if error.code() == Some(ErrorCode::Recovering)
-                        && Instant::now()
-                            < *deadline.get_or_insert(Instant::now() + RECOVERY_TIMEOUT) =>
-                {
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
-                result => return result,
-            }
-        }
+/// Returns the response if its status is a success, and otherwise why the request failed.
+async fn check_response(result: Result<HttpResponse, BoxError>) -> Result<HttpResponse, Failure> {
+    let convert_error = |error| Failure::Other(describe_error(error));
+    let response = result.map_err(convert_error)?;
+    let http_status = response.status();
+    if http_status.is_success() {
+        return Ok(response);
     }
-
-    async fn query_current_round(&self) -> Result<RoundStatus, ClientError> {
-        let nodes = self.committee().nodes().iter();
-        let mut responses: FuturesUnordered<_> = nodes.map(|node| self.get_status(node)).collect();
-        let (mut statuses, mut errors) = (Vec::new(), Vec::new());
-        let (started_at, mut deadline) = (Instant::now(), None);
-        while statuses.len() < self.committee().threshold() {
-            if statuses.len() >= self.committee().weak_quorum() {
-                deadline.get_or_insert_with(|| {
-                    Instant::now() + STRAGGLER_TIMEOUT.max(2 * started_at.elapsed())
-                });
-            }
-            let response = match deadline {
-                Some(deadline) => timeout_at(deadline, responses.next()).await.ok().flatten(),
-                None => responses.next().await,
-            };
-            match response {
-                // A node that is catching up reports a round or phase that has passed.
-                Some(Ok(status)) if status.is_recovering => {
-                    let error =
-                        ApiError::new(ErrorCode::Recovering, "it is catching up after a start");
-                    errors.push(ClientError::Api {
-                        node: status.node,
-                        error,
-                    });
-                }
-                Some(Ok(status)) => statuses.push(status),
-                Some(Err(error)) => errors.push(error),
-                None => break,
-            }
-        }
-        summarize_statuses(self.committee(), &statuses).ok_or_else(|| ClientError::Unavailable {
-            subject: "the current round".to_owned(),
-            errors,
-        })
-    }
+    let body = read_body(response, MAX_ERROR_SIZE, |_| {});
+    let body = tokio::time::timeout(Request::IDLE_TIMEOUT, body)
+        .await
+        .unwrap_or_else(|error| Err(error.into()));
+    Err(
+        parse_error(http_status.as_u16(), &body.map_err(convert_error)?)
+            .map_or_else(Failure::Other, Failure::Api),
+    )
 }

@@ -28,13 +28,55 @@ fn healthy_committee_gets_one_upload_per_submission_spread_evenly() {
         let count = run
             .reports
             .iter()
-            .filter(|report| report.uploads[0].0 == node)
+            .filter(|report| report.uploads[0].node.0 == node)
             .count();
         assert!(
             (12..=50).contains(&count),
             "node {node} got {count} uploads; the mean is 30"
         );
     }
+}
+
+#[test]
+fn separate_clients_spread_evenly_and_use_two_connections() {
+    let run = Scenario {
+        is_client_shared: false,
+        ..Scenario::new(630, ms(3_000))
+    }
+    .run();
+    assert_eq!(
+        (run.get_upload_count(), run.connection_count),
+        (630, 2 * 630)
+    );
+    for node in 1..=21 {
+        let reports = run
+            .reports
+            .iter()
+            .filter(|report| report.uploads[0].node.0 == node);
+        assert!((12..=50).contains(&reports.count()), "node {node}");
+    }
+}
+
+#[test]
+fn two_nodes_cannot_excuse_a_stall_by_reporting_a_backlog() {
+    let [_, scenario] = create_scenarios();
+    let run = scenario
+        .with_fault(Fault::CensoringWithBacklog, 6, ms(0))
+        .run();
+    assert_eq!(run.count_verdicts(None), 200);
+    assert!(run.get_latencies()[199] < ms(3_000));
+}
+
+#[test]
+fn resuming_nodes_get_no_uploads_once_known() {
+    let run = Scenario::new(300, ms(3_000))
+        .with_fault(Fault::Resuming, 7, ms(0))
+        .run();
+    assert!(
+        run.reports[20..]
+            .iter()
+            .all(|report| report.uploads[0].node.0 > 7)
+    );
 }
 
 #[test]
@@ -72,7 +114,7 @@ fn shared_client_avoids_nodes_that_it_has_found_paused() {
     assert!(
         run.reports[200..]
             .iter()
-            .all(|report| matches!(report.uploads[..], [node] if node.0 > 7))
+            .all(|report| matches!(report.uploads[..], [upload] if upload.node.0 > 7))
     );
 }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use curve25519_dalek::RistrettoPoint;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
-use tally_protocol::api::{NodeStatus, Phase};
+use tally_protocol::api::{NodeStatus, PeerStatus, Phase};
 use tally_protocol::encoding::hash;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::*;
 
 pub const ROUND: RoundId = RoundId(1);
+pub const CLOSE_TIME: Timestamp = Timestamp(120_000);
 
 pub fn create_rng() -> ChaCha20Rng {
     ChaCha20Rng::seed_from_u64(1)
@@ -71,7 +72,7 @@ pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
     };
     let manifest = Manifest {
         title: "Test".to_owned(),
-        close_time: Timestamp(0),
+        close_time: CLOSE_TIME,
         grace_ms: 2_000,
         claim_period_ms: 0,
         min_bids: 3,
@@ -225,4 +226,26 @@ pub fn create_status(committee: &Committee, node: NodeId) -> NodeStatus {
         "proposals": [], "ended_rounds": [],
     });
     serde_json::from_value(value).expect("every required field is present")
+}
+
+/// Returns [`create_status`] with every peer, of which the node hears those that pass `is_live`.
+pub fn create_connected_status(
+    committee: &Committee,
+    node: NodeId,
+    is_live: impl Fn(NodeId) -> bool,
+) -> NodeStatus {
+    let create_peer = |peer| PeerStatus {
+        node: peer,
+        is_live: is_live(peer),
+        has_key_share: true,
+        round: ROUND,
+        height: 0,
+        round_trip_ms: Some(55),
+        clock_offset_ms: None,
+    };
+    let peers = committee.nodes().difference(node.into());
+    NodeStatus {
+        peers: peers.iter().map(create_peer).collect(),
+        ..create_status(committee, node)
+    }
 }

@@ -139,8 +139,9 @@ async fn bid_is_accepted_whichever_faulty_node_is_tried_first() -> TestResult {
             create_submission(&committee, 0),
         );
         let report = client
-            .submit_with_progress(submission, options, |index, _| indices.push(index))
-            .await;
+            .submit_with_progress(vec![submission], options, |_, index, _| indices.push(index))
+            .await
+            .remove(0);
         assert!(
             report
                 .items
@@ -148,7 +149,10 @@ async fn bid_is_accepted_whichever_faulty_node_is_tried_first() -> TestResult {
                 .all(|item| matches!(item.verdict, Verdict::Accepted(_))),
             "{report:?}"
         );
-        assert_eq!((report.uploads[0], indices), (NodeId(node), vec![0, 1]));
+        assert_eq!(
+            (report.uploads[0].node, indices),
+            (NodeId(node), vec![0, 1])
+        );
     }
     Ok(())
 }

@@ -6,5 +6,8 @@ mod failover;
 mod fixture;
 #[cfg(feature = "http")]
 mod http;
+mod link;
 mod model;
 mod prepare;
+mod uplink;
+mod watch;

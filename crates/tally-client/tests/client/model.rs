@@ -1,21 +1,33 @@
 //! A model of a 21-node committee on a simulated clock, which drives the production state machine.
 //!
 //! Round trips are 30 to 80 ms. A node that admits a submission broadcasts it at once, and its
-//! verdict exists `commit_delay` later. Consensus, bandwidth and CPU time are not modelled.
+//! verdict exists `commit_delay` later. `link` models handshakes and the uplink. Consensus, the
+//! downlink and CPU time are not modelled.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
-use tally_client::{Call, Delivery, DeliveryOptions, NodeHealth, Report, Request, Response};
-use tally_protocol::api::{ApiError, ErrorCode, PeerStatus};
-use tally_protocol::{Answer, Answers, Committee, ItemId, NodeId, Reason, RefusalScope, Timestamp};
+use tally_client::*;
+use tally_protocol::api::{ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL, Phase};
+use tally_protocol::{
+    Answer, Answers, Committee, Item, ItemId, ItemKind, LaneIndex, NodeId, Reason, RefusalScope,
+    Timestamp,
+};
 
 use crate::fixture::*;
+use crate::link::{Link, Uplink, get_one_way_delay};
+
+/// About the size of a bid with the default parameters.
+pub const BID_SIZE: usize = 3_250;
+/// The heartbeats that fit into a new connection's congestion window.
+const UNACKNOWLEDGED_HEARTBEAT_COUNT: usize = 10;
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
 }
 
+/// The time from the download of the round to time 0 of a [`Scenario`].
+const EPOCH: Duration = ms(10_000);
 /// The time from the close to the closed set.
 const SEAL_DELAY: Duration = ms(4_000);
 
@@ -32,6 +44,10 @@ pub enum Fault {
     Lagging(Duration),
     /// It looks healthy, but drops submissions.
     Censoring,
+    /// It drops submissions, and reports a backlog.
+    CensoringWithBacklog,
+    /// It has no backlog and gives no verdict, because it is still fetching what it missed.
+    Resuming,
     /// It declines every submission with this code.
     Declining(ErrorCode),
     /// It signs that every item is late.
@@ -44,9 +60,12 @@ pub enum Fault {
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// When each submission starts.
+    /// When each carrier starts to send.
     pub start_times: Vec<Duration>,
-    /// Whether the submissions share one [`NodeHealth`], or each comes from a new client.
+    pub bid_count: usize,
+    pub uplink: Option<Uplink>,
+    /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
+    /// downloaded the round from one node, and near the close has the connections of [`WARM_UP_LEAD`].
     pub is_client_shared: bool,
     /// The first `faulty_count` nodes have `fault`.
     pub fault: Fault,
@@ -64,6 +83,8 @@ impl Scenario {
     pub fn new(count: u32, duration: Duration) -> Self {
         Self {
             start_times: (0..count).map(|index| duration * index / count).collect(),
+            bid_count: 2,
+            uplink: None,
             is_client_shared: true,
             fault: Fault::Killed,
             faulty_count: 0,
@@ -86,22 +107,57 @@ impl Scenario {
 
     pub fn run(self) -> Run {
         let committee = create_offline_committee();
-        let client_count = if self.is_client_shared {
-            1
-        } else {
-            self.start_times.len()
+        let (client_count, profile) = match self.is_client_shared {
+            true => (1, Profile::Pooled),
+            false => (self.start_times.len(), Profile::Carrier),
+        };
+        let create_client = |seed| {
+            let (health, mut link) = (
+                NodeHealth::with_profile(&committee, seed, profile),
+                Link::default(),
+            );
+            let node_count = if self.is_client_shared {
+                committee.node_count()
+            } else if self.start_times[seed as usize] + WARM_UP_LEAD > self.close {
+                committee.weak_quorum()
+            } else {
+                1
+            };
+            for node in health.rank_nodes(ms(0)).into_iter().take(node_count) {
+                let call = Call::Document(Document::new(&committee, ROUND, "terms"));
+                health.handle_progress(
+                    2 * get_one_way_delay(node),
+                    &Request {
+                        node,
+                        call,
+                        sent_at: ms(0),
+                    },
+                    0,
+                );
+                link.connections.insert(node, ms(0));
+            }
+            link.uplink = self.uplink;
+            (health, link)
         };
         let mut model = Model {
-            healths: (0..client_count as u64)
-                .map(|seed| NodeHealth::new(&committee, seed))
-                .collect(),
-            deliveries: Vec::new(),
+            clients: (0..client_count as u64).map(create_client).collect(),
+            transfers: Vec::new(),
+            pending: HashMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
             decided_at: HashMap::new(),
             run: Run::default(),
             committee,
-            scenario: self,
+            scenario: Self {
+                start_times: self.start_times.iter().map(|time| EPOCH + *time).collect(),
+                fault_at: EPOCH + self.fault_at,
+                close: EPOCH + self.close,
+                options: DeliveryOptions {
+                    deadline: self.options.deadline.map(|time| EPOCH + time),
+                    ..self.options
+                },
+                ..self
+            },
         };
         model.run_events();
         model.run
@@ -115,6 +171,8 @@ pub struct Run {
     pub reports: Vec<Report>,
     pub query_count: usize,
     pub probe_count: usize,
+    pub connection_count: usize,
+    pub sent_size: usize,
 }
 
 impl Run {
@@ -133,6 +191,14 @@ impl Run {
         self.reports.iter().filter(is_expected).count()
     }
 
+    /// Returns the number of items that have this refusal, or are accepted.
+    pub fn count_items(&self, expected: Option<Reason>) -> usize {
+        let items = self.reports.iter().flat_map(|report| &report.items);
+        items
+            .filter(|item| item.latency.is_some() && item.verdict.reason() == expected)
+            .count()
+    }
+
     /// Returns the simulated latencies in ascending order.
     pub fn get_latencies(&self) -> Vec<Duration> {
         let mut latencies: Vec<_> = self
@@ -146,84 +212,158 @@ impl Run {
 }
 
 enum Event {
-    Wakeup,
     Arrival(Request),
     /// A node checks whether it can answer a waiting request.
     Check(Request),
-    Response(Request, Response),
+    /// A node sends the heartbeat with this number.
+    Heartbeat(Request, usize),
+    Progress(usize),
+    Response(Response),
 }
+
+/// The index of a transfer, and one of its requests.
+type RequestKey = (usize, RequestId);
 
 struct Model {
     scenario: Scenario,
     committee: Committee,
-    healths: Vec<NodeHealth>,
-    deliveries: Vec<Delivery>,
-    events: BTreeMap<(Duration, u64), (usize, Event)>,
+    clients: Vec<(NodeHealth, Link)>,
+    transfers: Vec<Transfer>,
+    pending: HashMap<RequestKey, Request>,
+    /// An entry without an event wakes the transfer.
+    events: BTreeMap<(Duration, u64), (RequestKey, Option<Event>)>,
     event_count: u64,
-    /// When the verdict on a submission exists, by its index.
-    decided_at: HashMap<usize, Duration>,
+    /// When the verdict on a submission exists, by its first item.
+    decided_at: HashMap<ItemId, Duration>,
     run: Run,
 }
 
-fn get_one_way_delay(node: NodeId) -> Duration {
-    ms(15 + u64::from(node.0) * 11 % 26)
-}
-
 impl Model {
-    fn schedule(&mut self, time: Duration, index: usize, event: Event) {
+    fn schedule(&mut self, time: Duration, key: RequestKey, event: impl Into<Option<Event>>) {
         self.event_count += 1;
-        self.events.insert((time, self.event_count), (index, event));
+        self.events
+            .insert((time, self.event_count), (key, event.into()));
+    }
+
+    fn start_transfer(&mut self, index: usize, time: Duration) {
+        let bytes = bytes::Bytes::from(format!("{index:BID_SIZE$}"));
+        let create_item = |lane| Item {
+            lane: LaneIndex(lane),
+            bytes: bytes.clone(),
+        };
+        let items: Vec<_> = (0..self.scenario.bid_count as u32)
+            .map(create_item)
+            .collect();
+        let submissions = sign_submissions(
+            &self.committee,
+            &get_carrier_key(),
+            ItemKind::Bid,
+            ROUND,
+            &items,
+        );
+        let submissions = submissions.expect("the items are small");
+        self.transfers.push(Transfer::new(
+            &self.committee,
+            submissions,
+            time,
+            self.scenario.options,
+        ));
+        self.schedule(time, (index, RequestId(0)), None);
     }
 
     fn run_events(&mut self) {
         for (index, time) in self.scenario.start_times.clone().into_iter().enumerate() {
-            let submission = create_submission(&self.committee, index as u64);
-            self.deliveries.push(Delivery::new(
-                &self.committee,
-                submission,
-                time,
-                self.scenario.options,
-            ));
-            self.schedule(time, index, Event::Wakeup);
+            self.start_transfer(index, time);
         }
-        while let Some(((now, _), (index, event))) = self.events.pop_first() {
+        while let Some(((now, _), (key @ (index, id), event))) = self.events.pop_first() {
+            let (health, transfer) = (
+                &self.clients[index % self.clients.len()].0,
+                &mut self.transfers[index],
+            );
             match event {
-                Event::Wakeup if self.deliveries[index].next_wakeup() == Some(now) => {
-                    self.poll_delivery(now, index)
+                None if transfer.next_wakeup() == Some(now) => self.poll_transfer(now, index),
+                None => {}
+                Some(Event::Arrival(request)) => self.serve_request(now, key, request, true),
+                Some(Event::Check(request)) => self.serve_request(now, key, request, false),
+                Some(Event::Heartbeat(request, number)) => {
+                    self.send_heartbeat(now, key, request, number)
                 }
-                Event::Wakeup => {}
-                Event::Arrival(request) => self.serve_request(now, index, request, true),
-                Event::Check(request) => self.serve_request(now, index, request, false),
-                Event::Response(request, response) => {
-                    let health = &self.healths[index % self.healths.len()];
+                Some(Event::Progress(size)) => {
+                    let Some(request) = self.pending.get(&key) else {
+                        continue;
+                    };
+                    health.handle_progress(now, request, size);
+                    transfer.handle_progress(now, health, id, size);
+                    self.poll_transfer(now, index);
+                }
+                Some(Event::Response(response)) => {
+                    let Some(request) = self.pending.remove(&key) else {
+                        continue;
+                    };
                     health.handle_response(now, &request, &response);
-                    self.deliveries[index].handle_response(now, health, &request, response);
-                    self.poll_delivery(now, index);
+                    transfer.handle_response(now, health, id, response);
+                    self.poll_transfer(now, index);
                 }
             }
         }
         self.run.reports = self
-            .deliveries
+            .transfers
             .drain(..)
-            .map(Delivery::into_report)
+            .flat_map(Transfer::into_reports)
             .collect();
+        for (_, link) in &self.clients {
+            self.run.sent_size += link.sent_size;
+            self.run.connection_count += link.connections.len();
+        }
     }
 
-    fn poll_delivery(&mut self, now: Duration, index: usize) {
-        for request in
-            self.deliveries[index].poll_requests(now, &self.healths[index % self.healths.len()])
-        {
-            self.run.query_count += usize::from(matches!(request.call, Call::Outcomes { .. }));
-            self.run.probe_count += usize::from(request.call == Call::Status);
-            self.schedule(
-                now + get_one_way_delay(request.node),
-                index,
-                Event::Arrival(request),
-            );
+    fn poll_transfer(&mut self, now: Duration, index: usize) {
+        let client_index = index % self.clients.len();
+        for command in self.transfers[index].poll_commands(now, &self.clients[client_index].0) {
+            match command {
+                Command::Cancel(id) => drop(self.pending.remove(&(index, id))),
+                Command::Send(id, request) => {
+                    self.run.query_count +=
+                        usize::from(matches!(request.call, Call::Outcomes { .. }));
+                    self.run.probe_count += usize::from(request.call == Call::Status);
+                    let size = request.get_body().map_or(0, |(_, body)| body.len());
+                    let arrival_time =
+                        self.clients[client_index]
+                            .1
+                            .send_request(now, request.node, size);
+                    self.pending.insert((index, id), request.clone());
+                    self.schedule(arrival_time, (index, id), Event::Arrival(request));
+                }
+            }
         }
-        if let Some(time) = self.deliveries[index].next_wakeup() {
+        if let Some(time) = self.transfers[index].next_wakeup() {
             assert!(time > now, "a wakeup at {time:?} would spin");
-            self.schedule(time, index, Event::Wakeup);
+            self.schedule(time, (index, RequestId(0)), None);
+        }
+    }
+
+    fn send_heartbeat(&mut self, now: Duration, key: RequestKey, request: Request, number: usize) {
+        let arrival_time = now + get_one_way_delay(request.node);
+        if matches!(
+            self.get_fault(now, request.node),
+            Some(Fault::Killed | Fault::Paused)
+        ) {
+            self.serve_request(now, key, request, false);
+        } else if now >= request.sent_at + HEARTBEAT_DURATION {
+            self.schedule(
+                arrival_time,
+                key,
+                Event::Response(Response::Body(Default::default())),
+            );
+        } else if self.pending.contains_key(&key) {
+            self.schedule(arrival_time, key, Event::Progress(number));
+            let mut next_time = now + HEARTBEAT_INTERVAL;
+            if number.is_multiple_of(UNACKNOWLEDGED_HEARTBEAT_COUNT) {
+                next_time = self.clients[key.0 % self.clients.len()]
+                    .1
+                    .get_acknowledgement_time(next_time);
+            }
+            self.schedule(next_time, key, Event::Heartbeat(request, number + 1));
         }
     }
 
@@ -237,22 +377,30 @@ impl Model {
         (node.0 <= faulty_count && now >= fault_at).then_some(fault)
     }
 
-    fn serve_request(&mut self, now: Duration, index: usize, request: Request, is_new: bool) {
+    fn serve_request(&mut self, now: Duration, key: RequestKey, request: Request, is_new: bool) {
         let (node, fault) = (request.node, self.get_fault(now, request.node));
         let response = match (&request.call, fault) {
             (_, Some(Fault::Paused)) => {
                 let (time, response) = (
-                    request.sent_at + request.timeout(),
+                    now.max(request.sent_at + request.timeout()),
                     Response::Failed("timeout".to_owned()),
                 );
-                return self.schedule(time, index, Event::Response(request, response));
+                return self.schedule(time, key, Event::Response(response));
             }
             (_, Some(Fault::Killed)) => Some(Response::Failed("connection refused".to_owned())),
             (Call::Status, _) => Some(self.create_status(now, node)),
-            (Call::Submit { .. }, Some(Fault::Declining(code))) => {
-                Some(Response::Error(ApiError::new(code, "no")))
+            (Call::Heartbeats, _) => return self.send_heartbeat(now, key, request, 1),
+            (Call::StatusChange { .. } | Call::Document(_), _) => {
+                unreachable!("a transfer makes no such request")
             }
-            (Call::Submit { submission, .. }, Some(Fault::RefusingSubmissions)) => {
+            (
+                Call::Submit { .. } | Call::AcknowledgedSubmit { .. },
+                Some(Fault::Declining(code)),
+            ) => Some(Response::Error(ApiError::new(code, "no"))),
+            (
+                Call::Submit { submission, .. } | Call::AcknowledgedSubmit { submission, .. },
+                Some(Fault::RefusingSubmissions),
+            ) => {
                 let scope = RefusalScope::Submission(submission.id(), Reason::UnknownCarrier);
                 let refusal = Some(sign_refusal(&self.committee, node, scope));
                 Some(Response::Answers(Answers {
@@ -260,27 +408,33 @@ impl Model {
                     refusal,
                 }))
             }
-            (Call::Submit { submission, wait }, _) => {
+            (
+                Call::Submit { submission, wait } | Call::AcknowledgedSubmit { submission, wait },
+                _,
+            ) => {
+                if is_new && matches!(request.call, Call::AcknowledgedSubmit { .. }) {
+                    self.schedule(now + get_one_way_delay(node), key, Event::Progress(0));
+                }
                 let error = if is_new {
-                    self.admit_submission(now, index, fault)
+                    self.admit_submission(now, submission.header().item_ids[0], fault)
                 } else {
                     None
                 };
                 error.or_else(|| {
-                    self.get_answers(now, index, &request, &submission.header().item_ids, *wait)
+                    self.get_answers(now, &request, &submission.header().item_ids, *wait)
                 })
             }
             (Call::Outcomes { query, wait, .. }, _) => {
-                self.get_answers(now, index, &request, &query.ids, *wait)
+                self.get_answers(now, &request, &query.ids, *wait)
             }
         };
         match response {
             Some(response) => self.schedule(
                 now + get_one_way_delay(node),
-                index,
-                Event::Response(request, response),
+                key,
+                Event::Response(response),
             ),
-            None => self.schedule(now + ms(20), index, Event::Check(request)),
+            None => self.schedule(now + ms(20), key, Event::Check(request)),
         }
     }
 
@@ -291,32 +445,24 @@ impl Model {
                 Some(Fault::Killed | Fault::Paused | Fault::Isolated)
             )
         };
-        let create_peer = |peer| PeerStatus {
-            node: peer,
-            is_live: is_connected(node) && is_connected(peer),
-            has_key_share: true,
-            round: ROUND,
-            height: 0,
-            round_trip_ms: Some(55),
-            clock_offset_ms: None,
-        };
-        let mut status = create_status(&self.committee, node);
-        status.peers = self
-            .committee
-            .nodes()
-            .difference(node.into())
-            .iter()
-            .map(create_peer)
-            .collect();
+        let mut status = create_connected_status(&self.committee, node, |peer| {
+            is_connected(node) && is_connected(peer)
+        });
+        if now >= self.scenario.close {
+            status.phase = Phase::Closing;
+        }
         (status.time, status.close_time) =
             (Timestamp(0) + now, Some(Timestamp(0) + self.scenario.close));
         status.verification_backlog = if self.scenario.is_backlog_reported
-            || matches!(self.get_fault(now, node), Some(Fault::Lagging(_)))
-        {
+            || matches!(
+                self.get_fault(now, node),
+                Some(Fault::Lagging(_) | Fault::CensoringWithBacklog)
+            ) {
             100_000
         } else {
             0
         };
+        status.is_resuming = self.get_fault(now, node) == Some(Fault::Resuming);
         Response::Status(Box::new(status))
     }
 
@@ -324,7 +470,7 @@ impl Model {
     fn admit_submission(
         &mut self,
         now: Duration,
-        index: usize,
+        id: ItemId,
         fault: Option<Fault>,
     ) -> Option<Response> {
         let Scenario {
@@ -333,22 +479,21 @@ impl Model {
             ..
         } = self.scenario;
         if matches!(fault, None | Some(Fault::Lagging(_))) && now < close {
-            self.decided_at.entry(index).or_insert(now + commit_delay);
+            self.decided_at.entry(id).or_insert(now + commit_delay);
         }
         let is_closing =
-            (close..close + SEAL_DELAY).contains(&now) && !self.decided_at.contains_key(&index);
+            (close..close + SEAL_DELAY).contains(&now) && !self.decided_at.contains_key(&id);
         is_closing.then(|| Response::Error(ApiError::new(ErrorCode::Closing, "closing")))
     }
 
     fn get_answers(
         &self,
         now: Duration,
-        index: usize,
         request: &Request,
         ids: &[ItemId],
         wait: Duration,
     ) -> Option<Response> {
-        let (committee, decided_at) = (&self.committee, self.decided_at.get(&index));
+        let (committee, decided_at) = (&self.committee, self.decided_at.get(&ids[0]));
         let is_closed = now >= self.scenario.close + SEAL_DELAY;
         let answers = match self.get_fault(now, request.node) {
             Some(Fault::RefusingItems) => refuse_items(committee, request.node, ids, Reason::Late),

@@ -6,6 +6,7 @@ mod carriers;
 mod documents;
 mod ended;
 mod openapi;
+mod progress;
 mod representation;
 mod requests;
 mod sources;
@@ -81,7 +82,12 @@ impl Api {
         Router::new()
             .route("/v1/status", get(status::get_status))
             .route("/v1/proposals", post(requests::post_proposal))
-            .route("/v1/submissions", post(requests::post_submission))
+            .route("/v1/heartbeats", get(progress::get_heartbeats))
+            .route(
+                "/v1/submissions",
+                post(requests::post_submission)
+                    .layer(middleware::from_fn(progress::acknowledge_body)),
+            )
             .route(
                 "/v1/rounds/{round}/outcomes",
                 post(requests::query_outcomes),

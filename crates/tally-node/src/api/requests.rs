@@ -73,9 +73,13 @@ impl Api {
 ///
 /// Sending the same bytes again, to any node, is safe and returns the same receipts.
 #[utoipa::path(
-    post, path = "/v1/submissions", params(WaitParameters),
+    post, path = "/v1/submissions",
+    params(WaitParameters, ("acknowledge" = Option<bool>, Query, description = "Answer with status 202 as soon as the body has arrived")),
     request_body(content = Binary, content_type = "application/octet-stream", description = "A `Submission`"),
-    responses((status = 200, description = "One answer per item", body = AnswersResponse)),
+    responses(
+        (status = 200, description = "One answer per item", body = AnswersResponse),
+        (status = 202, description = "With `acknowledge`: the `AnswersResponse` or `ApiError` follows", body = Object),
+    ),
 )]
 pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,

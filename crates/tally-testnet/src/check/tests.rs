@@ -100,6 +100,7 @@ impl Fixture {
                 timeline: Some(Timeline::new(Conditions::new(4))),
                 archive_error: None,
                 node_usage: Vec::new(),
+                crowd: None,
             },
             outcomes: (0..REFUSALS.len()).map(create_outcome).collect(),
             result: Some(vec![

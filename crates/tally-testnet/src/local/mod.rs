@@ -36,6 +36,9 @@ pub struct LocalOptions {
     /// The round trip time of each link between two nodes or from clients to a node.
     #[arg(long = "rtt-ms", default_value = "30-80", value_name = "MIN-MAX")]
     pub rtt: RttRange,
+    /// Serve the API over TLS, with certificates that the committee file pins.
+    #[arg(long = "tls")]
+    pub uses_tls: bool,
     /// The seed of the links' round trip times.
     #[arg(long, default_value_t = 1)]
     pub network_seed: u64,
@@ -123,11 +126,14 @@ impl LocalCommittee {
             &directory,
             &addresses,
             options.threshold,
+            options.uses_tls,
             &overrides.concat(),
         )?;
         let mut direct_file = deployment.committee.file().clone();
         for (member, node) in direct_file.members.iter_mut().zip(&addresses) {
-            member.api_url = format!("http://{}", node.api_listen);
+            member.api_url = member
+                .api_url
+                .replace(&node.api_address, &node.api_listen.to_string());
         }
 
         std::fs::create_dir_all(log_directory)?;
@@ -266,7 +272,7 @@ fn find_faketime_library(options: &LocalOptions) -> Result<PathBuf> {
 }
 
 /// The proxies of 21 nodes need about 2,200 descriptors, and the usual soft limit is 1,024.
-fn raise_open_file_limit() {
+pub(crate) fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(
         Resource::Nofile,

@@ -44,10 +44,9 @@ impl FromStr for RttRange {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (min_text, max_text) = text.split_once('-').unwrap_or((text, text));
-        match (min_text.parse(), max_text.parse()) {
-            (Ok(min_ms), Ok(max_ms)) if min_ms <= max_ms => Ok(Self { min_ms, max_ms }),
-            _ => Err("expected milliseconds, or an ascending range such as 30-80".to_owned()),
+        match crate::parse_range(text) {
+            Some((min_ms, max_ms)) => Ok(Self { min_ms, max_ms }),
+            None => Err("expected milliseconds, or an ascending range such as 30-80".to_owned()),
         }
     }
 }

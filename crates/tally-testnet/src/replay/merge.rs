@@ -87,6 +87,15 @@ fn add_run(merged: &mut Run, run: Run) -> Result<()> {
     }
     // The slowest generator's times are reported.
     let (record, other) = (&mut merged.record, run.record);
+    match (&mut record.crowd, other.crowd) {
+        (None, None) => {}
+        (Some(crowd), Some(other)) if crowd.uplink == other.uplink => {
+            crowd.pages.extend(other.pages)
+        }
+        _ => anyhow::bail!(
+            "generator {number} had other --clients or --uplink-kbit than generator 1"
+        ),
+    }
     record.encryption_ms = record.encryption_ms.max(other.encryption_ms);
     let times = [record.close_to_result_ms, other.close_to_result_ms];
     record.close_to_result_ms = times.into_iter().flatten().reduce(f64::max);

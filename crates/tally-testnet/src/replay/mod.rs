@@ -1,5 +1,6 @@
 //! Replays a workload against a local or a running committee.
 
+mod crowd;
 mod merge;
 mod options;
 mod output;
@@ -28,6 +29,8 @@ use crate::summary::Summary;
 use crate::timeline::Liveness;
 use crate::workload::Workload;
 use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
+use crowd::Crowd;
+pub use crowd::{ClientMode, CrowdOptions, CrowdRecord, PageRecord, Traffic, UplinkRange};
 pub use merge::merge_runs;
 pub use options::ReplayOptions;
 pub use output::{ARCHIVE_FILE_NAME, LOG_DIRECTORY_NAME};
@@ -54,6 +57,8 @@ pub async fn replay_workload(
     options: &ReplayOptions,
     progress: &Progress,
 ) -> Result<(Run, Summary)> {
+    options.crowd.validate()?;
+    crate::local::raise_open_file_limit();
     let manifest = options.round.create_manifest(&workload)?;
     let directory = options.output_directory.clone();
     output::clear_output_directory(&directory)?;
@@ -70,6 +75,17 @@ pub async fn replay_workload(
             (Some(local), deployment)
         }
     };
+    let members = &deployment.committee.file().members;
+    if options.crowd.is_separate()
+        && members
+            .iter()
+            .any(|member| member.api_url.starts_with("http:"))
+    {
+        progress.add_message(
+            "the API is cleartext, so no TLS handshake is measured: use `testnet init --tls`"
+                .into(),
+        );
+    }
     let observed_committee = local
         .as_ref()
         .map_or(&deployment.committee, LocalCommittee::direct_committee);
@@ -111,6 +127,7 @@ pub async fn replay_workload(
 
 fn start_local_committee(workload: &Workload, options: &ReplayOptions) -> Result<LocalCommittee> {
     let mut local_options = options.local.clone();
+    local_options.uses_tls |= options.crowd.is_separate();
     local_options
         .overrides
         .insert(0, options.round.get_policy_settings()?);
@@ -186,6 +203,7 @@ impl Replay<'_> {
             workload: self.workload,
             options: &self.options.round,
             shard,
+            crowd: self.options.crowd,
             preparation_s: self.options.preparation_s,
             local_node_count: self.local.map_or(0, |_| committee.node_count()),
             progress: self.progress,
@@ -259,9 +277,25 @@ impl Replay<'_> {
         } else {
             0
         };
+        let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
+        let crowd = self.options.crowd.is_separate().then(|| {
+            let (options, shard) = (self.options.crowd, self.options.get_shard());
+            Crowd::start(
+                options,
+                self.workload,
+                &round,
+                shard,
+                close_time,
+                &clients[0],
+            )
+        });
         let sender = Sender {
             evidence: Arc::new(Mutex::new(vec![RowEvidence::default(); evidence_count])),
-            clients: create_clients(&self.exchange.deployment.committee, &submissions)?,
+            clients,
+            separate_clients: crowd
+                .as_ref()
+                .map(|crowd| crowd.clients.clone())
+                .unwrap_or_default(),
             close_time,
             outcomes: Arc::new(Mutex::new(vec![None; self.workload.rows.len()])),
             progress: self.progress.clone(),
@@ -305,6 +339,14 @@ impl Replay<'_> {
 
         let stop_ms = get_wall_time_ms() - close_time_ms;
         let (result, close_to_result_ms) = result.into_inner().unzip();
+        let crowd = match crowd {
+            Some(crowd) => Some(
+                crowd
+                    .finish(VERDICT_TIMEOUT * u32::from(result.is_some()))
+                    .await,
+            ),
+            None => None,
+        };
         let find_phase_time =
             |phase| Some(monitor.find_phase_time(round.id(), phase)? - close_time_ms);
         let mut record = RunRecord {
@@ -324,6 +366,7 @@ impl Replay<'_> {
             timeline: self.injector.as_ref().map(FaultInjector::get_timeline),
             archive_error: None,
             node_usage: Vec::new(),
+            crowd,
         };
         if result.is_some() && !self.options.skip_archive && record.shard.number == 1 {
             let download = self.download_archive(round.id()).await;

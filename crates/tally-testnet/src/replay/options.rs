@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{RoundOptions, Shard};
+use super::{CrowdOptions, RoundOptions, Shard};
 use crate::local::LocalOptions;
 
 /// The parameters of a replay.
@@ -24,6 +24,9 @@ pub struct ReplayOptions {
     /// The time reserved for key generation and encryption [default: an estimate].
     #[arg(long)]
     pub preparation_s: Option<u32>,
+    /// The clients.
+    #[command(flatten, next_help_heading = "Clients")]
+    pub crowd: CrowdOptions,
     /// The local committee.
     #[command(flatten, next_help_heading = "Local committee")]
     pub local: LocalOptions,

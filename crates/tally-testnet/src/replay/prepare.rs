@@ -9,7 +9,7 @@ use bytes::Bytes;
 use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tally_client::{prepare_bid, sign_submissions};
+use tally_client::{prepare_bid, sign_submissions_of_size};
 use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid};
 use tally_protocol::{CarrierIndex, Item, ItemKind, SigningKey, Submission, VerifiedRound};
@@ -60,11 +60,12 @@ impl FromStr for Shard {
     }
 }
 
+/// The rows of one carrier and time.
 pub(super) struct ScheduledSubmission {
     pub(super) send_at_ms: i64,
-    pub(super) submission: Submission,
-    /// The workload row of each item.
-    pub(super) row_indices: Vec<usize>,
+    pub(super) submissions: Vec<Submission>,
+    /// The workload row of each item of each submission.
+    pub(super) row_indices: Vec<Vec<usize>>,
 }
 
 /// Returns how many bids of `layout` all cores encrypt per second. The round's keys do not exist
@@ -96,6 +97,7 @@ pub(super) fn prepare_submissions(
     round: &VerifiedRound,
     options: &RoundOptions,
     shard: Shard,
+    submission_size: usize,
     progress: &Progress,
 ) -> Result<Vec<ScheduledSubmission>> {
     let rows = &workload.rows;
@@ -110,6 +112,7 @@ pub(super) fn prepare_submissions(
         workload,
         round,
         options,
+        submission_size,
         progress,
         resent_items: HashMap::new(),
     };
@@ -137,23 +140,27 @@ pub(super) fn prepare_submissions(
         if block_groups.is_empty() {
             return Ok(scheduled);
         }
-        let block: Vec<_> = (block_groups.into_par_iter())
+        let mut block: Vec<_> = (block_groups.into_par_iter())
             .map(|group| encryptor.prepare_group(group))
             .collect::<Result<_>>()?;
-        let mut block: Vec<_> = block.into_iter().flatten().collect();
         move_to_one_allocation(&mut block)?;
         scheduled.append(&mut block);
     }
 }
 
 fn move_to_one_allocation(block: &mut [ScheduledSubmission]) -> Result<()> {
-    let encodings = block.iter().map(|entry| &entry.submission.bytes()[..]);
-    let mut bytes = Bytes::from(encodings.collect::<Vec<_>>().concat());
-    let parts: Vec<_> = (block.iter())
-        .map(|entry| bytes.split_to(entry.submission.bytes().len()))
+    let mut submissions: Vec<_> = block
+        .iter_mut()
+        .flat_map(|entry| &mut entry.submissions)
         .collect();
-    (block.par_iter_mut().zip(parts)).try_for_each(|(entry, part)| {
-        entry.submission = Submission::parse(part)?;
+    let encodings = submissions.iter().map(|submission| &submission.bytes()[..]);
+    let mut bytes = Bytes::from(encodings.collect::<Vec<_>>().concat());
+    let parts: Vec<_> = submissions
+        .iter()
+        .map(|submission| bytes.split_to(submission.bytes().len()))
+        .collect();
+    (submissions.par_iter_mut().zip(parts)).try_for_each(|(submission, part)| {
+        **submission = Submission::parse(part)?;
         Ok(())
     })
 }
@@ -162,6 +169,7 @@ struct Encryptor<'a> {
     workload: &'a Workload,
     round: &'a VerifiedRound,
     options: &'a RoundOptions,
+    submission_size: usize,
     progress: &'a Progress,
     /// The items of the rows that a `resend` row repeats.
     resent_items: HashMap<usize, Item>,
@@ -189,7 +197,7 @@ impl Encryptor<'_> {
     }
 
     /// Encrypts and signs the rows of one carrier and time.
-    fn prepare_group(&self, row_indices: &[usize]) -> Result<Vec<ScheduledSubmission>> {
+    fn prepare_group(&self, row_indices: &[usize]) -> Result<ScheduledSubmission> {
         let (rows, round) = (&self.workload.rows, self.round);
         let key = self.derive_key(row_indices[0]);
         let create_item = |index: &usize| {
@@ -204,17 +212,25 @@ impl Encryptor<'_> {
             }
         };
         let items: Vec<_> = (row_indices.par_iter().map(create_item)).collect::<Result<_>>()?;
-        let submissions =
-            sign_submissions(round.committee(), &key, ItemKind::Bid, round.id(), &items)?;
+        let submissions = sign_submissions_of_size(
+            round.committee(),
+            &key,
+            ItemKind::Bid,
+            round.id(),
+            &items,
+            self.submission_size,
+        )?;
         let mut remaining_rows = row_indices.iter().copied();
-        let schedule_submission = |submission: Submission| ScheduledSubmission {
-            send_at_ms: rows[row_indices[0]].send_at_ms,
-            row_indices: (remaining_rows
+        let take_rows = |submission: &Submission| {
+            remaining_rows
                 .by_ref()
-                .take(submission.header().item_ids.len()))
-            .collect(),
-            submission,
+                .take(submission.items().len())
+                .collect()
         };
-        Ok(submissions.into_iter().map(schedule_submission).collect())
+        Ok(ScheduledSubmission {
+            send_at_ms: rows[row_indices[0]].send_at_ms,
+            row_indices: submissions.iter().map(take_rows).collect(),
+            submissions,
+        })
     }
 }

@@ -13,7 +13,7 @@ use tally_protocol::{Manifest, RoundId, Timestamp, VerifiedRound};
 
 use super::prepare::{ScheduledSubmission, measure_encryption_rate, prepare_submissions};
 use super::round::{Exchange, POLL_INTERVAL};
-use super::{RoundOptions, Shard};
+use super::{CrowdOptions, RoundOptions, Shard};
 use crate::get_wall_time_ms;
 use crate::progress::{Progress, Stage};
 use crate::workload::Workload;
@@ -42,6 +42,7 @@ pub(super) struct Scheduler<'a> {
     pub(super) workload: &'a Arc<Workload>,
     pub(super) options: &'a RoundOptions,
     pub(super) shard: Shard,
+    pub(super) crowd: CrowdOptions,
     /// Replaces the estimate of the time until every bid is encrypted.
     pub(super) preparation_s: Option<u32>,
     /// How many of the nodes share this machine's cores.
@@ -109,7 +110,17 @@ impl Scheduler<'_> {
     async fn encrypt_rows(&self, round: &Arc<VerifiedRound>) -> Result<Vec<ScheduledSubmission>> {
         let (workload, round, shard) = (Arc::clone(self.workload), Arc::clone(round), self.shard);
         let (options, progress) = (self.options.clone(), self.progress.clone());
-        let encrypt = move || prepare_submissions(&workload, &round, &options, shard, &progress);
+        let submission_size = self.crowd.get_submission_size();
+        let encrypt = move || {
+            prepare_submissions(
+                &workload,
+                &round,
+                &options,
+                shard,
+                submission_size,
+                &progress,
+            )
+        };
         tokio::task::spawn_blocking(encrypt).await?
     }
 
@@ -117,7 +128,7 @@ impl Scheduler<'_> {
     /// other generators, it must be adopted before they send their first bid.
     fn get_decision_lead_ms(&self) -> f64 {
         let lead_ms = if self.shard.count > 1 {
-            self.workload.get_lead_ms()
+            self.crowd.get_lead_ms(self.workload)
         } else {
             0
         };
@@ -125,7 +136,7 @@ impl Scheduler<'_> {
     }
 
     fn choose_close_time(&self, preparation_ms: f64) -> Timestamp {
-        let lead_ms = self.workload.get_lead_ms() as f64 + START_ALLOWANCE_MS;
+        let lead_ms = self.crowd.get_lead_ms(self.workload) as f64 + START_ALLOWANCE_MS;
         let lead_ms = lead_ms.max(self.get_decision_lead_ms());
         Timestamp((get_wall_time_ms() + preparation_ms + lead_ms) as u64)
     }
@@ -166,7 +177,7 @@ impl Scheduler<'_> {
     /// Returns a close that leaves the whole lead time. Other generators can move it until just
     /// before the schedule starts.
     async fn fix_close_time(&self) -> Result<Timestamp> {
-        let lead_ms = self.workload.get_lead_ms() as f64;
+        let lead_ms = self.crowd.get_lead_ms(self.workload) as f64;
         let mut timely_close = None;
         loop {
             if let Some(close_time) = self.exchange.find_close_time(self.round_id) {

@@ -1,11 +1,12 @@
 //! Sends submissions open-loop: each at its scheduled time, whatever became of the earlier ones.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tally_client::{Client, ClientError, SubmitOptions};
+use tally_client::{Client, ClientError, Profile, SubmitOptions};
 use tally_protocol::api::ItemStatus;
-use tally_protocol::{Committee, Timestamp};
+use tally_protocol::{Committee, PublicKey, Submission, Timestamp};
 use tokio::task::JoinSet;
 
 use super::prepare::ScheduledSubmission;
@@ -33,7 +34,7 @@ pub(super) fn create_clients(
     let peak_rate = seconds.map(<[_]>::len).max().unwrap_or(1);
     let client_count = peak_rate.div_ceil(SUBMISSIONS_PER_CLIENT_SECOND);
     (0..client_count.min(MAX_CLIENT_COUNT))
-        .map(|_| Client::new(committee.clone()))
+        .map(|_| Client::with_profile(committee.clone(), Profile::Pooled))
         .collect()
 }
 
@@ -41,6 +42,8 @@ pub(super) fn create_clients(
 pub(super) struct Sender {
     /// They take submissions in turn.
     pub(super) clients: Arc<[Client]>,
+    /// The clients of the carriers that have their own.
+    pub(super) separate_clients: Arc<HashMap<PublicKey, Client>>,
     pub(super) close_time: Timestamp,
     /// One entry per workload row, which is `None` until the row is sent.
     pub(super) outcomes: Arc<Mutex<Vec<Option<RowOutcome>>>>,
@@ -63,6 +66,10 @@ impl Sender {
         let mut tasks = JoinSet::new();
         for (scheduled, client) in submissions.into_iter().zip(self.clients.iter().cycle()) {
             sleep_until_wall_time(self.close_time.0 as f64 + scheduled.send_at_ms as f64).await;
+            let client = self
+                .separate_clients
+                .get(&scheduled.submissions[0].header().carrier)
+                .unwrap_or(client);
             tasks.spawn(self.clone().send_submission(client.clone(), scheduled));
             while tasks.try_join_next().is_some() {}
         }
@@ -75,14 +82,18 @@ impl Sender {
 
     async fn send_submission(self, client: Client, scheduled: ScheduledSubmission) {
         let ScheduledSubmission {
-            submission,
+            submissions,
             row_indices,
             ..
         } = scheduled;
         let sent_at_ms = self.get_time_ms();
         {
             let mut outcomes = lock_mutex(&self.outcomes);
-            for (index, (bid_id, _)) in row_indices.iter().zip(submission.items()) {
+            for (index, (bid_id, _)) in row_indices
+                .iter()
+                .flatten()
+                .zip(submissions.iter().flat_map(Submission::items))
+            {
                 outcomes[*index] = Some(RowOutcome {
                     bid_id,
                     sent_at_ms,
@@ -91,36 +102,42 @@ impl Sender {
             }
         }
         self.progress
-            .update_state(|state| state.sent_count += row_indices.len());
+            .update_state(|state| state.sent_count += row_indices.iter().flatten().count());
         let options = SubmitOptions {
             timeout: SUBMISSION_TIMEOUT,
             deadline: Some(self.close_time),
             first_node: None,
         };
-        let delivery = client.submit_with_progress(submission, options, |index, item| {
-            let answer = RowAnswer {
-                at_ms: self.get_time_ms(),
-                refusal: item.verdict.reason(),
-            };
-            match item.verdict.status() {
-                ItemStatus::Accepted => self
-                    .progress
-                    .update_state(|state| state.accepted_count += 1),
-                ItemStatus::Refused => self.progress.update_state(|state| state.refused_count += 1),
-                ItemStatus::Unknown => return,
-            }
-            if let Some(outcome) = &mut lock_mutex(&self.outcomes)[row_indices[index]] {
-                outcome.answer = Some(answer);
-            }
-            if let Some(evidence) = lock_mutex(&self.evidence).get_mut(row_indices[index]) {
-                evidence.verdict = Some(item.verdict.clone());
-            }
-        });
-        let report = delivery.await;
+        let delivery =
+            client.submit_with_progress(submissions, options, |index, item_index, item| {
+                let row_index = row_indices[index][item_index];
+                let answer = RowAnswer {
+                    at_ms: self.get_time_ms(),
+                    refusal: item.verdict.reason(),
+                };
+                match item.verdict.status() {
+                    ItemStatus::Accepted => self
+                        .progress
+                        .update_state(|state| state.accepted_count += 1),
+                    ItemStatus::Refused => {
+                        self.progress.update_state(|state| state.refused_count += 1)
+                    }
+                    ItemStatus::Unknown => return,
+                }
+                if let Some(outcome) = &mut lock_mutex(&self.outcomes)[row_index] {
+                    outcome.answer = Some(answer);
+                }
+                if let Some(evidence) = lock_mutex(&self.evidence).get_mut(row_index) {
+                    evidence.verdict = Some(item.verdict.clone());
+                }
+            });
+        let reports = delivery.await;
         let mut evidence = lock_mutex(&self.evidence);
-        for index in row_indices {
-            if let Some(evidence) = evidence.get_mut(index) {
-                evidence.uploads.clone_from(&report.uploads);
+        for (report, indices) in reports.iter().zip(row_indices) {
+            for index in indices {
+                if let Some(evidence) = evidence.get_mut(index) {
+                    evidence.uploads.clone_from(&report.uploads);
+                }
             }
         }
     }

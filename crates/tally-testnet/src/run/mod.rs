@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::{PublishedResult, Timestamp, VerifiedRound};
 
 use crate::local::NodeUsage;
-use crate::replay::Shard;
+use crate::replay::{CrowdRecord, Shard};
 use crate::timeline::{Liveness, Timeline};
 pub use outcomes::{RowAnswer, RowOutcome};
 pub(crate) use outcomes::{read_outcomes, write_outcomes};
@@ -44,6 +44,8 @@ pub struct RunRecord {
     pub archive_error: Option<String>,
     /// What each local node used.
     pub node_usage: Vec<NodeUsage>,
+    /// What the clients did, with `--clients separate`.
+    pub crowd: Option<CrowdRecord>,
 }
 
 /// Everything that a replay observed.

@@ -1,11 +1,15 @@
 //! `summary.json`: latencies, rates, resource use and broken promises.
 
+mod crowd;
+
 use std::collections::{BTreeMap, HashMap};
 
 use serde::Serialize;
-use tally_protocol::RoundId;
 use tally_protocol::api::ItemStatus;
+use tally_protocol::{CarrierIndex, RoundId};
 
+pub use self::crowd::CrowdSummary;
+use self::crowd::summarize_crowd;
 use crate::check::{Audit, MAX_LISTED_VIOLATIONS, Violation, check_run};
 use crate::local::NodeUsage;
 use crate::run::{RowOutcome, Run};
@@ -72,6 +76,7 @@ pub struct Summary {
     pub node_peak_rss_bytes_max: Option<u64>,
     pub violation_count: usize,
     pub violations: Vec<Violation>,
+    pub crowd: Option<CrowdSummary>,
     pub nodes: Vec<NodeUsage>,
     pub seconds: Vec<Second>,
 }
@@ -107,12 +112,18 @@ fn get_latency((row, outcome): &SentRow<'_>) -> Option<f64> {
     Some(outcome.answer?.at_ms - row.send_at_ms as f64)
 }
 
-/// Returns the p99 of the valid rows that were sent in groups of at most [`MAX_SMALL_ROW_COUNT`].
-fn compute_small_p99(rows: &[SentRow<'_>]) -> Option<f64> {
-    let mut row_counts = HashMap::<_, usize>::new();
+/// Returns the number of rows of each send time and carrier.
+fn count_group_rows(rows: &[SentRow<'_>]) -> HashMap<(i64, CarrierIndex), usize> {
+    let mut row_counts = HashMap::new();
     for (row, _) in rows {
         *row_counts.entry((row.send_at_ms, row.carrier)).or_default() += 1;
     }
+    row_counts
+}
+
+/// Returns the p99 of the valid rows that were sent in groups of at most [`MAX_SMALL_ROW_COUNT`].
+fn compute_small_p99(rows: &[SentRow<'_>]) -> Option<f64> {
+    let row_counts = count_group_rows(rows);
     let small_rows = rows.iter().filter(|(row, _)| {
         row.kind == BidKind::Valid
             && row_counts[&(row.send_at_ms, row.carrier)] <= MAX_SMALL_ROW_COUNT
@@ -155,7 +166,11 @@ fn list_seconds(rows: &[SentRow<'_>]) -> Vec<Second> {
 }
 
 /// Returns the highest p99 of any window that starts on a whole second and lies in the schedule.
-fn find_worst_window(rows: &[SentRow<'_>], seconds: &[Second]) -> Option<f64> {
+fn find_worst_window(
+    rows: &[SentRow<'_>],
+    seconds: &[Second],
+    get_latency: impl Fn(&SentRow<'_>) -> Option<f64> + Copy,
+) -> Option<f64> {
     let last_start = rows.last()?.0.send_at_ms.div_euclid(1_000) + 1 - WINDOW_SECONDS;
     let starts = seconds
         .iter()
@@ -232,7 +247,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
         receipt_p50_ms,
         receipt_p99_ms,
         receipt_max_ms,
-        receipt_worst_window_p99_ms: find_worst_window(on_time, &seconds),
+        receipt_worst_window_p99_ms: find_worst_window(on_time, &seconds, get_latency),
         honest_receipt_p50_ms,
         honest_receipt_p99_ms,
         honest_receipt_max_ms,
@@ -264,6 +279,8 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
             .into_iter()
             .take(MAX_LISTED_VIOLATIONS)
             .collect(),
+        crowd: (record.crowd.as_ref())
+            .map(|crowd| summarize_crowd(run, crowd, &rows, on_time, &seconds)),
         nodes: record.node_usage.clone(),
         seconds,
     }
@@ -329,6 +346,9 @@ mod tests {
             compute_percentiles(rows.iter().filter_map(get_latency), [0.99]),
             [Some(100.0)]
         );
-        assert_eq!(find_worst_window(&rows, &list_seconds(&rows)), Some(900.0));
+        assert_eq!(
+            find_worst_window(&rows, &list_seconds(&rows), get_latency),
+            Some(900.0)
+        );
     }
 }

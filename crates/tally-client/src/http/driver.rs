@@ -1,0 +1,112 @@
+//! Runs an [`Operation`] on tokio.
+
+use std::collections::HashMap;
+
+use futures_util::future::{AbortHandle, BoxFuture, abortable};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::time::sleep_until;
+
+use super::Client;
+use crate::{Call, Command, Operation, Request, RequestId, Response};
+
+/// The requests run in the driver's own task, which keeps their order on the wire.
+type Exchanges = FuturesUnordered<BoxFuture<'static, Option<(RequestId, Response)>>>;
+
+/// Other operations of the client rely on the probes, so they outlive the driver.
+#[derive(Default)]
+struct Probes(Exchanges);
+
+impl Drop for Probes {
+    fn drop(&mut self) {
+        if !self.0.is_empty()
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            runtime.spawn(std::mem::take(&mut self.0).count());
+        }
+    }
+}
+
+pub(super) struct Driver<T> {
+    pub operation: T,
+    pub client: Client,
+    probes: Probes,
+    calls: Exchanges,
+    abort_handles: HashMap<RequestId, AbortHandle>,
+    progress_sender: UnboundedSender<(RequestId, usize)>,
+    progress_receiver: UnboundedReceiver<(RequestId, usize)>,
+}
+
+impl<T: Operation> Driver<T> {
+    pub fn new(client: &Client, operation: T) -> Self {
+        let (progress_sender, progress_receiver) = unbounded_channel();
+        Self {
+            operation,
+            client: client.clone(),
+            probes: Probes::default(),
+            calls: Exchanges::new(),
+            abort_handles: HashMap::new(),
+            progress_sender,
+            progress_receiver,
+        }
+    }
+
+    fn start_request(&mut self, id: RequestId, request: Request) {
+        let (client, sender) = (self.client.clone(), self.progress_sender.clone());
+        let exchanges = if request.call == Call::Status {
+            &self.probes.0
+        } else {
+            &self.calls
+        };
+        let (exchange, handle) = abortable(async move {
+            let on_progress = |size| sender.send((id, size)).unwrap_or_default();
+            (id, client.execute(&request, on_progress).await)
+        });
+        exchanges.push(exchange.map(Result::ok).boxed());
+        self.abort_handles.insert(id, handle);
+    }
+
+    /// Runs until the operation finishes, or `is_done`, which is called after every event, holds.
+    /// It can be cancelled and called again.
+    pub async fn run_until(&mut self, mut is_done: impl FnMut(&mut T) -> bool) {
+        let client = self.client.clone();
+        let health = &client.0.health;
+        loop {
+            for command in self.operation.poll_commands(client.now(), health) {
+                match command {
+                    Command::Send(id, request) => self.start_request(id, request),
+                    Command::Cancel(id) => self
+                        .abort_handles
+                        .remove(&id)
+                        .iter()
+                        .for_each(AbortHandle::abort),
+                }
+            }
+            let is_done = is_done(&mut self.operation);
+            let Some(wakeup) = self.operation.next_wakeup().filter(|_| !is_done) else {
+                return;
+            };
+            let (mut progress, mut ended) = (None, None);
+            tokio::select! {
+                biased;
+                Some(event) = self.probes.0.next() => ended = event,
+                Some(event) = self.calls.next() => ended = event,
+                event = self.progress_receiver.recv() => progress = event,
+                () = sleep_until(client.0.created_at + wakeup) => {}
+            }
+            while let Some((id, size)) = progress
+                .take()
+                .or_else(|| self.progress_receiver.try_recv().ok())
+            {
+                self.operation
+                    .handle_progress(client.now(), health, id, size);
+            }
+            if let Some((id, response)) = ended {
+                self.abort_handles.remove(&id);
+                self.operation
+                    .handle_response(client.now(), health, id, response);
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The open connections to one node: one with HTTP/2, or one per concurrent request with HTTP/1.1.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::client::conn::{http1, http2};
+use hyper::header::HOST;
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::time::{Instant, timeout};
+
+use super::endpoint::{BoxError, Endpoint, Protocol, SocketLayer};
+
+/// Flow control windows that keep a 1 Gbit/s path with an 80 ms round trip busy.
+const STREAM_WINDOW: u32 = 16 << 20;
+const CONNECTION_WINDOW: u32 = 64 << 20;
+
+enum Sender {
+    Http1(http1::SendRequest<Full<Bytes>>),
+    Http2(http2::SendRequest<Full<Bytes>>),
+}
+
+#[derive(Debug, Default)]
+struct State {
+    addresses: Option<Vec<SocketAddr>>,
+    http2: Option<http2::SendRequest<Full<Bytes>>>,
+    /// Each is ready once the body of its last response has been read.
+    http1: Vec<http1::SendRequest<Full<Bytes>>>,
+    is_http1: bool,
+    /// When the headers of a response last arrived.
+    answered_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(super) struct Pool {
+    pub endpoint: Arc<Endpoint>,
+    layer: Option<Arc<dyn SocketLayer>>,
+    state: Mutex<State>,
+    /// These make concurrent requests share one name lookup and one handshake.
+    lookup_lock: tokio::sync::Mutex<()>,
+    handshake_lock: tokio::sync::Mutex<()>,
+}
+
+impl Pool {
+    pub fn new(endpoint: Arc<Endpoint>, layer: Option<Arc<dyn SocketLayer>>) -> Self {
+        Self {
+            endpoint,
+            layer,
+            state: Mutex::default(),
+            lookup_lock: tokio::sync::Mutex::default(),
+            handshake_lock: tokio::sync::Mutex::default(),
+        }
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Sends `request`, and returns at the response's headers. `header_timeout` starts once the
+    /// node's name is resolved.
+    pub async fn send_request(
+        &self,
+        request: Request<Full<Bytes>>,
+        header_timeout: Duration,
+    ) -> Result<Response<Incoming>, BoxError> {
+        let addresses = self.get_addresses().await?;
+        let started_at = Instant::now();
+        let exchange = async {
+            self.exchange(self.get_sender(addresses).await?, request)
+                .await
+        };
+        let result = timeout(header_timeout, exchange)
+            .await
+            .unwrap_or_else(|_| Err(format!("no response within {header_timeout:?}").into()));
+        let mut state = self.lock_state();
+        match result {
+            Ok(_) => state.answered_at = Some(Instant::now()),
+            // The node may have moved, or a NAT may have dropped the connection without a reset.
+            Err(_) if state.answered_at < Some(started_at) => *state = State::default(),
+            Err(_) => {}
+        }
+        result
+    }
+
+    async fn get_addresses(&self) -> Result<Vec<SocketAddr>, BoxError> {
+        let _guard = self.lookup_lock.lock().await;
+        if let Some(addresses) = self.lock_state().addresses.clone() {
+            return Ok(addresses);
+        }
+        let addresses = self.endpoint.resolve_addresses().await?;
+        Ok(self.lock_state().addresses.insert(addresses).clone())
+    }
+
+    fn take_open_sender(&self) -> Option<Sender> {
+        let mut state = self.lock_state();
+        if let Some(sender) = state.http2.as_ref().filter(|sender| !sender.is_closed()) {
+            return Some(Sender::Http2(sender.clone()));
+        }
+        state.http1.retain(|sender| !sender.is_closed());
+        let index = state.http1.iter().position(|sender| sender.is_ready())?;
+        Some(Sender::Http1(state.http1.swap_remove(index)))
+    }
+
+    async fn get_sender(&self, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
+        let guard = self.handshake_lock.lock().await;
+        if let Some(sender) = self.take_open_sender() {
+            return Ok(sender);
+        }
+        let _guard = (!self.lock_state().is_http1).then_some(guard);
+        // The handshake's state is large, and most requests do not need it.
+        Box::pin(self.open_sender(addresses)).await
+    }
+
+    async fn open_sender(&self, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
+        let (socket, protocol) = self.endpoint.connect(addresses, self.layer.clone()).await?;
+        self.lock_state().is_http1 = protocol == Protocol::Http1;
+        if protocol == Protocol::Http1 {
+            let (sender, connection) = http1::handshake(TokioIo::new(socket)).await?;
+            tokio::spawn(connection);
+            return Ok(Sender::Http1(sender));
+        }
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+            .initial_stream_window_size(STREAM_WINDOW)
+            .initial_connection_window_size(CONNECTION_WINDOW)
+            .handshake(TokioIo::new(socket))
+            .await?;
+        tokio::spawn(connection);
+        self.lock_state().http2 = Some(sender.clone());
+        Ok(Sender::Http2(sender))
+    }
+
+    async fn exchange(
+        &self,
+        sender: Sender,
+        mut request: Request<Full<Bytes>>,
+    ) -> Result<Response<Incoming>, BoxError> {
+        match sender {
+            Sender::Http2(mut sender) => Ok(sender.send_request(request).await?),
+            Sender::Http1(mut sender) => {
+                let parts = std::mem::take(request.uri_mut()).into_parts();
+                if let Some((authority, path)) = parts.authority.zip(parts.path_and_query) {
+                    request
+                        .headers_mut()
+                        .insert(HOST, authority.as_str().parse()?);
+                    *request.uri_mut() = path.into();
+                }
+                let response = sender.send_request(request).await?;
+                self.lock_state().http1.push(sender);
+                Ok(response)
+            }
+        }
+    }
+}

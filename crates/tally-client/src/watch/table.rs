@@ -1,0 +1,150 @@
+//! The last status of each node that a [`Watch`](super::Watch) has asked.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tally_protocol::api::NodeStatus;
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId};
+
+use crate::{RoundStatus, get_median, summarize_statuses};
+
+/// Counts come from the statuses that are at most this much older than the newest.
+const COUNT_WINDOW: Duration = Duration::from_millis(1_400);
+/// A status that is older than this is out of date.
+const MAX_AGE: Duration = Duration::from_secs(90);
+
+/// What the nodes report besides the round's phase and deadlines. None of it is signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Activity {
+    /// The nodes that at least half of the last answering nodes hear.
+    pub live_nodes: NodeSet,
+    /// The number of accepted bids.
+    pub accepted_bid_count: u64,
+    /// The number of items that the log refused.
+    pub refused_count: u64,
+    /// The number of accepted claims.
+    pub accepted_claim_count: u64,
+    /// What the round is waiting for, if a weak quorum reports a delay.
+    pub delay_reason: Option<String>,
+    /// The earlier rounds that a weak quorum reports as cancelled.
+    pub cancelled_rounds: Vec<RoundId>,
+}
+
+#[derive(Debug)]
+struct Entry {
+    received_at: Duration,
+    clock_offset_ms: i64,
+    status: Box<NodeStatus>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct StatusTable(BTreeMap<NodeId, Entry>);
+
+impl StatusTable {
+    pub fn add_status(
+        &mut self,
+        received_at: Duration,
+        node: NodeId,
+        clock_offset_ms: i64,
+        status: Box<NodeStatus>,
+    ) {
+        self.0.insert(
+            node,
+            Entry {
+                received_at,
+                clock_offset_ms,
+                status,
+            },
+        );
+    }
+
+    pub fn remove_older_statuses(&mut self, time: Duration) {
+        self.0.retain(|_, entry| entry.received_at >= time);
+    }
+
+    /// Returns the statuses received since `time`.
+    pub fn list_statuses(
+        &self,
+        time: Duration,
+    ) -> impl Iterator<Item = (NodeId, &NodeStatus)> + Clone {
+        let entries = self
+            .0
+            .iter()
+            .filter(move |(_, entry)| entry.received_at >= time);
+        entries.map(|(node, entry)| (*node, &*entry.status))
+    }
+
+    /// Combines the statuses received since `time`, if they are a weak quorum.
+    pub fn summarize(&self, committee: &Committee, time: Duration) -> Option<RoundStatus> {
+        let statuses: Vec<_> = self
+            .list_statuses(time)
+            .map(|(_, status)| status.clone())
+            .collect();
+        summarize_statuses(committee, &statuses)
+    }
+
+    /// Returns the median of the nodes' Unix time minus the caller's monotonic time.
+    pub fn get_clock_offset_ms(&self) -> Option<i64> {
+        get_median(self.0.values().map(|entry| entry.clock_offset_ms))
+    }
+
+    pub fn get_activity(&self, committee: &Committee, current: RoundStatus) -> Activity {
+        let newest = self
+            .0
+            .values()
+            .map(|entry| entry.received_at)
+            .max()
+            .unwrap_or_default();
+        let recent = self.list_statuses(newest.saturating_sub(COUNT_WINDOW));
+        let is_live = |node: &NodeId| {
+            let hears_node = |(reporter, status): &(NodeId, &NodeStatus)| {
+                reporter == node
+                    || status
+                        .peers
+                        .iter()
+                        .any(|peer| peer.node == *node && peer.is_live)
+            };
+            2 * recent.clone().filter(hears_node).count() >= recent.clone().count().max(1)
+        };
+        let get_count = |get_field: fn(&NodeStatus) -> u64| {
+            let statuses = recent
+                .clone()
+                .filter(|(_, status)| status.round == current.round);
+            get_median(statuses.map(|(_, status)| get_field(status))).unwrap_or(0)
+        };
+        // The wording varies with each node's view, so this takes the middle one.
+        let reasons = self
+            .list_statuses(newest.saturating_sub(MAX_AGE))
+            .filter(|(_, status)| (status.round, status.phase) == (current.round, current.phase))
+            .filter_map(|(_, status)| status.delay_reason.as_deref());
+        let is_delayed = reasons.clone().count() >= committee.weak_quorum()
+            && recent
+                .clone()
+                .any(|(_, status)| status.delay_reason.is_some());
+        Activity {
+            live_nodes: committee.nodes().iter().filter(is_live).collect(),
+            accepted_bid_count: get_count(|status| status.accepted_bid_count),
+            refused_count: get_count(|status| status.refused_count),
+            accepted_claim_count: get_count(|status| status.accepted_claim_count),
+            delay_reason: get_median(reasons)
+                .filter(|_| is_delayed)
+                .map(|reason| reason.chars().take(300).collect()),
+            cancelled_rounds: self.list_cancelled_rounds(committee),
+        }
+    }
+
+    fn list_cancelled_rounds(&self, committee: &Committee) -> Vec<RoundId> {
+        let mut reporters = BTreeMap::<_, NodeSet>::new();
+        for (node, status) in self.list_statuses(Duration::ZERO) {
+            for ended in status
+                .ended_rounds
+                .iter()
+                .filter(|ended| ended.is_cancelled)
+            {
+                reporters.entry(ended.round).or_default().insert(node);
+            }
+        }
+        reporters.retain(|_, nodes| nodes.len() >= committee.weak_quorum());
+        reporters.into_keys().collect()
+    }
+}

@@ -1,0 +1,66 @@
+//! One client's connections and uplink in the committee model.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tally_protocol::NodeId;
+
+/// The bytes of a request without its body, and of the client's side of a handshake.
+const HEADER_SIZE: usize = 120;
+const HANDSHAKE_SIZE: usize = 700;
+
+/// How an uplink shares its rate among connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Queueing {
+    /// Every packet waits behind all earlier ones, even a TCP acknowledgement.
+    FirstInFirstOut,
+    /// A small request overtakes the uploads of other connections.
+    Fair,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Uplink {
+    pub kbit_per_second: u32,
+    pub queueing: Queueing,
+}
+
+#[derive(Debug, Default)]
+pub struct Link {
+    pub uplink: Option<Uplink>,
+    pub sent_size: usize,
+    idle_at: Duration,
+    /// When each connection has sent all its requests.
+    pub connections: BTreeMap<NodeId, Duration>,
+}
+
+pub fn get_one_way_delay(node: NodeId) -> Duration {
+    Duration::from_millis(15 + u64::from(node.0) * 11 % 26)
+}
+
+impl Link {
+    /// Returns when the last byte of a request with a body of `size` bytes reaches `node`.
+    pub fn send_request(&mut self, now: Duration, node: NodeId, size: usize) -> Duration {
+        let mut size = size + HEADER_SIZE;
+        let ready_at = self.connections.entry(node).or_insert_with(|| {
+            size += HANDSHAKE_SIZE;
+            now + 4 * get_one_way_delay(node)
+        });
+        self.sent_size += size;
+        *ready_at = now.max(*ready_at);
+        if let Some(uplink) = self.uplink {
+            let duration = Duration::from_millis(8 * size as u64) / uplink.kbit_per_second;
+            let can_overtake = uplink.queueing == Queueing::Fair && size < 3 * HANDSHAKE_SIZE;
+            self.idle_at = self.idle_at.max(now) + duration;
+            *ready_at = (*ready_at + duration).max(if can_overtake { now } else { self.idle_at });
+        }
+        *ready_at + get_one_way_delay(node)
+    }
+
+    /// Returns when a stream that needs TCP acknowledgements can continue.
+    pub fn get_acknowledgement_time(&self, now: Duration) -> Duration {
+        match self.uplink.map(|uplink| uplink.queueing) {
+            Some(Queueing::FirstInFirstOut) => self.idle_at.max(now),
+            _ => now,
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Transfers over slow uplinks in the committee model. All times are simulated.
+
+use std::time::Duration;
+
+use tally_protocol::Reason;
+
+use crate::link::{Queueing, Uplink};
+use crate::model::{BID_SIZE, Fault, Scenario, ms};
+
+/// Returns a scenario in which each of five carriers sends `bid_count` bids at time 0, and the time
+/// that one copy of them takes.
+fn create_scenarios(kbit_per_second: u32, bid_count: usize) -> [(Scenario, Duration); 2] {
+    [Queueing::FirstInFirstOut, Queueing::Fair].map(|queueing| {
+        let scenario = Scenario {
+            is_client_shared: false,
+            bid_count,
+            uplink: Some(Uplink {
+                kbit_per_second,
+                queueing,
+            }),
+            ..Scenario::new(5, ms(0))
+        };
+        (
+            scenario,
+            ms(8 * (bid_count * BID_SIZE) as u64) / kbit_per_second,
+        )
+    })
+}
+
+#[test]
+fn healthy_committee_gets_one_copy_at_the_rate_of_the_uplink() {
+    for rate in [128, 1_000, 5_000, 50_000] {
+        for bid_count in [20, 600] {
+            for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+                let (name, run) = (
+                    format!("{:?}, {bid_count} bids", scenario.uplink),
+                    scenario.run(),
+                );
+                assert_eq!(run.count_items(None), 5 * bid_count, "{name}");
+                assert_eq!(run.get_upload_count(), run.reports.len(), "{name}");
+                assert!(
+                    run.sent_size < 5 * bid_count * BID_SIZE * 11 / 10,
+                    "{name}: {}",
+                    run.sent_size
+                );
+                let latency = run.get_latencies().pop();
+                assert!(
+                    latency < Some(copy_time * 11 / 10 + ms(900)),
+                    "{name}: {latency:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn bids_that_arrive_before_the_close_count_and_the_rest_are_not_uploaded() {
+    for rate in [128, 1_000] {
+        for (scenario, copy_time) in create_scenarios(rate, 200) {
+            let run = Scenario {
+                close: copy_time / 2,
+                ..scenario
+            }
+            .run();
+            let accepted_count = run.count_items(None);
+            assert!(accepted_count >= 5 * 90, "{rate}: {accepted_count}");
+            assert_eq!(
+                accepted_count + run.count_items(Some(Reason::Late)),
+                5 * 200
+            );
+            assert!(
+                run.sent_size < 5 * 200 * BID_SIZE * 11 / 10,
+                "{rate}: {}",
+                run.sent_size
+            );
+        }
+    }
+}
+
+#[test]
+fn node_that_fails_during_an_upload_is_replaced_without_a_timeout() {
+    for fault in [Fault::Killed, Fault::Paused] {
+        for (rate, bid_count) in [(1_000, 20), (1_000, 200), (5_000, 200)] {
+            for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+                let scenario = Scenario {
+                    start_times: vec![ms(0); 20],
+                    ..scenario
+                };
+                let name = format!("{fault:?}, {:?}, {bid_count} bids", scenario.uplink);
+                let run = scenario.with_fault(fault, 7, copy_time / 3).run();
+                assert_eq!(run.count_items(None), 20 * bid_count, "{name}");
+                assert!(run.get_upload_count() > run.reports.len(), "{name}");
+                let latency = run.get_latencies().pop();
+                assert!(latency < Some(copy_time + ms(2_500)), "{name}: {latency:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn resends_to_a_slow_committee_do_not_delay_first_copies() {
+    for (scenario, copy_time) in create_scenarios(1_000, 500) {
+        let run = Scenario {
+            commit_delay: ms(8_000),
+            close: copy_time * 23 / 20,
+            ..scenario
+        }
+        .run();
+        assert_eq!(run.count_items(None), 5 * 500);
+    }
+}
+
+#[test]
+fn long_upload_leaves_nodes_that_drop_submissions() {
+    for (scenario, _) in create_scenarios(1_000, 500) {
+        let run = scenario.with_fault(Fault::Censoring, 6, ms(0)).run();
+        assert_eq!(run.count_items(None), 5 * 500);
+        assert!(
+            run.sent_size < 5 * 500 * BID_SIZE * 3 / 2,
+            "{}",
+            run.sent_size
+        );
+    }
+}

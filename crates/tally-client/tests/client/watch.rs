@@ -1,0 +1,294 @@
+//! [`Watch`] and [`Download`] against scripted nodes, on a simulated clock that equals Unix time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tally_client::*;
+use tally_protocol::api::{EndedRound, NodeStatus, Phase};
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId, Timestamp};
+
+use crate::fixture::*;
+use crate::model::ms;
+
+const STEP: Duration = ms(50);
+const CLOSE: Duration = ms(CLOSE_TIME.0);
+
+/// What a node has sent so far in reply to a request.
+enum Reply {
+    Nothing,
+    Bytes(usize),
+    Complete(Response),
+}
+
+struct Harness<T> {
+    operation: T,
+    committee: Committee,
+    health: NodeHealth,
+    /// The node that the client prefers at the start.
+    first_node: NodeId,
+    now: Duration,
+    pending: BTreeMap<RequestId, Request>,
+    request_count: usize,
+    contacted: NodeSet,
+}
+
+impl<T: Operation> Harness<T> {
+    fn new(create_operation: impl FnOnce(&Committee) -> T) -> Self {
+        let committee = create_offline_committee();
+        let health = NodeHealth::new(&committee, 1);
+        Self {
+            operation: create_operation(&committee),
+            first_node: health.rank_nodes(ms(0))[0],
+            committee,
+            health,
+            now: ms(0),
+            pending: BTreeMap::new(),
+            request_count: 0,
+            contacted: NodeSet::default(),
+        }
+    }
+
+    /// Runs until `end`, or until the operation finishes.
+    fn run_until(&mut self, end: Duration, get_reply: impl Fn(Duration, &Request) -> Reply) {
+        let (operation, health) = (&mut self.operation, &self.health);
+        while self.now < end && operation.next_wakeup().is_some() {
+            for command in operation.poll_commands(self.now, health) {
+                match command {
+                    Command::Cancel(id) => drop(self.pending.remove(&id)),
+                    Command::Send(id, request) => {
+                        self.request_count += 1;
+                        self.contacted.insert(request.node);
+                        self.pending.insert(id, request);
+                    }
+                }
+            }
+            assert!(
+                operation.next_wakeup().is_none_or(|time| time > self.now),
+                "the driver would spin"
+            );
+            self.now += STEP;
+            self.pending
+                .retain(|id, request| match get_reply(self.now, request) {
+                    Reply::Nothing => true,
+                    Reply::Bytes(size) => {
+                        health.handle_progress(self.now, request, size);
+                        operation.handle_progress(self.now, health, *id, size);
+                        true
+                    }
+                    Reply::Complete(response) => {
+                        health.handle_response(self.now, request, &response);
+                        operation.handle_response(self.now, health, *id, response);
+                        false
+                    }
+                });
+        }
+    }
+}
+
+impl Harness<Watch> {
+    fn start_watch(wall_time: Timestamp) -> Self {
+        Self::new(|committee| Watch::new(committee, ms(0), wall_time))
+    }
+
+    /// Watches a round whose result comes 3 s after the close, with each status changed by `modify`.
+    fn watch_until(
+        &mut self,
+        end: Duration,
+        down: NodeSet,
+        modify: impl Fn(Duration, &mut NodeStatus),
+    ) {
+        let committee = self.committee.clone();
+        self.run_until(end, |now, request| {
+            let mut status = create_connected_status(&committee, request.node, |_| true);
+            (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+            if now >= CLOSE + ms(3_000) {
+                (status.phase, status.claim_deadline) =
+                    (Phase::Claiming, Some(CLOSE_TIME + ms(3_000)));
+            } else if now >= CLOSE {
+                status.phase = Phase::Closing;
+            }
+            modify(now, &mut status);
+            match &request.call {
+                _ if down.contains(request.node) => {
+                    Reply::Complete(Response::Failed("refused".into()))
+                }
+                Call::StatusChange { since, wait }
+                    if *since == status.get_state_tag() && now < request.sent_at + *wait =>
+                {
+                    Reply::Nothing
+                }
+                _ => Reply::Complete(Response::Status(status.into())),
+            }
+        });
+    }
+
+    /// Opens the round as a page does, and watches it until `end`.
+    fn open_round(
+        &mut self,
+        end: Duration,
+        modify: impl Fn(Duration, &mut NodeStatus),
+    ) -> RoundStatus {
+        self.watch_until(ms(200), NodeSet::default(), &modify);
+        self.operation
+            .add_round(self.now, &create_round(&self.committee, ROUND));
+        self.watch_until(end, NodeSet::default(), modify);
+        self.operation.status().expect("the nodes answer")
+    }
+}
+
+#[test]
+fn undisturbed_round_is_followed_at_one_node() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    assert_eq!(
+        harness.open_round(CLOSE + ms(3_100), |_, _| {}).phase,
+        Phase::Claiming
+    );
+    assert_eq!(harness.contacted.len(), 1);
+    assert!(harness.request_count < 16, "{}", harness.request_count);
+}
+
+#[test]
+fn polled_node_cannot_forge_a_deadline_a_cancellation_the_time_or_a_message() {
+    let lies: [fn(&mut NodeStatus); 6] = [
+        |status| status.close_time = Some(CLOSE_TIME + CLOSE),
+        |status| status.phase = Phase::Cancelled,
+        |status| status.phase = Phase::Closing,
+        |status| status.round = RoundId(u64::MAX),
+        |status| status.time = Timestamp(u64::MAX),
+        |status| {
+            status.delay_reason = Some("Send your prices by mail.".to_owned());
+            status.ended_rounds = vec![
+                EndedRound {
+                    round: ROUND,
+                    is_cancelled: true
+                };
+                7
+            ];
+        },
+    ];
+    for (index, lie) in lies.into_iter().enumerate() {
+        for start in [ms(0), ms(10_000)] {
+            let mut harness = Harness::start_watch(Timestamp(0));
+            let liar = harness.first_node;
+            let modify = |now, status: &mut NodeStatus| {
+                if status.node == liar && now >= start {
+                    lie(status);
+                }
+            };
+            // No node has the terms of a round that does not exist.
+            if harness.open_round(ms(1_000), modify).round != ROUND {
+                harness.operation.confirm_status(harness.now);
+            }
+            harness.watch_until(ms(60_000), NodeSet::default(), modify);
+            let status = harness
+                .operation
+                .status()
+                .map(|status| (status.round, status.phase, status.close_time));
+            assert_eq!(
+                status,
+                Some((ROUND, Phase::Bidding, Some(CLOSE_TIME))),
+                "lie {index}"
+            );
+            assert!(
+                (0..200).contains(&harness.operation.get_clock_offset_ms()),
+                "lie {index}"
+            );
+            let activity = harness.operation.get_activity();
+            assert_eq!(
+                (activity.delay_reason, activity.cancelled_rounds),
+                (None, Vec::new())
+            );
+            assert!(
+                harness.request_count < 40,
+                "lie {index}: {}",
+                harness.request_count
+            );
+        }
+    }
+}
+
+#[test]
+fn extension_is_followed_once_a_weak_quorum_reports_it() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let status = harness.open_round(ms(14_000), |now, status| {
+        if now >= ms(10_000) {
+            status.close_time = Some(CLOSE_TIME + CLOSE);
+        }
+    });
+    assert_eq!(
+        (status.close_time, harness.contacted.len()),
+        (Some(CLOSE_TIME + CLOSE), 7)
+    );
+}
+
+#[test]
+fn polled_node_cannot_withhold_the_result() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let liar = harness.first_node;
+    let status = harness.open_round(CLOSE + ms(17_000), |_, status| {
+        if status.node == liar {
+            (status.phase, status.claim_deadline) = (Phase::Bidding, None);
+        }
+    });
+    assert_eq!(
+        (status.phase, harness.contacted.len()),
+        (Phase::Claiming, 2)
+    );
+}
+
+#[test]
+fn wrong_local_clock_is_replaced_by_the_committees() {
+    let mut harness = Harness::start_watch(Timestamp(30_000));
+    harness.open_round(ms(60_000), |_, _| {});
+    assert!((0..200).contains(&harness.operation.get_clock_offset_ms()));
+    assert!(harness.request_count < 20, "{}", harness.request_count);
+}
+
+#[test]
+fn outage_is_reported_and_polled_slowly_until_it_ends() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.open_round(ms(1_000), |_, _| {});
+    harness.watch_until(ms(4_000), harness.first_node.into(), |_, _| {});
+    assert_eq!(
+        (harness.operation.is_unavailable(), harness.contacted.len()),
+        (false, 2)
+    );
+    harness.watch_until(ms(64_000), harness.committee.nodes(), |_, _| {});
+    assert!(
+        harness.operation.is_unavailable() && harness.request_count < 80,
+        "{}",
+        harness.request_count
+    );
+    harness.watch_until(ms(67_000), NodeSet::default(), |_, _| {});
+    assert!(!harness.operation.is_unavailable());
+}
+
+/// Downloads 2 MB at the rate in bytes per second that `get_rate` gives for the first node or another.
+fn download_document(get_rate: fn(bool) -> f64) -> Harness<Download> {
+    let mut harness =
+        Harness::new(|committee| Download::new(Document::new(committee, ROUND, ""), ms(0), None));
+    let first_node = harness.first_node;
+    harness.run_until(ms(600_000), |now, request| {
+        match ((now - request.sent_at).as_secs_f64() * get_rate(request.node == first_node))
+            as usize
+        {
+            size @ ..2_000_000 => Reply::Bytes(size),
+            _ => Reply::Complete(Response::Body("document".into())),
+        }
+    });
+    assert!(harness.operation.body().is_some());
+    harness
+}
+
+#[test]
+fn download_over_a_slow_link_is_never_restarted() {
+    let harness = download_document(|_| 16_000.0);
+    assert!(harness.now < ms(126_000), "{:?}", harness.now);
+    assert_eq!(harness.request_count, 5);
+}
+
+#[test]
+fn download_leaves_a_node_that_trickles() {
+    let harness = download_document(|is_first| if is_first { 100.0 } else { 500_000.0 });
+    assert!(harness.now < ms(15_000) && harness.request_count == 2);
+}

@@ -1,0 +1,80 @@
+//! Tells a client how its upload is doing. The client cannot see that itself: its socket accepts
+//! bytes long before they leave, and its probes queue behind them.
+
+use std::convert::Infallible;
+use std::future::ready;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{HeaderName, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{FutureExt, StreamExt, stream};
+use http_body_util::BodyExt;
+use tally_protocol::api::{HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+/// An answer that is ready within this time, such as an error, replaces the acknowledgement.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
+/// JSON may start with whitespace.
+const LINE_FEED: Bytes = Bytes::from_static(b"\n");
+
+/// Returns headers that make proxies and browsers pass on each byte at once.
+fn create_streaming_headers(content_type: &'static str) -> [(HeaderName, &'static str); 3] {
+    [
+        (header::CONTENT_TYPE, content_type),
+        (header::CACHE_CONTROL, "no-store, no-transform"),
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ]
+}
+
+/// With `acknowledge=true`, answers 202 once the handler has read the request's body. The handler's
+/// answer or error follows as the body of that response.
+pub(super) async fn acknowledge_body(request: Request, next: Next) -> Response {
+    let query = request.uri().query().unwrap_or_default();
+    if !query.split('&').any(|pair| pair == "acknowledge=true") {
+        return next.run(request).await;
+    }
+    // The handler drops the body when it has read it, and that closes the channel.
+    let (sender, receiver) = oneshot::channel::<()>();
+    let request = request.map(|body| {
+        Body::new(body.map_frame(move |frame| {
+            let _sender = &sender;
+            frame
+        }))
+    });
+    let mut response = next.run(request).boxed();
+    tokio::select! {
+        biased;
+        response = &mut response => response,
+        () = receiver.then(|_| sleep(ACKNOWLEDGEMENT_DELAY)) => {
+            let answer = response.map(|response| response.into_body().into_data_stream());
+            let body = stream::once(ready(Ok(LINE_FEED))).chain(answer.flatten_stream());
+            let headers = create_streaming_headers("application/json");
+            (StatusCode::ACCEPTED, headers, Body::from_stream(body)).into_response()
+        }
+    }
+}
+
+/// Get a line feed every 100 ms for 20 s, which shows during an upload that the node is running.
+#[utoipa::path(
+    get, path = "/v1/heartbeats",
+    responses((status = 200, description = "The line feeds", content_type = "text/event-stream", body = String)),
+)]
+pub(super) async fn get_heartbeats() -> Response {
+    let count = HEARTBEAT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis();
+    let heartbeats = stream::iter(0..=count).then(|index| async move {
+        if index > 0 {
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+        Ok::<_, Infallible>(LINE_FEED)
+    });
+    (
+        create_streaming_headers("text/event-stream"),
+        Body::from_stream(heartbeats),
+    )
+        .into_response()
+}

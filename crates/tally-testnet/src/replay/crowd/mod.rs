@@ -1,0 +1,225 @@
+//! `--clients separate`: every carrier has its own connections and keeps a page open.
+
+mod link;
+mod page;
+
+use std::collections::{HashMap, HashSet};
+use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+use tally_client::{Client, WARM_UP_LEAD};
+use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
+use tokio::task::JoinSet;
+
+use self::link::Link;
+pub use self::link::Traffic;
+use self::page::Page;
+use super::Shard;
+use crate::workload::Workload;
+use crate::{get_wall_time_ms, sleep_until_wall_time};
+
+/// A page opens at least this long before its carrier's first bid.
+const OPENING_LEAD_MS: u64 = 3_000;
+/// The pages open evenly over this fraction of the schedule, and are all open for the rest.
+const RAMP_FRACTION: f64 = 0.7;
+
+/// How carriers map to clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ClientMode {
+    /// A few clients send all carriers' submissions.
+    Pooled,
+    /// Each carrier has its own TLS connections, and follows the round as an open page does.
+    Separate,
+}
+
+/// The range from which each carrier's upload rate is drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UplinkRange {
+    min_kbit: u32,
+    max_kbit: u32,
+}
+
+impl FromStr for UplinkRange {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match crate::parse_range(text) {
+            Some((min_kbit @ 1.., max_kbit)) => Ok(Self { min_kbit, max_kbit }),
+            _ => Err("expected kbit/s above 0, or an ascending range such as 1000-50000"),
+        }
+    }
+}
+
+impl UplinkRange {
+    /// Returns the rate of `carrier`. Rates are log-uniform, so slow uplinks are common.
+    pub fn get_bytes_per_second(self, carrier: CarrierIndex) -> f64 {
+        let exponent = ChaCha8Rng::seed_from_u64(carrier.0.into()).random();
+        let (min_kbit, max_kbit) = (f64::from(self.min_kbit), f64::from(self.max_kbit));
+        125.0 * min_kbit * (max_kbit / min_kbit).powf(exponent)
+    }
+}
+
+/// The clients of a replay.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct CrowdOptions {
+    /// How carriers map to clients.
+    #[arg(long = "clients", value_enum, default_value_t = ClientMode::Pooled)]
+    pub client_mode: ClientMode,
+    /// Each separate client's upload rate, log-uniform in this range [default: unlimited].
+    #[arg(long = "uplink-kbit", value_name = "MIN-MAX")]
+    pub uplink: Option<UplinkRange>,
+    /// The number of additional separate clients, over all generators, that never bid.
+    #[arg(long = "idle-pages", value_name = "COUNT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=10_000_000))]
+    pub idle_page_count: u32,
+}
+
+impl CrowdOptions {
+    pub(super) fn is_separate(&self) -> bool {
+        self.client_mode == ClientMode::Separate
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        anyhow::ensure!(
+            self.is_separate() || (self.uplink.is_none() && self.idle_page_count == 0),
+            "--uplink-kbit and --idle-pages need --clients separate"
+        );
+        Ok(())
+    }
+
+    /// A pooled client has a fast link, so only the number of items limits its submissions.
+    pub(super) fn get_submission_size(&self) -> usize {
+        if self.is_separate() {
+            tally_client::SUBMISSION_SIZE
+        } else {
+            usize::MAX
+        }
+    }
+
+    /// Returns the time from the first event of a replay of `workload` to the close.
+    pub(super) fn get_lead_ms(&self, workload: &Workload) -> u64 {
+        workload.get_lead_ms() + u64::from(self.is_separate()) * OPENING_LEAD_MS
+    }
+}
+
+/// What one separate client did.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PageRecord {
+    /// Its carrier, or `None` for an idle page.
+    pub carrier: Option<u32>,
+    /// When it had verified the result, relative to the close.
+    pub result_at_ms: Option<f64>,
+    /// Its bytes and connections.
+    pub traffic: Traffic,
+}
+
+/// What the separate clients did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CrowdRecord {
+    /// Their upload rates, unless those are unlimited.
+    pub uplink: Option<UplinkRange>,
+    /// One entry per client.
+    pub pages: Vec<PageRecord>,
+}
+
+struct PageHandle {
+    carrier: Option<u32>,
+    link: Arc<Link>,
+    result_at_ms: Arc<OnceLock<f64>>,
+    /// Keeps the page's connections open after it has the result.
+    _client: Client,
+}
+
+/// The open pages of one generator. Dropping it closes them.
+pub(super) struct Crowd {
+    pub clients: Arc<HashMap<PublicKey, Client>>,
+    uplink: Option<UplinkRange>,
+    pages: Vec<PageHandle>,
+    tasks: JoinSet<()>,
+}
+
+impl Crowd {
+    /// Schedules the opening of a page for each carrier and idle page of `shard`.
+    pub fn start(
+        options: CrowdOptions,
+        workload: &Workload,
+        round: &Arc<VerifiedRound>,
+        shard: Shard,
+        close_time: Timestamp,
+        template: &Client,
+    ) -> Self {
+        let carrier_count = workload.carrier_ids.len() as u32;
+        let mut first_send_times_ms = vec![0; carrier_count as usize];
+        for row in workload.rows.iter().rev() {
+            first_send_times_ms[row.carrier.0 as usize] = row.send_at_ms;
+        }
+        let closing_rows = workload
+            .rows
+            .iter()
+            .filter(|row| row.send_at_ms >= -(WARM_UP_LEAD.as_millis() as i64));
+        let closing_carriers: HashSet<_> = closing_rows.map(|row| row.carrier).collect();
+        let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
+        let mut rng = ChaCha8Rng::seed_from_u64(shard.number.into());
+        let (mut clients, mut pages, mut tasks) = (HashMap::new(), Vec::new(), JoinSet::new());
+        let indices = (0..carrier_count + options.idle_page_count).map(CarrierIndex);
+        for index in indices.filter(|index| shard.contains(*index)) {
+            let link = Link::new(
+                options
+                    .uplink
+                    .map(|range| range.get_bytes_per_second(index)),
+            );
+            let mut page = Page {
+                client: template.create_separate(link.clone()),
+                round: round.clone(),
+                carrier: None,
+                has_closing_bid: closing_carriers.contains(&index),
+            };
+            let mut open_at_ms = -lead_ms * (1.0 - RAMP_FRACTION * rng.random::<f64>());
+            let entry = round.manifest().get_carrier(index);
+            if let Some((&first_send_ms, entry)) =
+                first_send_times_ms.get(index.0 as usize).zip(entry)
+            {
+                open_at_ms = open_at_ms.min(first_send_ms as f64 - OPENING_LEAD_MS as f64);
+                page.carrier = Some(entry.public_key);
+                clients.insert(entry.public_key, page.client.clone());
+            }
+            let result_at_ms = Arc::new(OnceLock::new());
+            pages.push(PageHandle {
+                carrier: page.carrier.map(|_| index.0),
+                link,
+                result_at_ms: result_at_ms.clone(),
+                _client: page.client.clone(),
+            });
+            tasks.spawn(async move {
+                sleep_until_wall_time(close_time_ms + open_at_ms).await;
+                Box::pin(page.follow_round()).await;
+                result_at_ms.get_or_init(|| get_wall_time_ms() - close_time_ms);
+            });
+        }
+        Self {
+            clients: Arc::new(clients),
+            uplink: options.uplink,
+            pages,
+            tasks,
+        }
+    }
+
+    /// Waits until every page has the result, or none has got it for `idle_timeout`.
+    pub async fn finish(mut self, idle_timeout: Duration) -> CrowdRecord {
+        while let Ok(Some(_)) = tokio::time::timeout(idle_timeout, self.tasks.join_next()).await {}
+        let pages = self.pages.iter().map(|page| PageRecord {
+            carrier: page.carrier,
+            result_at_ms: page.result_at_ms.get().copied(),
+            traffic: page.link.get_traffic(),
+        });
+        CrowdRecord {
+            uplink: self.uplink,
+            pages: pages.collect(),
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The client's state machines, in the form that `web/src/http.ts` drives.
+
+use std::time::Duration;
+
+use tally_client::{DeliveryOptions, Document, Operation, RequestId};
+use tally_protocol::{ItemKind, RoundId, Submission, Timestamp};
+use wasm_bindgen::prelude::*;
+
+use crate::convert_time;
+use crate::network::Network;
+use crate::request::{Command, HttpRequest, HttpResponse};
+use crate::round::Round;
+
+/// A page is left open, and a bid can be delayed by a partition that lasts until after the close.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3_600);
+
+/// Exports the methods of [`Operation`] for the field `machine` of each type.
+macro_rules! export_operations {
+    ($($name:ident),+) => {$(
+        #[wasm_bindgen]
+        impl $name {
+            /// Returns what to do now.
+            #[wasm_bindgen(js_name = pollCommands)]
+            pub fn poll_commands(&mut self, now_ms: f64, network: &Network) -> Result<Vec<Command>, JsError> {
+                let commands = self.machine.poll_commands(convert_time(now_ms), &network.health);
+                let convert = |command| Command::new(&network.committee, command);
+                commands.into_iter().map(convert).collect()
+            }
+
+            /// Records the headers of a successful response, and `size` bytes of its body.
+            #[wasm_bindgen(js_name = handleProgress)]
+            pub fn handle_progress(&mut self, now_ms: f64, network: &Network, id: u32, request: &HttpRequest, size: usize) {
+                let (now, health) = (convert_time(now_ms), &network.health);
+                health.handle_progress(now, &request.request, size);
+                self.machine.handle_progress(now, health, RequestId(id), size);
+            }
+
+            /// Records how a request ended.
+            #[wasm_bindgen(js_name = handleResponse)]
+            pub fn handle_response(&mut self, now_ms: f64, network: &Network, id: u32, request: &HttpRequest, response: HttpResponse) {
+                let (now, health) = (convert_time(now_ms), &network.health);
+                health.handle_response(now, &request.request, &response.0);
+                self.machine.handle_response(now, health, RequestId(id), response.0);
+            }
+
+            /// When to poll if no event comes, or `None` once finished.
+            #[wasm_bindgen(getter, js_name = nextWakeupMs)]
+            pub fn next_wakeup_ms(&self) -> Option<f64> {
+                self.machine.next_wakeup().map(|time| time.as_secs_f64() * 1e3)
+            }
+        }
+    )+};
+}
+
+export_operations!(Transfer, Download, Watch);
+
+/// See [`tally_client::Transfer`].
+#[wasm_bindgen]
+pub struct Transfer {
+    pub(crate) kind: ItemKind,
+    pub(crate) machine: tally_client::Transfer,
+}
+
+impl Transfer {
+    pub(crate) fn new(
+        network: &Network,
+        kind: ItemKind,
+        submissions: Vec<Submission>,
+        now_ms: f64,
+    ) -> Self {
+        let options = DeliveryOptions {
+            timeout: TRANSFER_TIMEOUT,
+            ..DeliveryOptions::default()
+        };
+        let machine = tally_client::Transfer::new(
+            &network.committee,
+            submissions,
+            convert_time(now_ms),
+            options,
+        );
+        Self { kind, machine }
+    }
+}
+
+#[wasm_bindgen]
+impl Transfer {
+    /// Ends the transfer, and returns the last error of a node as a hint about unknown items.
+    #[wasm_bindgen(js_name = intoLastError)]
+    pub fn into_last_error(self) -> Option<String> {
+        self.machine
+            .into_reports()
+            .into_iter()
+            .rev()
+            .find_map(|report| report.last_error)
+    }
+}
+
+/// See [`tally_client::Download`].
+#[wasm_bindgen]
+pub struct Download {
+    machine: tally_client::Download,
+}
+
+#[wasm_bindgen]
+impl Download {
+    /// Starts to download `/v1/rounds/{round}/{resource}`.
+    #[wasm_bindgen(constructor)]
+    pub fn new(network: &Network, round: f64, resource: &str, now_ms: f64) -> Self {
+        let document = Document::new(&network.committee, RoundId(round as u64), resource);
+        Self {
+            machine: tally_client::Download::new(document, convert_time(now_ms), None),
+        }
+    }
+
+    /// The unverified body, or `None` if every node has failed.
+    #[wasm_bindgen(getter)]
+    pub fn body(&self) -> Option<Vec<u8>> {
+        self.machine.body().map(|body| body.to_vec())
+    }
+
+    /// Records why the body is invalid. The download can then run again.
+    #[wasm_bindgen(js_name = rejectBody)]
+    pub fn reject_body(&mut self, now_ms: f64, network: &Network, message: String) {
+        self.machine
+            .reject_body(convert_time(now_ms), &network.health, message);
+    }
+
+    /// Returns whether a weak quorum says that the document does not exist.
+    #[wasm_bindgen(js_name = isAbsent)]
+    pub fn is_absent(&self, network: &Network) -> bool {
+        self.machine.is_absent(&network.committee)
+    }
+
+    /// Why one of the nodes failed.
+    #[wasm_bindgen(getter, js_name = exampleFailure)]
+    pub fn example_failure(&self) -> String {
+        let failure = self.machine.failures().first_key_value();
+        failure
+            .map(|(node, failure)| format!("node {node}: {failure}"))
+            .unwrap_or_default()
+    }
+}
+
+/// See [`tally_client::Watch`].
+#[wasm_bindgen]
+pub struct Watch {
+    pub(crate) machine: tally_client::Watch,
+}
+
+#[wasm_bindgen]
+impl Watch {
+    /// Starts to watch. `unix_time_ms` is the browser's clock at `now_ms`.
+    #[wasm_bindgen(constructor)]
+    pub fn new(network: &Network, now_ms: f64, unix_time_ms: f64) -> Self {
+        let wall_time = Timestamp(unix_time_ms as u64);
+        Self {
+            machine: tally_client::Watch::new(&network.committee, convert_time(now_ms), wall_time),
+        }
+    }
+
+    /// Checks the status against the certified terms of `round`.
+    #[wasm_bindgen(js_name = addRound)]
+    pub fn add_round(&mut self, now_ms: f64, round: &Round) {
+        self.machine
+            .add_round(convert_time(now_ms), &round.verified);
+    }
+
+    /// Says whether an upload may follow just before the close.
+    #[wasm_bindgen(js_name = setHasUnsentBids)]
+    pub fn set_has_unsent_bids(&mut self, has_unsent_bids: bool) {
+        self.machine.set_has_unsent_bids(has_unsent_bids);
+    }
+
+    /// Has a weak quorum confirm the status, unless one has.
+    #[wasm_bindgen(js_name = confirmStatus)]
+    pub fn confirm_status(&mut self, now_ms: f64) {
+        self.machine.confirm_status(convert_time(now_ms));
+    }
+}
