@@ -211,6 +211,7 @@ impl<'a> Package<'a> {
             path.ok_or_else(|| create_unreadable_error(format!("no worksheet {sheet_name:?}")))?;
         // Rows and cells without a name follow the previous one.
         let (mut layout, mut row_number, mut column_number) = (Layout::default(), 0u32, 0u32);
+        let mut value_count = 0;
         self.visit_elements(&path, |name, element| {
             match name {
                 "c" => {
@@ -218,6 +219,7 @@ impl<'a> Package<'a> {
                         get_attribute(element, "r").and_then(|name| parse_position(&name));
                     column_number = position.map_or(column_number, |position| position.1) + 1;
                 }
+                "v" | "is" => value_count += 1,
                 "f" => layout
                     .formulas
                     .push((row_number, column_number.saturating_sub(1))),
@@ -248,7 +250,7 @@ impl<'a> Package<'a> {
                 _ => {}
             }
             let count = layout.formulas.len() + layout.merges.len() + layout.hidden_rows.len();
-            check_limit(count, MAX_CELL_COUNT, "cells")
+            check_limit(count.max(value_count), MAX_CELL_COUNT, "cells")
         })?;
         layout.formulas.sort_unstable();
         Ok(layout)
