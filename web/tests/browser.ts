@@ -15,9 +15,9 @@ export function findProgram(name: string): string {
   return execFileSync("which", [name], { encoding: "utf8" }).trim();
 }
 
-export function launchBrowser(): Promise<Browser> {
+export function launchBrowser(...extraArguments: string[]): Promise<Browser> {
   const executablePath = findProgram(process.env.CHROMIUM ?? "chromium");
-  return chromium.launch({ executablePath, args: ["--disable-quic"] });
+  return chromium.launch({ executablePath, args: ["--disable-quic", ...extraArguments] });
 }
 
 /** Opens `url` in a browser profile of its own. */
@@ -92,6 +92,11 @@ export async function choosePassphrase(page: Page): Promise<void> {
   await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
   await clickButton(page, "Save the key");
   await waitForText(page, "Manage the key");
+}
+
+export async function importKey(page: Page, keyFile: Buffer): Promise<void> {
+  await uploadFile(page, "Import a key file", "secret.key", keyFile);
+  await choosePassphrase(page);
 }
 
 export async function unlockKey(page: Page, passphrase = PASSPHRASE): Promise<void> {

@@ -3,9 +3,12 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
@@ -14,6 +17,10 @@ const BINARY = resolve(
   process.env.TALLY_BINARY ?? join(import.meta.dirname, "../../target/debug/tally"),
 );
 const TEMPLATE = join(import.meta.dirname, "../dist/template.html");
+
+const CERTIFICATE_COMMAND =
+  "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout api.key -out api.pem -subj /CN=node " +
+  "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE";
 
 interface Node {
   apiUrl: string;
@@ -54,21 +61,25 @@ export class Committee {
   readonly pageUrl = pathToFileURL(join(this.directory, "tally.html")).href;
   readonly nodes: Node[] = [];
 
-  async start(nodeCount: number): Promise<void> {
+  async start(nodeCount: number, scheme: "http" | "https" = "http"): Promise<void> {
     process.once("exit", () => this.stop());
     for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => process.exit(1));
     await this.run("exchange key new");
     const exchangeKey = /[0-9a-f]{64}/.exec(await this.run("exchange key show"))?.[0] ?? "";
+    const hasTls = scheme === "https";
+    if (hasTls)
+      await promisify(execFile)("openssl", CERTIFICATE_COMMAND.split(" "), { cwd: this.directory });
     const ports = await findFreePorts(2 * nodeCount);
     for (let index = 0; index < nodeCount; index++) {
       const [peerAddress, apiAddress] = ports.splice(0, 2).map((port) => `127.0.0.1:${port}`) as [
         string,
         string,
       ];
-      this.nodes.push({ apiUrl: `http://${apiAddress}` });
+      this.nodes.push({ apiUrl: `${scheme}://${apiAddress}` });
       await this.run(
-        `identity create --key-directory keys-${index} --peer-address ${peerAddress} --api-url http://${apiAddress} --output member-${index}.toml --name`,
+        `identity create --key-directory keys-${index} --peer-address ${peerAddress} --api-url ${scheme}://${apiAddress} --output member-${index}.toml --name`,
         index === 0 ? "<b>Firm</b> & Sons" : `Firm ${index + 1}`,
+        ...(hasTls ? ["--api-certificate", "api.pem"] : []),
       );
       const settings = {
         committee: "committee.toml",
@@ -76,6 +87,7 @@ export class Committee {
         data_directory: `data-${index}`,
         peer_listen: peerAddress,
         api_listen: apiAddress,
+        ...(hasTls && { "api.tls_certificate": "api.pem", "api.tls_key": "api.key" }),
       };
       this.writeFile(
         `node-${index}.toml`,
@@ -133,12 +145,22 @@ export class Committee {
     await waitUntil(`node ${index + 1} is ready`, async () => {
       if (node.process?.exitCode !== null)
         throw new Error(this.readFile(`node-${index}.log`).toString());
-      const response = await fetch(`${node.apiUrl}/v1/status`).catch(() => undefined);
-      return (
-        response?.ok === true &&
-        !((await response.json()) as { is_recovering: boolean }).is_recovering
+      return this.#getStatus(node).then(
+        (status) => !status.is_recovering,
+        () => false,
       );
     });
+  }
+
+  async #getStatus({ apiUrl }: Node): Promise<{ is_recovering: boolean }> {
+    const url = `${apiUrl}/v1/status`;
+    const request = url.startsWith("https")
+      ? https.get(url, { ca: this.readFile("api.pem") })
+      : http.get(url);
+    const [response] = (await once(request, "response")) as [http.IncomingMessage];
+    const status = (await json(response)) as { is_recovering: boolean };
+    if (response.statusCode !== 200) throw new Error(`${url} failed: ${JSON.stringify(status)}`);
+    return status;
   }
 
   stop(): void {

@@ -6,12 +6,12 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
-  choosePassphrase,
   clickButton,
   downloadFile,
   findLayoutFaults,
   getCard,
   getRow,
+  importKey,
   launchBrowser,
   openPage,
   unlockKey,
@@ -52,13 +52,7 @@ before(async () => {
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);
   page.on("dialog", (dialog) => void dialog.accept());
-  await uploadFile(
-    page,
-    "Import a key file",
-    "secret.key",
-    committee.readFile("carrier/secret.key"),
-  );
-  await choosePassphrase(page);
+  await importKey(page, committee.readFile("carrier/secret.key"));
 });
 
 after(async () => {

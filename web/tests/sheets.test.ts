@@ -8,11 +8,11 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
-  choosePassphrase,
   clickButton,
   findLayoutFaults,
   getCard,
   getRow,
+  importKey,
   launchBrowser,
   openPage,
   uploadFile,
@@ -36,13 +36,7 @@ before(async () => {
   await committee.openRound(LANES, "--close +1h --currency USD");
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);
-  await uploadFile(
-    page,
-    "Import a key file",
-    "secret.key",
-    committee.readFile("carrier/secret.key"),
-  );
-  await choosePassphrase(page);
+  await importKey(page, committee.readFile("carrier/secret.key"));
 });
 
 after(async () => {
