@@ -75,6 +75,14 @@ impl ItemTracker {
             .collect()
     }
 
+    pub fn get_late_ids(&self) -> Vec<ItemId> {
+        self.items
+            .iter()
+            .filter(|item| item.verdict.reason() == Some(Reason::Late))
+            .map(|item| item.id)
+            .collect()
+    }
+
     /// Returns the nodes that have signed a refusal of every item without a verdict.
     pub fn get_refusing_nodes(&self) -> NodeSet {
         let unknown = self
@@ -132,6 +140,15 @@ impl ItemTracker {
                 continue;
             };
             is_relevant = true;
+            if reason == Reason::NotRecordedBeforeClose
+                && let Verdict::Refused {
+                    reason: reported @ Reason::Late,
+                    evidence: Evidence::Refusals(evidence),
+                } = &mut item.verdict
+            {
+                *reported = reason;
+                evidence.push(Arc::clone(&refusal));
+            }
             if item.latency.is_some() {
                 continue;
             }

@@ -4,6 +4,7 @@
 //! or declined since. This module tracks the holders and the verdicts; `rules` chooses the requests.
 
 mod items;
+mod late;
 mod rules;
 mod transfer;
 
@@ -14,6 +15,7 @@ use tally_protocol::{Committee, NodeId, NodeSet, Submission};
 
 pub use self::items::ItemReport;
 use self::items::{ItemTracker, Refused};
+use self::late::LateCheck;
 use self::rules::DEADLINE_MARGIN;
 pub use self::transfer::Transfer;
 use crate::health::{HealthTable, PROBE_INTERVAL};
@@ -102,6 +104,7 @@ pub struct Delivery {
     started_at: Duration,
     ends_at: Duration,
     tracker: ItemTracker,
+    late_check: LateCheck,
     holders: Vec<Holder>,
     /// The nodes with a pending upload or outcome query.
     pending: NodeSet,
@@ -147,6 +150,7 @@ impl Delivery {
             created_at: now,
             started_at: now,
             ends_at: now.saturating_add(options.timeout),
+            late_check: LateCheck::default(),
             holders: Vec::new(),
             pending: NodeSet::default(),
             failed: NodeSet::default(),
@@ -211,6 +215,7 @@ impl Delivery {
         {
             upload.answered_after = Some(now.saturating_sub(self.created_at));
         }
+        self.late_check.handle_response(now, request, &response);
         let mut is_declined = false;
         let error = match response {
             Response::Answers(answers) => {
@@ -221,7 +226,7 @@ impl Delivery {
                     .add_answers(committee, submission, node, answers, latency)
                 {
                     Ok(_) if self.tracker.is_complete() => {
-                        self.next_wakeup = None;
+                        self.next_wakeup = self.needs_late_check().then_some(now);
                         let mut health = health.lock();
                         if self.stall_count > 0 {
                             health.prefer_node(node);
@@ -326,6 +331,9 @@ impl Delivery {
         {
             self.next_wakeup = None;
             return Vec::new();
+        }
+        if self.tracker.is_complete() {
+            return self.poll_late_check(now);
         }
         let mut requests = Vec::new();
         let (deadline, age) = (

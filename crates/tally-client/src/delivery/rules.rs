@@ -18,16 +18,16 @@
 use std::time::Duration;
 
 use tally_protocol::api::OutcomesRequest;
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{ItemId, NodeId, NodeSet};
 
 use super::{Delivery, Holder, Upload};
 use crate::health::{Condition, HealthTable, ProbeScope};
 use crate::{Call, Request};
 
 /// How long a node may hold a request while it waits for verdicts.
-const MAX_WAIT: Duration = Duration::from_secs(5);
+pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
 /// The shortest time between two polls, in case a node answers without waiting.
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Rule 1: the first and the longest delay between uploads that keep failing.
 const MIN_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
@@ -111,6 +111,7 @@ impl Delivery {
             arrived_at: now,
         });
         self.pending.insert(node);
+        self.late_check.add_upload(node);
         self.uploads.push(Upload {
             node,
             sent_after: now.saturating_sub(self.created_at),
@@ -357,22 +358,26 @@ impl Delivery {
                 self.queried = NodeSet::default();
             }
             self.polled.insert(node);
-            self.pending.insert(node);
-            let header = self.submission.header();
-            let query = OutcomesRequest {
-                kind: header.kind,
-                ids: self.tracker.get_unknown_ids(),
-            };
-            let call = Call::Outcomes {
-                round: header.round,
-                query,
-                wait: MAX_WAIT,
-            };
-            requests.push(Request {
-                node,
-                call,
-                sent_at: now,
-            });
+            requests.push(self.start_query(now, node, self.tracker.get_unknown_ids()));
+        }
+    }
+
+    pub(super) fn start_query(&mut self, now: Duration, node: NodeId, ids: Vec<ItemId>) -> Request {
+        self.pending.insert(node);
+        let header = self.submission.header();
+        let query = OutcomesRequest {
+            kind: header.kind,
+            ids,
+        };
+        let call = Call::Outcomes {
+            round: header.round,
+            query,
+            wait: MAX_WAIT,
+        };
+        Request {
+            node,
+            call,
+            sent_at: now,
         }
     }
 }

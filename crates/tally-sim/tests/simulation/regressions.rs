@@ -75,7 +75,6 @@ fn seven_restored_nodes_meet_seven_stale_ones_after_the_round() {
 }
 
 #[test]
-#[ignore = "the client does not ask its entry nodes yet"]
 fn isolated_entry_node_restarts_before_the_set_closes() {
     let entry_node = select_nodes([1]);
     let mut scenario = Scenario::new(1, 4, 3)
