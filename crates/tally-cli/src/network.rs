@@ -58,7 +58,7 @@ pub async fn collect_statuses(client: &Client, straggler_timeout: Duration) -> V
             response
                 .ok()
                 .flatten()
-                .filter(|status| !status.is_recovering),
+                .filter(tally_client::is_status_usable),
         );
         if statuses.len() >= client.committee().threshold() {
             deadline.get_or_insert_with(|| Instant::now() + straggler_timeout);

@@ -4,6 +4,7 @@ mod audit;
 mod carrier;
 mod exchange;
 mod operators;
+mod outages;
 mod rounds;
 mod scenarios;
 mod sheets;

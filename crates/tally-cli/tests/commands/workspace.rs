@@ -131,11 +131,20 @@ impl Workspace {
             0,
         );
         for node in 1..=4 {
-            let mut command =
-                self.create_command(&format!("node --config node-{node}.toml --log error"));
-            self.nodes.push(command.spawn().expect("the binary starts"));
+            self.nodes.push(self.spawn_node(node));
         }
         self.wait_for_status(|status| status["live_node_count"] == 4);
+    }
+
+    fn spawn_node(&self, node: usize) -> Child {
+        let mut command =
+            self.create_command(&format!("node --config node-{node}.toml --log error"));
+        command.spawn().expect("the binary starts")
+    }
+
+    pub fn restart_node(&mut self, node: usize) {
+        self.stop_node(node);
+        self.nodes[node - 1] = self.spawn_node(node);
     }
 
     pub fn stop_node(&mut self, node: usize) {
