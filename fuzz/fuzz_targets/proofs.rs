@@ -5,6 +5,9 @@
 use std::sync::{Arc, LazyLock};
 
 use rand_core::SeedableRng;
+use tally_crypto::bid::award::{
+    DeclarationInput, get_declared_ciphertext, verify_declarations, verify_total,
+};
 use tally_crypto::bid::{BidInput, BidSecret, LaneTotal, verify_bids, verify_claim};
 use tally_crypto::threshold::{
     Dealing, DkgParameters, EncodedTotal, KeyShare, PublicKeySet, RepairRequest, TransportSecret,
@@ -53,6 +56,17 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     _ = LaneTotal::new(round.layout()).add_encoded(data);
     if let Some((bid, proof)) = data.split_at_checked(round.layout().bid_size()) {
         _ = verify_claim(round.encryption_key(), &context, bid, 1, proof);
+    }
+    if let Some(folded_bid) = get_declared_ciphertext(data) {
+        let input = DeclarationInput {
+            context,
+            clearing_step: 1,
+            folded_bid,
+            bytes: data,
+        };
+        let verdicts = verify_declarations(round.award_key(), &[input; 2], rng);
+        assert_eq!(verdicts[0], verdicts[1]);
+        assert!(verify_total(round.award_key(), &context, &folded_bid, &data[64..]).is_none());
     }
     _ = Dealing::verify(parameters, 1, data);
     assert!(!verify_complaint(parameters, &dealings[0], 2, data));

@@ -23,6 +23,12 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     _ = decode_canonical::<PublishedClaims>(data)
         .map(|claims| claims.verify(round, &SAMPLE.result));
     _ = decode_canonical::<ArchivePlan>(data);
+    _ = decode_canonical::<tally_client::Dispute>(data).map(|dispute| dispute.verify(committee));
+    let carrier = &round.manifest().carriers[0].public_key;
+    _ = tally_client::decode_standing(round, carrier, data);
+    _ = tally_client::decode_declarations(round, data);
+    _ = tally_client::decode_totals(round, data);
+    _ = tally_client::RecordedItems::decode(round, carrier, data);
     if let Some(certified) = decode_canonical::<CertifiedRound>(data)
         && let Ok(verified) = VerifiedRound::new(committee, certified)
     {
@@ -56,5 +62,5 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
         );
         _ = round.authenticate(&submission);
     }
-    _ = tally_client::BidBook::from_bytes(round, &round.manifest().carriers[0].public_key, data);
+    _ = tally_client::BidBook::from_bytes(round, carrier, data);
 });

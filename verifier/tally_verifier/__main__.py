@@ -32,7 +32,7 @@ def build_parser() -> argparse.ArgumentParser:
         "--output",
         type=Path,
         metavar="DIRECTORY",
-        help="write bids.csv, results.csv, curves.csv and, if final, winners.csv",
+        help="write bids.csv, results.csv, curves.csv and, if final, declarers.csv or winners.csv",
     )
     parser.add_argument(
         "--require-checkpoint",

@@ -249,10 +249,28 @@ class Cancelled:
 
 
 @dataclass(frozen=True)
+class DeclarationSummary:
+    list: Digest
+    totals: Digest
+    standings: Digest
+
+
+@dataclass(frozen=True)
+class Declared:
+    result: ResultSummary
+    declarations: DeclarationSummary
+
+
+@dataclass(frozen=True)
+class ClearingSteps:
+    steps: list[U16 | None]
+
+
+@dataclass(frozen=True)
 class Checkpoint:
     DOMAIN: ClassVar[str] = "tally v1 checkpoint"
     round: U64
-    conclusion: Completed | Cancelled
+    conclusion: Completed | Cancelled | Declared
 
 
 # Records (protocol.md 6)
@@ -404,5 +422,10 @@ class SignedRecord:
 
 
 Entry = (
-    CertifiedRound | SignedRecord | ArchivedSubmission | PublishedResult | Certificate[Checkpoint]
+    CertifiedRound
+    | SignedRecord
+    | ArchivedSubmission
+    | PublishedResult
+    | Certificate[Checkpoint]
+    | ClearingSteps
 )

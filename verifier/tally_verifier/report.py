@@ -15,10 +15,14 @@ class Tally:
     result: PublishedResult
     claims: list[Claim]
 
-    def draw_winners(self) -> list[Claim]:
-        """protocol.md 10.2: the winning claims, by lane and then by rank."""
+    def rank_claims(self) -> list[Claim]:
+        """awards.md 6.2: the claims, by lane and then by rank."""
         seed = self.result.certificate.statement.seed
-        ranked = sorted(self.claims, key=lambda each: (each.lane, compute_award_rank(seed, each)))
+        return sorted(self.claims, key=lambda each: (each.lane, compute_award_rank(seed, each)))
+
+    def draw_winners(self) -> list[Claim]:
+        """protocol.md 10.2: the winning claims of a version 1 round."""
+        ranked = self.rank_claims()
         return [
             claim
             for lane, claims in itertools.groupby(ranked, key=lambda each: each.lane)

@@ -3,6 +3,7 @@
 import re
 
 from .committee import Committee
+from .crypto.awards import decode_award_key
 from .crypto.bids import BidKeys
 from .crypto.ed25519 import is_valid_key
 from .crypto.layout import Layout
@@ -24,6 +25,8 @@ def verify_manifest(manifest: Manifest) -> None:
     build_layout(manifest)
     require(manifest.min_bids >= 3, f"min_bids {manifest.min_bids} is below 3")
     require(manifest.grace_ms > 0, "grace_ms is 0")
+    if not isinstance(manifest, ManifestV1):
+        decode_award_key(manifest.award_key)
 
     lane_ids, carrier_ids = [lane.id for lane in lanes], [carrier.id for carrier in carriers]
     locations = [text for lane in lanes for text in (lane.origin, lane.destination)]

@@ -4,17 +4,19 @@ import csv
 from collections.abc import Iterator
 from pathlib import Path
 
-from .messages import Lane, LaneResult
+from .messages import Claim, Lane, LaneResult, ManifestV1
 from .report import Tally
 
 Rows = Iterator[tuple[str | int | None, ...]]
 
 
 def write_tables(tally: Tally, has_checkpoint: bool, output_directory: Path) -> None:
-    """Write the tables. `winners.csv` needs a checkpoint, because claims are not final before."""
+    """Write the tables. That of the claims needs a checkpoint, before which they are not final."""
     tables = {"bids": _list_bids, "results": _list_results, "curves": _list_curves}
-    if has_checkpoint:
+    if has_checkpoint and isinstance(tally.manifest, ManifestV1):
         tables["winners"] = _list_winners
+    elif has_checkpoint:
+        tables["declarers"] = _list_declarers
     output_directory.mkdir(parents=True, exist_ok=True)
     for name, list_rows in tables.items():
         with (output_directory / f"{name}.csv").open("w", encoding="utf-8", newline="") as file:
@@ -57,6 +59,14 @@ def _list_curves(tally: Tally) -> Rows:
 
 
 def _list_winners(tally: Tally) -> Rows:
+    return _list_claims(tally, sorted(tally.draw_winners()))
+
+
+def _list_declarers(tally: Tally) -> Rows:
+    return _list_claims(tally, tally.rank_claims())
+
+
+def _list_claims(tally: Tally, claims: list[Claim]) -> Rows:
     yield "lane_id", "carrier_id"
-    for claim in sorted(tally.draw_winners()):
+    for claim in claims:
         yield tally.manifest.lanes[claim.lane].id, tally.manifest.carriers[claim.carrier].id

@@ -4,7 +4,8 @@ from typing import BinaryIO
 
 from .checks.bids import check_bids
 from .checks.checkpoint import check_checkpoint
-from .checks.claims import check_claims
+from .checks.claims import check_public_claims
+from .checks.declarations import check_clearing_steps, check_declarations, summarize_declarations
 from .checks.key_generation import check_key_generation, check_round_keys
 from .checks.proposals import check_close, check_proposals, check_voiding
 from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
@@ -13,7 +14,7 @@ from .checks.structure import group_entries, read_entries
 from .committee import Committee
 from .digests import hash_claims
 from .errors import attribute_errors, require
-from .messages import Cancelled, Checkpoint, Completed
+from .messages import Cancelled, Checkpoint, Completed, Declared, ManifestV1
 from .report import Report, Tally
 from .round import VerifiedRound
 
@@ -37,7 +38,7 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
     key_set = check_round_keys(round_, terms, generation, setup) if round_ else None
     check_close(committee, terms, setup)
 
-    conclusion: Completed | Cancelled
+    conclusion: Completed | Cancelled | Declared
     if terms.cancellation is not None:
         tally, conclusion = None, Cancelled(terms.cancellation)
     else:
@@ -47,9 +48,16 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         assert archive.result is not None
         counted = check_bids(round_, archive.bids)
         check_result(round_, key_set, counted, archive.shares, archive.result)
-        claims = check_claims(round_, counted, archive.result, archive.claims)
-        tally = Tally(round_.manifest, list(counted.bids.values()), archive.result, claims)
-        conclusion = Completed(archive.result.certificate.statement, hash_claims(claims))
+        manifest, result = round_.manifest, archive.result
+        check_clearing_steps(round_, archive, result)
+        if isinstance(manifest, ManifestV1):
+            claims = check_public_claims(round_, counted, result, archive.claims)
+            conclusion = Completed(result.certificate.statement, hash_claims(claims))
+        else:
+            answers = check_declarations(round_, manifest, counted, archive, result)
+            summary = summarize_declarations(manifest, counted, result, answers)
+            claims, conclusion = sorted(answers), Declared(result.certificate.statement, summary)
+        tally = Tally(manifest, list(counted.bids.values()), result, claims)
     if archive.checkpoint is not None:
         check_checkpoint(committee, archive.checkpoint, Checkpoint(round_id, conclusion))
     return Report(round_id, archive.checkpoint is not None, tally)

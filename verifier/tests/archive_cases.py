@@ -2,7 +2,7 @@
 
 Most edits are signed again with the secret keys, so that a signature does not mask a deeper check.
 In `completed.archive`, carriers C0 to C4 have one submission each. Item 0 is refused, and item 1 is
-the bid on lane L0. The claims are those of C2, C0 and C1 on L0.
+the bid on lane L0. The claims are those of C2, C0, C3 and C1 on L0.
 """
 
 from collections.abc import Callable
@@ -449,18 +449,35 @@ def certify_other_closed_set(sample):
 
 @expect_failure("6.1", "carrier 'C0' on lane 'L1'")
 def claim_uncleared_lane(sample):
-    sample.add_item(ItemKind.CLAIM, 0, 1, sample.archive.bids[0].items[2].data + bytes(352))
+    sample.add_item(ItemKind.CLAIM, 0, 1, bytes(448))
 
 
-@expect_failure("6.2", "carrier 'C3' on lane 'L0'")
-def claim_bid_of_another_carrier(sample):
-    sample.add_item(ItemKind.CLAIM, 3, 0, sample.archive.claims[0].items[0].data)
+@expect_failure("6.2", "carrier 'C5' on lane 'L0'")
+def declare_without_bid(sample):
+    sample.add_item(ItemKind.CLAIM, 5, 0, sample.archive.claims[0].items[0].data)
 
 
-@expect_failure("6.3", "carrier 'C3' on lane 'L0'.*equation")
-def claim_with_copied_proof(sample):
-    proof = sample.archive.claims[0].items[0].data[-352:]
-    sample.add_item(ItemKind.CLAIM, 3, 0, sample.archive.bids[3].items[1].data + proof)
+@expect_failure("6.3", "carrier 'C4' on lane 'L0'.*equation")
+def declare_with_copied_proof(sample):
+    answer_and_proof = sample.archive.claims[0].items[0].data[32:]
+    ephemeral = sample.archive.bids[4].items[1].data[:32]
+    sample.add_item(ItemKind.CLAIM, 4, 0, ephemeral + answer_and_proof)
+
+
+@expect_failure("6.3", "carrier 'C1' on lane 'L0'.*not that of the bid")
+def declare_with_another_ephemeral_point(sample):
+    declaration = sample.archive.claims.pop().items[0].data
+    sample.add_item(ItemKind.CLAIM, 1, 0, GENERATOR.encoding + declaration[32:])
+
+
+@expect_failure("6.5", "missing")
+def remove_clearing_steps(sample):
+    sample.archive.clearing_steps = None
+
+
+@expect_failure("6.5", "not those of the result")
+def clear_another_lane_in_clearing_steps(sample):
+    sample.archive.clearing_steps.steps[1] = 3
 
 
 @expect_failure("6.4", "carrier 'C2'.*second claim")
@@ -485,7 +502,7 @@ def certify_another_result(sample):
     )
 
 
-@expect_failure("7.1", "not Completed")
+@expect_failure("7.1", "not Declared")
 def use_checkpoint_of_cancellation(sample):
     sample.archive.checkpoint = Sample("cancelled").archive.checkpoint
 

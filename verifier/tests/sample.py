@@ -57,8 +57,8 @@ class Sample:
 
     def encode(self):
         archive = self.archive
-        entries = [archive.round, *archive.setup, *archive.bids, *archive.shares]
-        entries += [archive.result, *archive.claims, archive.checkpoint]
+        entries = [archive.round, *archive.setup, archive.clearing_steps, *archive.bids]
+        entries += [*archive.shares, archive.result, *archive.claims, archive.checkpoint]
         return MAGIC + b"".join(encode(encode(entry, messages.Entry)) for entry in entries if entry)
 
     def find_record(self, body_type, node):

@@ -44,7 +44,9 @@ def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
 @pytest.mark.parametrize("directory", [SAMPLE_DIRECTORY, SAMPLE_DIRECTORY.with_name("archive-v1")])
 def test_tables_equal_the_committed_files(directory, tmp_path):
     assert run_verifier(directory / "completed.archive", "--output", tmp_path) == 0
-    for name in ("bids.csv", "results.csv", "curves.csv", "winners.csv"):
+    names = {path.name for path in tmp_path.iterdir()}
+    assert names == {path.name for path in directory.glob("*.csv")}
+    for name in names:
         assert (tmp_path / name).read_bytes() == (directory / name).read_bytes()
 
 
@@ -90,7 +92,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
         (b"", "1.1", "header"),
         (b"TALLYAR\x03", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
-        (MAGIC + encode(b"\x05"), "1.2", "variant 5"),
+        (MAGIC + encode(b"\x06"), "1.2", "variant 6"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),
         (MAGIC + encode(b"\x03" + b"\xff" * 4), "1.2", "truncated"),
         (MAGIC + encode(b"\x04" + bytes(8) + b"\x01" + bytes(37)), "1.2", "1 trailing bytes"),
@@ -136,4 +138,4 @@ def test_exit_codes_for_missing_file_and_missing_checkpoint(tmp_path):
     path.write_bytes(sample.encode())
     assert run_verifier(path, "--require-checkpoint") == 3
     assert run_verifier(path, "--output", tmp_path) == 0
-    assert not (tmp_path / "winners.csv").exists()
+    assert not (tmp_path / "declarers.csv").exists()

@@ -25,18 +25,20 @@ const RESOURCES: Record<DocumentKind, string> = {
   overview: "result/overview",
   result: "result",
   claims: "claims",
+  totals: "declarations/totals",
+  openings: "awards",
 };
 
 /** A weak quorum says that the document does not exist, and no node serves it. */
 class AbsentDocumentError extends Error {}
 
-/** Returns what `decode` makes of the first copy of `resource` for which it does not throw. */
-async function downloadDocument<T>(
+/** Yields what `decode` makes of each node's copy of `resource` for which it does not throw. */
+async function* downloadCopies<T>(
   network: Network,
   round: number,
   resource: string,
   decode: (bytes: Uint8Array) => T,
-): Promise<T> {
+): AsyncGenerator<T, never> {
   using download = new Download(network, round, resource, performance.now());
   for (;;) {
     await runOperation(download, network);
@@ -46,11 +48,20 @@ async function downloadDocument<T>(
       throw download.isAbsent(network) ? new AbsentDocumentError(message) : new Error(message);
     }
     try {
-      return decode(body);
+      yield decode(body);
+      download.requestNextCopy(performance.now());
     } catch (error) {
       download.rejectBody(performance.now(), network, formatError(error));
     }
   }
+}
+
+/** Returns the first value of `downloadCopies`. */
+async function downloadDocument<T>(
+  ...parameters: Parameters<typeof downloadCopies<T>>
+): Promise<T> {
+  for await (const value of downloadCopies(...parameters)) return value;
+  throw new Error("downloadCopies ends only by throwing");
 }
 
 export class LoadedRound {
@@ -82,7 +93,7 @@ export class LoadedRound {
   }
 
   loadDocument(kind: DocumentKind): Promise<void> {
-    return this.#loadResource(RESOURCES[kind], (bytes) => {
+    return this.loadResource(RESOURCES[kind], (bytes) => {
       this.core.addDocument(kind, bytes);
       this.documents[kind] = bytes;
       if (this.documents.overview) this.results = this.core.listResults();
@@ -90,17 +101,29 @@ export class LoadedRound {
     });
   }
 
+  /** Loads each lane's number of awards, with the exchange's proofs if it has posted them. */
+  async loadAwardCounts(): Promise<void> {
+    if (this.terms.hasPublicClaims) return this.loadDocument("claims");
+    await this.loadDocument("totals");
+    await this.loadDocument("openings").catch(() => undefined);
+  }
+
+  /** Yields what `decode` makes of the copies of `resource`, each from another node. */
+  downloadCopies<T>(resource: string, decode: (bytes: Uint8Array) => T): AsyncGenerator<T, never> {
+    return downloadCopies(this.network, this.terms.id, resource, decode);
+  }
+
   /** Loads the curve of `lane`, unless the whole result is loaded. */
   async loadCurve(lane: number): Promise<void> {
     if (!this.documents.result)
-      await this.#loadResource(`result/lanes/${lane}`, (bytes) => this.core.addCurve(lane, bytes));
+      await this.loadResource(`result/lanes/${lane}`, (bytes) => this.core.addCurve(lane, bytes));
   }
 
   /** Returns the id under which `identity` is on the roster, if it is. It tries until it knows. */
   async findCarrierId(identity: Identity): Promise<string | undefined> {
     for (;;) {
       try {
-        await this.#loadResource(`carriers/${identity.publicKey}`, (bytes) =>
+        await this.loadResource(`carriers/${identity.publicKey}`, (bytes) =>
           this.core.addRosterEntry(identity, bytes),
         );
         return identity.findCarrierId(this.core);
@@ -111,7 +134,7 @@ export class LoadedRound {
     }
   }
 
-  #loadResource(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
+  loadResource(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
     let download = this.#downloads.get(resource);
     if (!download) {
       download = downloadDocument(this.network, this.terms.id, resource, addBytes);

@@ -138,9 +138,10 @@ export class Monitor extends Observable {
       this.notify();
     }
     if (phase !== "claiming" && phase !== "concluding" && phase !== "completed") return;
-    await round.loadDocument("overview");
-    if (round.lanes.length <= MAX_PRELOADED_CURVE_COUNT) await round.loadDocument("result");
-    if (phase === "completed")
-      for (const kind of ["roster", "result", "claims"] as const) await round.loadDocument(kind);
+    const { hasPublicClaims } = round.terms;
+    if (!hasPublicClaims) await round.loadDocument("overview");
+    if (!hasPublicClaims && round.lanes.length > MAX_PRELOADED_CURVE_COUNT) return;
+    await round.loadDocument("result");
+    if (phase === "completed" && !round.documents.totals) await round.loadAwardCounts();
   }
 }

@@ -176,7 +176,6 @@ for (const page of pages) {
     await measureStep(page, `Export ${name}`, () => downloadFile(page, `Download ${name}`));
   }
   await openBids(page, "Unlock, and verify all saved receipts", /Select them all/);
-  await clickButton(page, "Select them all");
   await measureStep(
     page,
     "Claim every lane, to the last receipt",

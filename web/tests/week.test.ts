@@ -10,6 +10,7 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 
 import {
+  PASSPHRASE,
   findLayoutFaults,
   choosePassphrase,
   clickButton,
@@ -44,6 +45,7 @@ let browser: Browser;
 let carrier: Page;
 let visitor: Page;
 let keyFile: Buffer;
+let keyBackup: Buffer;
 /** Script errors, CSP violations, alerts, and requests to anything but the committee. */
 const incidents: string[] = [];
 /** The SHA-256 of every submission that a page has uploaded, and its node. */
@@ -139,7 +141,15 @@ test("a carrier creates a key, backs it up and enrols", async () => {
   await clickButton(carrier, "Create a key");
   await choosePassphrase(carrier);
   await checkLayout(carrier, "new-key");
-  keyFile = (await downloadFile(carrier, "Download key backup")).content;
+  await clickButton(carrier, "Back up the key");
+  await carrier.getByLabel("New passphrase").fill(PASSPHRASE);
+  await carrier.getByLabel("Repeat the passphrase").fill(PASSPHRASE);
+  await checkLayout(carrier, "backup");
+  keyBackup = (await downloadFile(carrier, "Download the backup")).content;
+  assert.match(keyBackup.toString(), /^tally-key-backup-v2:/);
+  await carrier.getByText("Manage the key").click();
+  await clickButton(carrier, "Back up the key");
+  keyFile = (await downloadFile(carrier, "Download without a passphrase")).content;
   await carrier.getByText("The only copy of this key").waitFor({ state: "detached" });
   await carrier.getByLabel("Your carrier ID").fill("MC-<1>");
   const request = await downloadFile(carrier, "Download enrolment request");
@@ -330,29 +340,33 @@ test("the browser's storage holds neither the key nor the bids in the clear", as
   assert.doesNotMatch(storedText, /tally-secret-key|TALLYBK/);
 });
 
-test("claims warn where they reveal the price, and another browser can make them", async () => {
-  const book = await downloadFile(carrier, "Download saved bids");
+test("another browser recovers the bids from the key backup alone, and claims", async () => {
   await carrier.context().close();
   carrier = await openPage(browser, `${committee.pageUrl}#bid`, watchPage);
-  await uploadFile(carrier, "Import a key file", "secret.key", keyFile);
+  await uploadFile(carrier, "Import a key file", "key.backup", keyBackup);
+  await carrier.getByLabel("Passphrase of the backup").fill(PASSPHRASE);
+  await clickButton(carrier, "Open the backup");
   await choosePassphrase(carrier);
-  await uploadFile(carrier, "Load saved bids", book.name, book.content);
-  await waitForFigure(carrier, "Accepted", "7");
+  await waitForFigure(carrier, "Accepted", "8");
+  await waitForBid(carrier, "CHI-DAL", "1,752.50");
 
   const awards = getCard(carrier, "Your awards");
-  await waitForText(getRow(awards, "ATL-MIA"), "Reveals your exact price");
-  assert.equal(await awards.getByRole("checkbox").count(), 3);
-  assert.equal(await carrier.getByLabel("Claim lane ATL-MIA").isChecked(), false);
+  await waitForText(getRow(awards, "007"), "Your price is above the clearing price.");
+  await waitForText(getRow(awards, "SEA-PDX"), "Too few carriers bid");
   await checkLayout(carrier, "claims");
-  await clickButton(carrier, "Claim 2 lanes");
+  await clickButton(carrier, "Claim 4 lanes");
   await committee.run("carrier claim --directory rival-0");
-  await waitForText(getRow(awards, "CHI-DAL"), "Accepted");
+  await waitForText(awards, "has received your claim on 4 lanes. That is not an award");
+  assert.equal(await awards.locator(".badge.good").count(), 0);
   await waitForFigure(visitor, "Bids counted", "33");
 });
 
 test("the public view shows verified results and awards, despite a corrupt first answer", async () => {
-  await waitForText(carrier, "You were awarded 2 lanes.");
-  await waitForText(getRow(getCard(carrier, "Your awards"), "ATL-MIA"), "Not claimed");
+  await waitForText(carrier, "The exchange has not sent its notices yet.");
+  await committee.run("exchange award");
+  await waitForText(carrier, "You were awarded 3 lanes.");
+  await waitForText(getRow(getCard(carrier, "Your awards"), "ATL-MIA"), "You haul this lane");
+  await checkLayout(carrier, "awards");
   let resultRequestCount = 0;
   await visitor.route(/\/result\?/, async (route) => {
     const response = await route.fetch();
@@ -362,13 +376,13 @@ test("the public view shows verified results and awards, despite a corrupt first
     await route.fulfill({ response, body });
   });
   await visitor.reload();
-  await waitForFigure(visitor, "Shortfall", "5");
+  await waitForFigure(visitor, "Shortfall", "3");
   assert.equal(resultRequestCount, 2);
 
   const results = getCard(visitor, "Results");
   assert.match(
     await getRow(results, "CHI-DAL").innerText(),
-    /Cleared\s+1,770\.00\s+6\s+3\s+2\s+1 short/,
+    /Cleared\s+1,770\.00\s+6\s+3\s+Undisclosed\s+1 short/,
   );
   await waitForText(getRow(results, "LAX-PHX"), "Uncleared");
   await waitForText(getRow(results, "SEA-PDX"), "Withheld");
@@ -377,7 +391,7 @@ test("the public view shows verified results and awards, despite a corrupt first
   assert.equal(await results.locator("tbody tr").count(), 1);
   await clickButton(visitor, /^CHI-DAL/);
   await waitForText(visitor.getByRole("dialog"), "At 1,770.00, 3 carriers would haul.");
-  await waitForText(visitor.getByRole("dialog"), "MC-<1>");
+  assert.doesNotMatch(await visitor.getByRole("dialog").innerText(), /MC-/);
   await checkLayout(visitor, "lane");
   await clickButton(visitor, "Close");
 });
@@ -399,10 +413,7 @@ test("exports and receipts equal the command line's, and verify against the arch
   committee.writeFile(`carrier/rounds/${book.name}`, book.content);
   await committee.run("round archive --round 1 --output round-1.archive");
   await committee.run("carrier verify --round 1 --archive round-1.archive");
-  // The command's exit status reports the refused duplicate.
-  await assert.rejects(committee.run("carrier status --round 1 --output expected.csv"), {
-    code: 1,
-  });
+  await committee.run("carrier status --round 1 --output expected.csv");
   const receipts = await downloadFile(carrier, "Download receipts");
   assert.equal(receipts.content.toString(), committee.readFile("expected.csv").toString());
 });

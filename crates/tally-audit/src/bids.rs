@@ -11,6 +11,7 @@ use tally_protocol::{
     CarrierIndex, ClosedSet, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, VerifiedRound,
 };
 
+use crate::declarations::{FoldedBid, FoldedBids, fold_batch};
 use crate::pipeline::run_pipeline;
 use crate::reader::EntryReader;
 use crate::submissions::{authenticate_batch, read_batch, report_item};
@@ -79,6 +80,7 @@ impl Totals {
 pub(crate) struct VerifiedSet {
     pub(crate) bids: CountedBids,
     pub(crate) closed_set: ClosedSet,
+    pub(crate) folded_bids: FoldedBids,
     totals: Totals,
 }
 
@@ -107,12 +109,23 @@ pub(crate) fn check_bids(
     let totals = Totals((0..lane_count).map(|_| Mutex::default()).collect());
     let mut builder = ClosedSetBuilder::new(lane_count);
     let mut lanes = vec![Vec::new(); lane_count];
+    let clearing_steps = reader.take_clearing_steps()?;
+    let mut folded_bids = Vec::new();
     run_pipeline(
         pool,
         || read_batch(reader, ItemKind::Bid),
-        |batch| verify_batch(round, &totals, &batch),
-        |bids| {
-            for CountedBid { carrier, lane, id } in bids? {
+        |batch| {
+            verify_batch(
+                round,
+                &totals,
+                clearing_steps.as_deref().unwrap_or_default(),
+                &batch,
+            )
+        },
+        |output| {
+            let (bids, folded) = output?;
+            folded_bids.extend(folded);
+            for CountedBid { carrier, lane, id } in bids {
                 builder.add_bid(lane, &id);
                 lanes[lane.0 as usize].push((carrier, id));
             }
@@ -131,6 +144,7 @@ pub(crate) fn check_bids(
     Ok(VerifiedSet {
         bids: CountedBids { lanes },
         closed_set: builder.build(round),
+        folded_bids: FoldedBids::new(clearing_steps, folded_bids),
         totals,
     })
 }
@@ -138,8 +152,9 @@ pub(crate) fn check_bids(
 fn verify_batch(
     round: &VerifiedRound,
     totals: &Totals,
+    clearing_steps: &[Option<u16>],
     batch: &[ArchivedSubmission],
-) -> Result<Vec<CountedBid>, Finding> {
+) -> Result<(Vec<CountedBid>, Vec<FoldedBid>), Finding> {
     let items = authenticate_batch(round, batch)?;
     let inputs = items.iter().map(|item| BidInput {
         context: round.get_bid_context(item.carrier_key, item.lane),
@@ -167,5 +182,6 @@ fn verify_batch(
             id: item.id,
         });
     }
-    Ok(bids)
+    let folded_bids = fold_batch(round, clearing_steps, &bids, &verified)?;
+    Ok((bids, folded_bids))
 }

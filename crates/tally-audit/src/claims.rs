@@ -1,6 +1,5 @@
-//! The award claims (section 6).
+//! The public claims of a version 1 round (section 6), and what declarations share with them.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 
 use rayon::ThreadPool;
@@ -12,7 +11,50 @@ use crate::reader::EntryReader;
 use crate::submissions::{SignedItem, authenticate_batch, read_batch, report_item};
 use crate::{AuditError, CountedBids, Finding};
 
-/// Takes and checks every claim, and returns them in ascending order.
+/// Takes every item of kind `Claim`, and passes them to `check_items` in batches, which returns
+/// one value per item. Returns the claims in ascending order, each with its value.
+pub(crate) fn take_claims<T: Send>(
+    pool: &ThreadPool,
+    round: &VerifiedRound,
+    reader: &mut EntryReader<impl Read>,
+    check_items: impl Fn(&[SignedItem<'_>]) -> Result<Vec<T>, Finding> + Sync,
+) -> Result<(Vec<Claim>, Vec<T>), AuditError> {
+    let mut claims = Vec::new();
+    run_pipeline(
+        pool,
+        || read_batch(reader, ItemKind::Claim),
+        |batch| -> Result<Vec<_>, Finding> {
+            let items = authenticate_batch(round, &batch)?;
+            let pair_value = |(
+                &SignedItem {
+                    lane, carrier, id, ..
+                },
+                value,
+            )| (Claim { lane, carrier }, id, value);
+            Ok(items
+                .iter()
+                .zip(check_items(&items)?)
+                .map(pair_value)
+                .collect())
+        },
+        |batch| {
+            claims.extend(batch?);
+            Ok(())
+        },
+    )?;
+    claims.sort_unstable_by_key(|(claim, ..)| *claim);
+    if let Some([_, (claim, id, _)]) = claims.array_windows().find(|[a, b]| a.0 == b.0) {
+        let key = &round.manifest().carriers[claim.carrier.0 as usize].public_key;
+        let cause = "the carrier already has a claim on this lane";
+        return Err(report_item(round, ItemKind::Claim, *id, key, claim.lane, cause).into());
+    }
+    Ok(claims
+        .into_iter()
+        .map(|(claim, _, value)| (claim, value))
+        .unzip())
+}
+
+/// Takes and checks every claim of a version 1 round, and returns them in ascending order.
 pub(crate) fn check_claims(
     pool: &ThreadPool,
     round: &VerifiedRound,
@@ -20,31 +62,13 @@ pub(crate) fn check_claims(
     result: &PublishedResult,
     reader: &mut EntryReader<impl Read>,
 ) -> Result<Vec<Claim>, AuditError> {
-    let mut claims = BTreeSet::new();
-    run_pipeline(
-        pool,
-        || read_batch(reader, ItemKind::Claim),
-        |batch| -> Result<Vec<_>, Finding> {
-            let items = authenticate_batch(round, &batch)?;
-            items
-                .iter()
-                .map(|item| Ok((check_claim(round, bids, result, item)?, item.id)))
-                .collect()
-        },
-        |batch| {
-            for (claim, id) in batch? {
-                if !claims.insert(claim) {
-                    let key = &round.manifest().carriers[claim.carrier.0 as usize].public_key;
-                    let cause = "the carrier already has a claim on this lane";
-                    return Err(
-                        report_item(round, ItemKind::Claim, id, key, claim.lane, cause).into(),
-                    );
-                }
-            }
-            Ok(())
-        },
-    )?;
-    Ok(claims.into_iter().collect())
+    let (claims, _) = take_claims(pool, round, reader, |items| {
+        items
+            .iter()
+            .map(|item| check_claim(round, bids, result, item))
+            .collect()
+    })?;
+    Ok(claims)
 }
 
 fn check_claim(
@@ -52,7 +76,7 @@ fn check_claim(
     bids: &CountedBids,
     result: &PublishedResult,
     item: &SignedItem<'_>,
-) -> Result<Claim, Finding> {
+) -> Result<(), Finding> {
     let &SignedItem {
         carrier,
         carrier_key,
@@ -70,6 +94,5 @@ fn check_claim(
     }
     let context = round.get_claim_context(carrier_key, lane);
     verify_claim(round.encryption_key(), &context, bid, clearing_step, proof)
-        .map_err(|error| item.report(round, error))?;
-    Ok(Claim { lane, carrier })
+        .map_err(|error| item.report(round, error))
 }

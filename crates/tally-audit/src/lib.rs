@@ -1,11 +1,12 @@
 //! Verifies the archive of a round offline, trusting only the committee file.
 //!
 //! [`audit_archive`] reads the archive once, front to back, and keeps the lane totals and 36 bytes
-//! per bid. Section numbers in this crate refer to `docs/spec/archive.md`.
+//! per bid, or about 250 per declared bid. Section numbers in this crate refer to `docs/spec/archive.md`.
 
 mod bids;
 mod claims;
 mod close;
+mod declarations;
 mod decryption;
 mod error;
 mod export;
@@ -18,7 +19,7 @@ mod submissions;
 use std::io::Read;
 use std::sync::Arc;
 
-use tally_protocol::{Checkpoint, Committee, Conclusion, VerifiedRound};
+use tally_protocol::{Checkpoint, Committee, Conclusion, Format, Ranking, VerifiedRound};
 
 pub use bids::{CountedBid, CountedBids};
 pub use close::{HoldEnd, OutageHold};
@@ -57,6 +58,7 @@ pub fn audit_archive(
         bids: CountedBids::default(),
         result: None,
         claims: Vec::new(),
+        declarations: None,
         checkpoint: None,
     };
 
@@ -68,8 +70,28 @@ pub fn audit_archive(
         (None, Some(round), Some(keys)) => {
             let set = bids::check_bids(&pool, round, &mut reader)?;
             let result = decryption::check_result(&pool, round, &keys, &set, &mut reader)?;
-            report.claims = claims::check_claims(&pool, round, &set.bids, &result, &mut reader)?;
-            let conclusion = Conclusion::completed(result.certificate.statement, &report.claims);
+            let summary = result.certificate.statement;
+            set.folded_bids.check_steps(round, &result)?;
+            let conclusion = if round.manifest().format == Format::V1 {
+                report.claims =
+                    claims::check_claims(&pool, round, &set.bids, &result, &mut reader)?;
+                Conclusion::completed(summary, &report.claims)
+            } else {
+                let (claims, ranked) = set.folded_bids.check_declarations(
+                    &pool,
+                    round,
+                    &set.bids,
+                    &result,
+                    &mut reader,
+                )?;
+                let declarations = Ranking::new(round, &ranked).summarize();
+                (report.claims, report.declarations) =
+                    (claims, Some((declarations, Arc::new(ranked))));
+                Conclusion::Declared {
+                    result: summary,
+                    declarations,
+                }
+            };
             (report.bids, report.result) = (set.bids, Some(result));
             conclusion
         }

@@ -56,6 +56,7 @@ impl<R: Read> EntryReader<R> {
     define_take!(take_setup_record() -> Arc<Signed<Record>>, Record(record) if !has_shares(&record));
     define_take!(take_share_record() -> Arc<Signed<Record>>, Record(record) if has_shares(&record));
     define_take!(take_submission(kind: ItemKind) -> ArchivedSubmission, Submission(submission) if submission.header.kind == kind);
+    define_take!(take_clearing_steps() -> Vec<Option<u16>>, ClearingSteps(steps));
     define_take!(take_result() -> Arc<PublishedResult>, Result(result));
     define_take!(take_checkpoint() -> Certificate<Checkpoint>, Checkpoint(checkpoint));
 
@@ -77,6 +78,7 @@ impl<R: Read> EntryReader<R> {
             Some(Entry::Submission(submission)) => {
                 format!("a submission signed by key {}", submission.header.carrier)
             }
+            Some(Entry::ClearingSteps(_)) => "clearing steps".to_owned(),
             Some(Entry::Result(_)) => "a result".to_owned(),
             Some(Entry::Checkpoint(_)) => "a checkpoint".to_owned(),
         };

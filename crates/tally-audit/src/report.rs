@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tally_protocol::{
-    Certificate, Checkpoint, Claim, NodeSet, PublishedResult, RoundId, Timestamp, VerifiedRound,
+    Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, NodeSet, PublishedResult,
+    RoundId, Timestamp, VerifiedRound,
 };
 
 use crate::{CountedBids, OutageHold};
@@ -46,8 +47,10 @@ pub struct Report {
     pub bids: CountedBids,
     /// The curves and clearing prices, unless the round was cancelled.
     pub result: Option<Arc<PublishedResult>>,
-    /// The valid claims, in ascending order.
+    /// Who declared on which lane, or in a version 1 round who claimed it, in ascending order.
     pub claims: Vec<Claim>,
+    /// The ranked declarations, if the round has a result and is not of version 1.
+    pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
     /// The certified end of the round, if the archive reaches it.
     pub checkpoint: Option<Certificate<Checkpoint>>,
 }

@@ -63,6 +63,12 @@ pub enum DocumentError {
     /// The committee did not certify this result or claim list.
     #[error("invalid result or claim list: {0}")]
     Result(#[from] ResultError),
+    /// The committee did not certify these declarations, or the exchange did not sign this reply.
+    #[error(transparent)]
+    Award(#[from] tally_protocol::AwardError),
+    /// The carrier did not sign this item.
+    #[error("an item is not signed by the carrier for this round")]
+    Submission,
 }
 
 /// Decodes and verifies the body of `GET /v1/rounds/{expected}`.

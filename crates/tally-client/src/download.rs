@@ -86,10 +86,18 @@ impl Download {
 
     /// Records why the body is invalid, and continues with the other nodes.
     pub fn reject_body(&mut self, now: Duration, health: &NodeHealth, message: String) {
-        if let Some((node, _)) = self.body.take() {
+        if let Some((node, _)) = self.body {
             health.lock().penalize_node(now, node);
-            self.excluded.insert(node);
             self.failures.insert(node, Failure::Other(message));
+            self.request_next_copy(now);
+        }
+    }
+
+    /// Discards the body, and continues with the other nodes. This is for a document that is only
+    /// one node's word.
+    pub fn request_next_copy(&mut self, now: Duration) {
+        if let Some((node, _)) = self.body.take() {
+            self.excluded.insert(node);
             (self.next_request_at, self.next_wakeup) = (now, Some(now));
         }
     }

@@ -8,12 +8,13 @@
 //! | Encrypt and sign | [`prepare_bid`], [`sign_submissions`] | |
 //! | Submit with failover | [`Transfer`], [`NodeHealth`] | `Client::submit` |
 //! | Check an answer offline | [`Verdict::verify`] | |
-//! | Claim an award | [`decode_result`], [`prepare_claim`] | `Client::get_result` |
+//! | Claim an award | [`decode_result`], [`UndeclaredBid`], [`CarrierAwards`] | `Client::get_result` |
 //!
 //! Save a [`PreparedBid`], for example in a [`BidBook`], before sending it.
 //! A resend of the same bytes returns the same receipt,
 //! whereas a second encryption of the same price is a duplicate.
 
+mod award;
 mod book;
 mod delivery;
 mod document;
@@ -27,7 +28,15 @@ mod request;
 mod verdict;
 mod watch;
 
-pub use book::{BidBook, BidPlan, BookError, ClaimPreview, MergeReport, SavedItem, SavedLane};
+pub use award::{
+    AwardKeyMismatch, Awards, CarrierAwards, Dispute, DisputeError, LaneOutcome, NonDeclarer,
+    OutcomeKind, ProvenFault, Publication, decode_declarations, decode_notice, decode_openings,
+    decode_standing, decode_totals,
+};
+pub use book::{
+    BidBook, BidPlan, BookError, MergeReport, RecordedItems, RecoveryError, RowEvidence, SavedItem,
+    SavedLane, UndeclaredBid, recover_bid,
+};
 pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
     Document, DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_curve,
@@ -41,7 +50,7 @@ pub use http::{Client, ClientError, Socket, SocketLayer, SubmitOptions, Watcher}
 pub use operation::{Command, Operation, RequestId};
 pub use prepare::{
     ITEMS_PER_SUBMISSION, PrepareError, PreparedBid, SUBMISSION_SIZE, prepare_bid,
-    prepare_bid_from_answers, prepare_claim, sign_submissions, sign_submissions_of_size,
+    prepare_bid_from_answers, sign_submissions, sign_submissions_of_size,
 };
 pub use request::{Call, Failure, Request, Response};
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};

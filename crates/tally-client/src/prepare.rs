@@ -1,12 +1,12 @@
-//! Encrypts bids, proves claims, and signs them as submissions.
+//! Encrypts bids, and signs items as submissions.
 
 use std::collections::BTreeMap;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidSecret, ClaimError, StepError, encrypt_bid, prove_claim};
+use tally_crypto::bid::{BidSecret, StepError, encrypt_bid};
 use tally_protocol::{
-    Committee, Item, ItemKind, LaneIndex, PublicKey, PublishedResult, RoundId, SigningKey,
-    Submission, SubmissionError, VerifiedRound,
+    Committee, Item, ItemKind, LaneIndex, RoundId, SigningKey, Submission, SubmissionError,
+    VerifiedRound,
 };
 
 /// The usual largest number of items in a submission. A node verifies a submission as a whole, so
@@ -46,12 +46,9 @@ pub enum PrepareError {
         /// The first step above it with a no.
         no_step: usize,
     },
-    /// The lane has no clearing price.
-    #[error("the lane with index {0} has no clearing price")]
-    LaneNotCleared(LaneIndex),
-    /// The bid does not support a claim.
-    #[error(transparent)]
-    Claim(#[from] ClaimError),
+    /// The round takes only the public claims of version 1.
+    #[error("the round has format version 1, whose claims are public; this version makes none")]
+    PublicClaims,
 }
 
 /// An encrypted bid, and the secret that the carrier needs to claim an award with it.
@@ -120,37 +117,6 @@ pub fn prepare_bid_from_answers(
         (no_count < expected).then_some(no_count as u16),
         rng,
     )
-}
-
-/// Proves that `bid` says yes at its lane's clearing price in `result`.
-pub fn prepare_claim(
-    round: &VerifiedRound,
-    result: &PublishedResult,
-    carrier: &PublicKey,
-    bid: &PreparedBid,
-    rng: &mut (impl CryptoRng + ?Sized),
-) -> Result<Item, PrepareError> {
-    let Item { lane, ref bytes } = bid.item;
-    let lane_result = result
-        .lanes
-        .get(lane.0 as usize)
-        .ok_or(PrepareError::UnknownLane(lane))?;
-    let step = lane_result
-        .clearing_step
-        .ok_or(PrepareError::LaneNotCleared(lane))?;
-    let context = round.get_claim_context(carrier, lane);
-    let proof = prove_claim(
-        round.encryption_key(),
-        &context,
-        bytes,
-        &bid.secret,
-        step,
-        rng,
-    )?;
-    Ok(Item {
-        lane,
-        bytes: [&bytes[..], &proof].concat().into(),
-    })
 }
 
 /// Signs `items` as submissions of about [`SUBMISSION_SIZE`] bytes, in ascending order of lane.

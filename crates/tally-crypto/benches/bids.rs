@@ -233,32 +233,65 @@ fn encode_total(bencher: Bencher) {
     bencher.bench(|| total.to_bytes());
 }
 
-mod claim {
+mod declaration {
+    use tally_crypto::bid::award::{self, AnswerScheme, AwardKey, DeclarationInput};
+
     use super::*;
+
+    fn create_award_key(key: &EncryptionKey) -> AwardKey {
+        AwardKey::new(
+            key,
+            AnswerScheme::Binary,
+            &AwardKey::derive_placeholder_keys(),
+        )
+        .expect("valid keys")
+    }
 
     #[divan::bench]
     fn prove(bencher: Bencher) {
         let (key, mut rng) = (create_key(4), create_rng());
-        let (bytes, secret) = &encrypt_bids(&key, 1)[0];
-        bencher.bench_local(|| bid::prove_claim(&key, &CONTEXT, bytes, secret, 128, &mut rng));
+        let (award_key, (_, secret)) = (create_award_key(&key), &encrypt_bids(&key, 1)[0]);
+        bencher
+            .bench_local(|| award::prove_declaration(&award_key, &CONTEXT, secret, 128, &mut rng));
     }
 
+    /// The 20 bids of one carrier, from bytes.
     #[divan::bench(args = [0, 128, 255])]
-    fn verify(bencher: Bencher, clearing_step: u16) {
+    fn fold(bencher: Bencher, clearing_step: u16) {
         let key = create_key(4);
-        let (bytes, secret) = &encrypt_bids(&key, 1)[0];
-        let proof = bid::prove_claim(
-            &key,
-            &CONTEXT,
-            bytes,
-            secret,
-            clearing_step,
-            &mut create_rng(),
-        )
-        .expect("step 0 wins");
-        bencher.bench(|| {
-            bid::verify_claim(&key, &CONTEXT, bytes, clearing_step, &proof).expect("valid claim");
-        });
+        let bids = encrypt_bids(&key, 20);
+        let inputs: Vec<_> = bids
+            .iter()
+            .map(|(bid, _)| (&bid[..], clearing_step))
+            .collect();
+        bencher
+            .counter(ItemsCount::new(bids.len()))
+            .bench(|| award::fold_bids(&key, &inputs));
+    }
+
+    #[divan::bench(args = [1, BATCH_SIZE])]
+    fn verify(bencher: Bencher, size: usize) {
+        let (key, mut rng) = (create_key(4), create_rng());
+        let (award_key, bids) = (create_award_key(&key), encrypt_bids(&key, size));
+        let declare = |(_, secret): &(_, _)| {
+            award::prove_declaration(&award_key, &CONTEXT, secret, 128, &mut rng)
+        };
+        let declarations: Vec<_> = bids.iter().flat_map(declare).collect();
+        let inputs: Vec<_> = (bids.iter().zip(&declarations))
+            .map(|((bid, _), bytes)| DeclarationInput {
+                context: CONTEXT,
+                clearing_step: 128,
+                folded_bid: award::fold_bids(&key, &[(bid, 128)]).expect("valid bid")[0],
+                bytes,
+            })
+            .collect();
+        assert_eq!(
+            award::verify_declarations(&award_key, &inputs, &mut rng),
+            vec![Ok(()); size]
+        );
+        bencher
+            .counter(ItemsCount::new(size))
+            .bench_local(|| award::verify_declarations(&award_key, &inputs, &mut rng));
     }
 }
 

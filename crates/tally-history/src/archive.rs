@@ -63,7 +63,7 @@ impl Archive {
                     }
                 }
                 Entry::Result(result) => self.result = Some(result),
-                Entry::Submission(_) | Entry::Checkpoint(_) => {}
+                Entry::Submission(_) | Entry::Checkpoint(_) | Entry::ClearingSteps(_) => {}
             }
         }
         Ok(())

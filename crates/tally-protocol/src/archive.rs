@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `Round` | if keys were certified |
 //! | `Record`, for each record that took effect up to the close or cancellation, in log order | always |
+//! | `ClearingSteps` | if there are declarations |
 //! | `Submission` of bids, in log order | unless cancelled |
 //! | `Record` with shares: `threshold` per chunk, chunk by chunk | unless cancelled |
 //! | `Result` | unless cancelled |
@@ -77,6 +78,9 @@ pub enum Entry {
     Result(Arc<PublishedResult>),
     /// The end of the round.
     Checkpoint(Certificate<Checkpoint>),
+    /// Each lane's clearing step, ahead of the result. With it, a verifier that reads the archive
+    /// once keeps only the 64 bytes of each bid that its declaration refers to.
+    ClearingSteps(Vec<Option<u16>>),
 }
 
 impl Entry {

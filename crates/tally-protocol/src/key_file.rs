@@ -24,6 +24,11 @@ pub fn encode_key(key: &SigningKey) -> Zeroizing<String> {
 
 /// Reverses [`encode_key`]. The error never quotes `text`.
 pub fn decode_key(text: &str) -> Result<SigningKey, DecodeError> {
+    if crate::key_backup::is_backup(text) {
+        let message =
+            "it is an encrypted backup: move it elsewhere, and run `tally carrier restore FILE`";
+        return Err(DecodeError(message.to_owned()));
+    }
     let mut seed = Zeroizing::new([0; 32]);
     text.trim()
         .strip_prefix(PREFIX)

@@ -13,6 +13,7 @@ pub mod encoding;
 mod enrolment;
 mod hash_many;
 mod ids;
+pub mod key_backup;
 pub mod key_file;
 mod manifest;
 pub mod merkle;

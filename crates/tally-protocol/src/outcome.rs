@@ -67,7 +67,7 @@ define_reasons! {
         "Send it as several submissions.";
     RoundCancelled, "round_cancelled", "The round was cancelled, and nothing is decrypted.",
         "Bid in the next round.";
-    UnknownBid, "unknown_bid", "The claim is not about the carrier's accepted bid on this lane.",
+    UnknownBid, "unknown_bid", "The claim is not about an accepted bid of the carrier on this lane.",
         "Claim with the saved bid that has a receipt.";
     LaneNotCleared, "lane_not_cleared", "The claim is for a lane without a clearing price.",
         "None: the lane has no award.";

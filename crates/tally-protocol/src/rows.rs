@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 use crate::{
-    CarrierIndex, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, LaneSummary, Manifest,
-    Price,
+    CarrierIndex, ItemId, Lane, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus,
+    LaneSummary, Manifest, Price, Reason, RoundId,
 };
 
 /// The result of one lane.
@@ -145,7 +145,7 @@ pub const AWARD_COLUMNS: [&str; 5] = ["lane_id", "clearing_price", "status", "ca
 /// Returns a row of a cleared lane, unless `count` is 0.
 fn create_award_row<'a>(
     manifest: &'a Manifest,
-    results: &[LaneResult],
+    results: &[LaneSummary],
     lane: LaneIndex,
     (status, carrier, count): (AwardStatus, Option<CarrierIndex>, u32),
 ) -> Option<AwardRow<'a>> {
@@ -162,7 +162,7 @@ fn create_award_row<'a>(
 /// Returns the rows of `awards`, which name the carriers, in draw order.
 pub fn list_awards<'a>(
     manifest: &'a Manifest,
-    results: &[LaneResult],
+    results: &[LaneSummary],
     awards: &[LaneAward],
 ) -> Vec<AwardRow<'a>> {
     let mut rows = Vec::new();
@@ -183,7 +183,7 @@ pub fn list_awards<'a>(
 /// Returns the rows of `counts`, which name no carrier.
 pub fn list_award_counts<'a>(
     manifest: &'a Manifest,
-    results: &[LaneResult],
+    results: &[LaneSummary],
     counts: &[LaneCount],
 ) -> Vec<AwardRow<'a>> {
     let mut rows = Vec::new();
@@ -198,4 +198,34 @@ pub fn list_award_counts<'a>(
         rows.extend(fields.into_iter().filter_map(create_row));
     }
     rows
+}
+
+/// Returns the lanes whose demand `awards` do not meet, each with the demand that is left. A lane
+/// without a clearing price has no awards.
+pub fn list_unfilled_lanes(manifest: &Manifest, awards: &[LaneAward]) -> Vec<Lane> {
+    let mut lanes = manifest.lanes.clone();
+    for award in awards {
+        lanes[award.lane.0 as usize].demand = award.shortfall;
+    }
+    lanes.retain(|lane| lane.demand > 0);
+    lanes
+}
+
+/// The state of one bid, with its evidence and without its price.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReceiptRow {
+    /// The lane's identifier.
+    pub lane_id: String,
+    /// `accepted`, `refused`, `unknown` or `not_sent`.
+    pub status: String,
+    /// Why the bid is refused.
+    pub reason: Option<Reason>,
+    /// The bid.
+    pub bid_id: ItemId,
+    /// The receipt in base64, if the log has a verdict.
+    pub receipt: Option<String>,
+    /// The round.
+    pub round: RoundId,
+    /// Further evidence of a refusal, in base64 (protocol.md 8.7).
+    pub evidence: Option<String>,
 }

@@ -1,14 +1,17 @@
 //! The layout of a round's archive. The bulk stays in the batch store and is never copied.
 
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::get_declared_ciphertext;
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
 use tally_protocol::{
-    Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, Format, PublishedResult,
+    Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary, Declarations,
+    Format, PublishedResult, Ranking,
 };
 
+use crate::execution::ClosedBids;
 use crate::{BatchId, BatchSource};
 
 /// A batch of submissions, and for each of its items whether it was accepted there.
@@ -30,8 +33,28 @@ pub struct ArchivePlan {
     pub result: Option<Arc<PublishedResult>>,
     /// The batches with accepted claims.
     pub claim_batches: Vec<AcceptedItems>,
-    /// The accepted claims, in ascending order.
+    /// The accepted claims of a version 1 round, in ascending order.
     pub claims: Vec<Claim>,
+    /// The accepted declarations of a later round, once its claim period is over.
+    #[borsh(serialize_with = "write_suffix", deserialize_with = "read_suffix")]
+    pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
+}
+
+/// Writes an optional last field. `None` has no bytes, as in the plans that version 1 stored.
+fn write_suffix<T: BorshSerialize>(value: &Option<T>, writer: &mut impl Write) -> io::Result<()> {
+    value.as_ref().map_or(Ok(()), |_| value.serialize(writer))
+}
+
+fn read_suffix<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    let mut tag = [0];
+    match (reader.read(&mut tag)?, tag) {
+        (0, _) => Ok(None),
+        (_, [1]) => T::deserialize_reader(reader).map(Some),
+        _ => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            "the plan has trailing bytes",
+        )),
+    }
 }
 
 impl ArchivePlan {
@@ -39,9 +62,7 @@ impl ArchivePlan {
     /// checkpoint may have stored only the round, or the plan up to the result.
     pub fn is_final(&self, checkpoint: &Checkpoint) -> bool {
         match (&self.result, checkpoint.conclusion) {
-            (Some(result), conclusion) => {
-                conclusion == Conclusion::completed(result.certificate.statement, &self.claims)
-            }
+            (Some(_), conclusion) => self.get_conclusion() == Some(conclusion),
             (None, conclusion) => {
                 matches!(conclusion, Conclusion::Cancelled(_)) && !self.records.is_empty()
             }
@@ -57,6 +78,50 @@ impl ArchivePlan {
             .collect()
     }
 
+    /// Returns the conclusion that certifies this plan, if the plan can be that of a whole round.
+    pub fn get_conclusion(&self) -> Option<Conclusion> {
+        let result = self.result.as_ref()?.certificate.statement;
+        Some(match self.round.as_ref()?.manifest.format {
+            Format::V1 => Conclusion::completed(result, &self.claims),
+            Format::V2 => Conclusion::Declared {
+                result,
+                declarations: self.declarations.as_ref()?.0,
+            },
+        })
+    }
+
+    /// Reads and ranks the declarations in `claim_batches`. It fails with the id of a batch that is
+    /// missing or unreadable.
+    pub(crate) fn collect_declarations(
+        &mut self,
+        bids: &ClosedBids,
+        source: &dyn BatchSource,
+    ) -> Result<(), BatchId> {
+        let mut answers = Vec::new();
+        for items in &self.claim_batches {
+            for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
+                let carrier = bids.round.find_carrier(&submission.header.carrier);
+                answers.extend(submission.items.iter().flatten().map(|(lane, bytes)| {
+                    let fields = carrier.zip(get_declared_ciphertext(bytes));
+                    let (carrier, answer) = fields.expect("an accepted declaration is valid");
+                    (*lane, carrier, answer)
+                }));
+            }
+        }
+        let declarations = Declarations::new(&bids.result, bids.list_bids(), answers);
+        let summary = Ranking::new(&bids.round, &declarations).summarize();
+        self.declarations = Some((summary, Arc::new(declarations)));
+        Ok(())
+    }
+
+    fn get_clearing_steps(&self) -> Option<Entry> {
+        let has_declarations = self.declarations.is_some() && !self.claim_batches.is_empty();
+        let lanes = &self.result.as_ref().filter(|_| has_declarations)?.lanes;
+        Some(Entry::ClearingSteps(
+            lanes.iter().map(|lane| lane.clearing_step).collect(),
+        ))
+    }
+
     /// Returns the archive's pieces in order. `checkpoint` is the round's certificate once it has
     /// ended.
     pub fn list_pieces(&self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {
@@ -70,6 +135,7 @@ impl ArchivePlan {
                     .map(|round| Inline(Entry::Round(round).into())),
             )
             .chain(self.records.iter().copied().map(Record))
+            .chain(self.get_clearing_steps().map(|entry| Inline(entry.into())))
             .chain(self.bids.iter().cloned().map(Items))
             .chain(self.shares.iter().copied().map(Record))
             .chain(

@@ -6,18 +6,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, Checkpoint, ItemKind, Record, RecordBody, Signed, VerifiedRound,
+    Certificate, Checkpoint, Conclusion, Format, ItemKind, Record, RecordBody, Signed,
+    VerifiedRound,
 };
 
 use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
 use crate::execution::Execution;
+use crate::job::Output;
 use crate::ledger::{Endorsements, Ledger, Stage};
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{ArchivePlan, Write};
+use crate::{ArchivePlan, BatchId, Write};
 
 /// How long a certified round goes on for live nodes that have not finished their archive.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -109,42 +112,16 @@ impl Checkpointer {
             context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
             self.plan = Some(Arc::new(plan));
         }
-        let ending = match (ledger.stage, &self.plan, &decryption.result) {
-            _ if self.is_planned => None,
-            (Stage::Cancelled(proposal), ..) => Some((
-                create_plan(),
-                tally_protocol::Conclusion::Cancelled(proposal),
-            )),
-            (Stage::ClaimsClosed, Some(plan), Some(result))
-                if execution.is_complete(ItemKind::Claim) =>
-            {
-                let (claim_batches, claims) = (
-                    execution.outcomes.claims.get_batches(),
-                    execution.outcomes.get_sorted_claims(),
-                );
-                let conclusion =
-                    tally_protocol::Conclusion::completed(result.certificate.statement, &claims);
-                Some((
-                    ArchivePlan {
-                        claim_batches,
-                        claims,
-                        ..ArchivePlan::clone(plan)
-                    },
-                    conclusion,
-                ))
+        match (ledger.stage, &self.plan) {
+            _ if self.is_planned => {}
+            (Stage::Cancelled(proposal), _) => {
+                let plan = encode_versioned(&create_plan()).into();
+                self.store_plan(context, Conclusion::Cancelled(proposal), plan);
             }
-            _ => None,
-        };
-        if let Some((plan, conclusion)) = ending {
-            let ticket = context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
-            self.unsigned = Some((
-                Checkpoint {
-                    round: context.round,
-                    conclusion,
-                },
-                ticket,
-            ));
-            self.is_planned = true;
+            (Stage::ClaimsClosed, Some(plan)) => {
+                self.is_planned = start_final_plan(context, execution, plan);
+            }
+            _ => {}
         }
         if let Some((checkpoint, _)) = self
             .unsigned
@@ -156,6 +133,22 @@ impl Checkpointer {
                 signature,
             });
         }
+    }
+
+    fn store_plan(&mut self, context: &mut Context, conclusion: Conclusion, plan: Bytes) {
+        let (round, ticket) = (context.round, context.write(Write::ArchivePlan(plan)));
+        self.unsigned = Some((Checkpoint { round, conclusion }, ticket));
+        self.is_planned = true;
+    }
+
+    /// Takes the job's output. After an error, the job runs again once that batch is fetched.
+    pub fn handle_final_plan(
+        &mut self,
+        context: &mut Context,
+        output: Result<(Box<Conclusion>, Bytes), BatchId>,
+    ) -> Result<(), BatchId> {
+        self.is_planned = false;
+        output.map(|(conclusion, plan)| self.store_plan(context, *conclusion, plan))
     }
 
     /// Returns the certificate once it is time to leave the round.
@@ -174,4 +167,26 @@ impl Checkpointer {
         (is_everyone_done || context.poll_deadline(Timer::Linger, end_time))
             .then(|| certificate.clone())
     }
+}
+
+/// Starts the job that adds the claims to `plan`, and returns whether they were ready for it.
+fn start_final_plan(context: &mut Context, execution: &Execution, plan: &ArchivePlan) -> bool {
+    let is_ready = execution.is_complete(ItemKind::Claim);
+    let Some(bids) = execution.get_closed_bids().filter(|_| is_ready) else {
+        return false;
+    };
+    let has_declarations = bids.round.manifest().format != Format::V1;
+    let mut plan = plan.clone();
+    plan.claim_batches = execution.outcomes.claims.get_batches();
+    if !has_declarations {
+        plan.claims = execution.outcomes.get_sorted_claims();
+    }
+    context.run_job("plan_archive", move |source, _| {
+        if has_declarations && let Err(missing) = plan.collect_declarations(&bids, source) {
+            return Output::FinalPlan(Err(missing));
+        }
+        let conclusion = plan.get_conclusion().expect("the plan is complete");
+        Output::FinalPlan(Ok((conclusion.into(), encode_versioned(&plan).into())))
+    });
+    true
 }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand_core::CryptoRng;
 use tally_crypto::bid::Walks;
 use tally_crypto::threshold::Dealing;
-use tally_protocol::{Digest, ItemId};
+use tally_protocol::{Conclusion, Digest, ItemId};
 
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
-use crate::execution::{ExecutionOutput, VerifiedBatch};
+use crate::execution::{ExecutionOutput, Verdicts};
 use crate::{Batch, BatchId, BatchSource};
 
 type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send>;
@@ -38,8 +39,9 @@ pub struct JobOutput(pub(crate) Output);
 pub(crate) enum Output {
     /// Stored records, or `None` for an unreadable one.
     Records(Vec<(BatchId, Option<Arc<Batch>>)>),
-    /// Verdicts, or `None` for an unreadable batch.
-    Verdicts(Vec<(BatchId, Option<VerifiedBatch>)>),
+    Verdicts(Verdicts),
+    /// The conclusion and the encoded plan of the whole archive, or an unreadable batch.
+    FinalPlan(Result<(Box<Conclusion>, Bytes), BatchId>),
     /// The dealing that the ledger waits for, or `None` if it is invalid.
     Dealing(Option<Arc<Dealing>>),
     /// A proposal's digest, and why its manifest is invalid.

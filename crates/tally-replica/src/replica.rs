@@ -301,6 +301,11 @@ impl Replica {
                 self.execution.handle_verdicts(context, mempool, verdicts)
             }
             Output::Execution(output) => self.execution.handle_output(context, mempool, output),
+            Output::FinalPlan(output) => {
+                if let Err(missing) = self.checkpointer.handle_final_plan(context, output) {
+                    self.execution.refetch_batch(context, mempool, missing);
+                }
+            }
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)

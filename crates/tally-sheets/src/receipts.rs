@@ -1,38 +1,74 @@
 //! A carrier's receipts, without its prices.
 
-use tally_protocol::{ItemId, Reason};
+use std::str::FromStr;
 
-use crate::{Format, WriteError, write_table};
+use tally_protocol::rows::ReceiptRow;
+use tally_protocol::{Manifest, Reason, RoundId};
 
-/// The state of one bid.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReceiptRow<'a> {
-    /// The lane's identifier.
-    pub lane_id: &'a str,
-    /// `accepted`, `refused`, `unknown` or `not_sent`.
-    pub status: &'static str,
-    /// Why the bid is refused.
-    pub reason: Option<Reason>,
-    /// The bid.
-    pub bid_id: ItemId,
-    /// The receipt in base64, if the log has a verdict.
-    pub receipt: Option<String>,
-}
+use crate::identifiers::check_row_count;
+use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError, write_table};
+
+const HEADER: [&str; 7] = [
+    "lane_id", "status", "reason", "bid_id", "receipt", "round", "evidence",
+];
 
 /// Returns the file with `rows`.
-pub fn write_receipts<'a>(
-    format: Format,
-    rows: impl IntoIterator<Item = ReceiptRow<'a>>,
-) -> Result<Vec<u8>, WriteError> {
-    let convert_row = |row: ReceiptRow| {
+pub fn write_receipts(format: Format, rows: &[ReceiptRow]) -> Result<Vec<u8>, WriteError> {
+    let convert_row = |row: &ReceiptRow| {
         [
-            row.lane_id.into(),
-            row.status.into(),
+            row.lane_id.as_str().into(),
+            row.status.as_str().into(),
             row.reason.map(Reason::code).into(),
             row.bid_id.to_string().as_str().into(),
             row.receipt.as_deref().into(),
+            Value::Integer(row.round.0),
+            row.evidence.as_deref().into(),
         ]
     };
-    let header = ["lane_id", "status", "reason", "bid_id", "receipt"];
-    write_table(format, header, rows.into_iter().map(convert_row))
+    write_table(format, HEADER, rows.iter().map(convert_row))
+}
+
+/// Reads the output of [`write_receipts`]. It verifies nothing.
+pub fn read_receipts(bytes: &[u8]) -> Result<Vec<ReceiptRow>, Errors> {
+    let columns = HEADER.map(|name| Column::required(name, &[]));
+    let table = Table::read(bytes, &columns)?;
+    check_row_count(&table, Manifest::MAX_LANES)?;
+    let mut errors = Errors::default();
+    let rows = table
+        .rows()
+        .filter_map(|row| errors.record(read_row(row, columns)));
+    let rows = rows.collect();
+    errors.into_result(rows)
+}
+
+fn parse_cell<T: FromStr>(row: Row, column: Column, expected: &str) -> Result<T, SheetError> {
+    (row.get_text(column)?.parse())
+        .map_err(|_| row.create_error(column, format!("expected {expected}")))
+}
+
+fn read_row(row: Row, columns: [Column; 7]) -> Result<ReceiptRow, SheetError> {
+    let [lane_id, status, reason, bid_id, receipt, round, evidence] = columns;
+    let get_optional = |column| {
+        (!row.is_blank(column))
+            .then(|| row.get_text(column))
+            .transpose()
+    };
+    let parse_reason = |code: String| {
+        let found = Reason::ALL
+            .iter()
+            .copied()
+            .find(|reason| reason.code() == code);
+        found.ok_or_else(|| {
+            row.create_error(reason, format!("{code:?} is not a reason for a refusal"))
+        })
+    };
+    Ok(ReceiptRow {
+        lane_id: row.get_text(lane_id)?,
+        status: row.get_text(status)?,
+        reason: get_optional(reason)?.map(parse_reason).transpose()?,
+        bid_id: parse_cell(row, bid_id, "64 hexadecimal digits")?,
+        receipt: get_optional(receipt)?,
+        round: RoundId(parse_cell(row, round, "the number of a round")?),
+        evidence: get_optional(evidence)?,
+    })
 }

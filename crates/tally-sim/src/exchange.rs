@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::{Motion, Proposal, SignedProposal, Timestamp};
+use tally_protocol::{
+    AwardRule, Manifest, Motion, Proposal, SignedProposal, Timestamp, derive_award_secret,
+};
 
 use crate::Milestone;
 use crate::fixture::{
@@ -79,7 +81,17 @@ impl Simulation<'_> {
             return;
         }
         let close_time = now + Duration::from_millis(plan.bidding_period_ms);
-        let manifest = create_manifest(plan, self.scenario.grace_ms, to_wall_time(close_time, 0));
+        let secret = derive_award_secret(
+            &self.committee,
+            get_exchange_key(),
+            get_round_id(round_index),
+        );
+        let manifest = Manifest {
+            award_key: secret.get_public_keys(),
+            award_rule: [AwardRule::Draw, AwardRule::CheapestFirst]
+                [plan.carrier_count as usize % 2],
+            ..create_manifest(plan, self.scenario.grace_ms, to_wall_time(close_time, 0))
+        };
         self.exchange.close_time = Some(close_time);
         self.exchange
             .proposals

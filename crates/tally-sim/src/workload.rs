@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tally_client::{PreparedBid, prepare_bid, prepare_claim};
+use tally_client::{PreparedBid, UndeclaredBid, prepare_bid};
 use tally_protocol::{
     Item, ItemId, ItemKind, LaneIndex, PublishedResult, Reason, Submission, VerifiedRound,
 };
@@ -22,7 +22,7 @@ pub(crate) enum Intent {
     Bid(Vec<u32>),
     /// Send a bid that is refused for this reason, together with a valid one where possible.
     InvalidBid(Reason),
-    /// Claim the lanes that the carrier's accepted bids win.
+    /// Declare every bid of the carrier, whether it is counted or not.
     Claim,
     /// Send these bytes again.
     Resend(Submission),
@@ -209,12 +209,24 @@ impl Simulation<'_> {
             {
                 continue;
             }
-            let Ok(mut item) =
-                prepare_claim(round, result, &carrier, &facts.content, &mut self.random)
-            else {
-                continue;
+            let lane = facts.content.item.lane;
+            let clearing_step = result.lanes[lane.0 as usize].clearing_step;
+            let bid = UndeclaredBid {
+                lane,
+                clearing_step: clearing_step.unwrap_or(0),
+                secret: facts.content.secret.clone(),
             };
-            let mut defect = (!record.model.is_counted(id)).then_some(Reason::UnknownBid);
+            let mut item = (bid.prepare_declaration(round, &carrier, &mut self.random))
+                .expect("the step is in range");
+            let counted = record.find_counted_bid(carrier_index, lane);
+            let mut defect = match (clearing_step, counted) {
+                (None, _) => Some(Reason::LaneNotCleared),
+                (_, None) => Some(Reason::UnknownBid),
+                _ if record.model.is_counted(id) => None,
+                // A duplicate at the same step has the same ciphertext, and so a valid declaration.
+                (_, Some(counted)) if counted.secret.step() == bid.secret.step() => continue,
+                _ => Some(Reason::InvalidProof),
+            };
             if defect.is_none() && self.random.random_bool(0.15) {
                 let mut bytes = item.bytes.to_vec();
                 let response_offset = bytes.len() - 32;

@@ -2,16 +2,16 @@
 
 use serde::Deserialize;
 use tally_client::{BidBook, SavedItem, SavedLane};
-use tally_protocol::api::{ItemStatus, encode_base64};
+use tally_protocol::api::ItemStatus;
 use tally_protocol::encoding::{decode, encode};
-use tally_protocol::{Item, ItemKind, LaneIndex, Price, PublicKey};
-use tally_sheets::{Format, ReceiptRow, write_receipts};
+use tally_protocol::{ItemKind, LaneIndex, Price};
+use tally_sheets::{Format, write_receipts};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_views;
 use crate::identity::Identity;
-use crate::job::{EncodedBid, Job, JobOutput};
+use crate::job::{Job, JobOutput};
 use crate::network::Network;
 use crate::offer::OfferView;
 use crate::operation::Transfer;
@@ -36,15 +36,6 @@ define_views! {
         refusal: Option<RefusalView>,
     }
 
-    /// A lane on which the bid says yes at the clearing price.
-    pub struct ClaimOption {
-        clearing_price: Price,
-        reveals_price: bool,
-        /// Whether the carrier has won, once the awards are drawn.
-        #[serde(skip_serializing_if = "Option::is_none")]
-        is_awarded: Option<bool>,
-    }
-
     /// The outcome of loading a file of saved bids.
     pub struct MergeView {
         sentences: Vec<String>,
@@ -61,8 +52,6 @@ define_views! {
         /// Whether the lane takes no other bid.
         is_final: bool,
         bid: ItemView,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        claim_option: Option<ClaimOption>,
         #[serde(skip_serializing_if = "Option::is_none")]
         claim: Option<ItemView>,
     }
@@ -102,7 +91,10 @@ fn convert_offers(offers: Vec<Ts<OfferView>>) -> Result<Vec<(LaneIndex, Option<u
     offers.map(|offer| Ok(offer?.get_choice())).collect()
 }
 
-fn split_jobs<T: Clone>(inputs: &[T], create_job: impl Fn(Vec<T>) -> Job) -> Vec<JsValue> {
+pub(crate) fn split_jobs<T: Clone>(
+    inputs: &[T],
+    create_job: impl Fn(Vec<T>) -> Job,
+) -> Vec<JsValue> {
     let jobs = inputs
         .chunks(ITEMS_PER_JOB)
         .map(|chunk| encode(&create_job(chunk.to_vec())));
@@ -112,8 +104,7 @@ fn split_jobs<T: Clone>(inputs: &[T], create_job: impl Fn(Vec<T>) -> Job) -> Vec
 /// A [`BidBook`]. Its bytes are the file that `tally carrier` keeps for a round.
 #[wasm_bindgen]
 pub struct Book {
-    book: BidBook,
-    carrier: PublicKey,
+    pub(crate) book: BidBook,
 }
 
 #[wasm_bindgen]
@@ -121,10 +112,8 @@ impl Book {
     /// Returns a book without bids.
     #[wasm_bindgen(constructor)]
     pub fn new(round: &Round, identity: &Identity) -> Self {
-        let carrier = identity.0.public_key();
         Self {
-            book: BidBook::new(&round.verified, carrier),
-            carrier,
+            book: BidBook::new(&round.verified, identity.0.public_key()),
         }
     }
 
@@ -146,51 +135,22 @@ impl Book {
     /// Returns the CSV file that `tally carrier status --output` writes. It has no prices.
     #[wasm_bindgen(js_name = exportReceipts)]
     pub fn export_receipts(&self, round: &Round) -> Result<Vec<u8>, JsError> {
-        let create_row = |(&lane, saved): (&LaneIndex, &SavedLane)| {
-            let verdict = saved.bid().verdict();
-            Some(ReceiptRow {
-                lane_id: &round.verified.manifest().get_lane(lane)?.id,
-                status: saved.bid().status_code(),
-                reason: verdict.reason(),
-                bid_id: self
-                    .book
-                    .get_item_id(&round.verified, ItemKind::Bid, lane)?,
-                receipt: verdict.receipt().map(encode_base64),
-            })
-        };
         Ok(write_receipts(
             Format::Csv,
-            self.book.lanes().iter().filter_map(create_row),
+            &self.book.list_receipt_rows(&round.verified),
         )?)
     }
 
     /// Returns every lane with a bid, in order.
     #[wasm_bindgen(js_name = listLanes)]
     pub fn list_lanes(&self, round: &Round) -> Result<Vec<Ts<SavedLaneView>>, JsError> {
-        let previews = round
-            .result
-            .as_ref()
-            .map(|result| self.book.preview_claims(result))
-            .unwrap_or_default();
-        let carrier_index = round.find_entry(&self.carrier).map(|entry| entry.index);
         let describe_lane = |(&lane, saved): (&LaneIndex, &SavedLane)| {
             let terms = round.verified.manifest().get_lane(lane)?;
-            let preview = previews
-                .binary_search_by_key(&lane, |preview| preview.lane)
-                .ok()
-                .map(|index| previews[index]);
             Some(SavedLaneView {
                 lane: lane.0,
                 price: saved.step().map(|step| terms.get_price(step)),
                 is_final: saved.is_final(),
                 bid: describe_item(saved.bid()),
-                claim_option: preview.map(|preview| ClaimOption {
-                    clearing_price: terms.get_price(preview.clearing_step),
-                    reveals_price: preview.reveals_price(),
-                    is_awarded: round.find_award(lane).map(|award| {
-                        carrier_index.is_some_and(|index| award.winners.contains(&index))
-                    }),
-                }),
                 claim: saved.get_item(ItemKind::Claim).map(describe_item),
             })
         };
@@ -209,35 +169,6 @@ impl Book {
             seed: *identity.0.as_seed(),
             steps,
         }))
-    }
-
-    /// Returns the jobs that prove the claims on those of `lanes` that have none yet.
-    #[wasm_bindgen(js_name = createClaimJobs, unchecked_return_type = "Uint8Array[]")]
-    pub fn create_claim_jobs(&self, lanes: &[u32]) -> Result<Vec<JsValue>, JsError> {
-        let mut bids = Vec::new();
-        for &lane in lanes {
-            bids.extend(
-                self.book
-                    .get_unclaimed_bid(LaneIndex(lane))?
-                    .as_ref()
-                    .map(EncodedBid::new),
-            );
-        }
-        Ok(split_jobs(&bids, |bids| {
-            Job::ProveClaims(self.carrier, bids)
-        }))
-    }
-
-    /// Adds the claims that a job has produced.
-    #[wasm_bindgen(js_name = addClaims)]
-    pub fn add_claims(&mut self, output: &[u8]) -> Result<(), JsError> {
-        let JobOutput::Claims(claims) = decode(output)? else {
-            return Err(JsError::new("the job's output has no claims"));
-        };
-        claims.into_iter().try_for_each(|(lane, bytes)| {
-            let bytes = bytes.into();
-            Ok(self.book.insert_claim(&Item { lane, bytes })?)
-        })
     }
 
     /// See [`BidBook::replace_unsent_bids`]. `outputs` are those of [`Self::create_bid_jobs`].

@@ -1,5 +1,6 @@
 //! The carrier's signing key.
 
+use tally_protocol::key_backup::{decrypt_key, encrypt_key, is_backup};
 use tally_protocol::key_file::{decode_key, encode_key};
 use tally_protocol::{EnrolmentRequest, SigningKey};
 use wasm_bindgen::prelude::*;
@@ -23,6 +24,26 @@ impl Identity {
         let key = decode_key(&String::from_utf8_lossy(bytes));
         key.map(Self)
             .map_err(|error| JsError::new(&format!("This is not a key file: {error}")))
+    }
+
+    /// Returns whether `bytes` need [`Self::decrypt_backup`] in place of [`Self::decode`].
+    #[wasm_bindgen(js_name = isBackup)]
+    pub fn is_backup(bytes: &[u8]) -> bool {
+        is_backup(&String::from_utf8_lossy(bytes))
+    }
+
+    /// Reads an encrypted backup.
+    #[wasm_bindgen(js_name = decryptBackup)]
+    pub fn decrypt_backup(bytes: &[u8], passphrase: &str) -> Result<Self, JsError> {
+        let key = decrypt_key(&String::from_utf8_lossy(bytes), passphrase);
+        key.map(Self)
+            .map_err(|error| JsError::new(&format!("The backup does not open: {error}.")))
+    }
+
+    /// Returns an encrypted backup.
+    #[wasm_bindgen(js_name = encryptBackup)]
+    pub fn encrypt_backup(&self, passphrase: &str) -> Result<String, JsError> {
+        Ok(encrypt_key(&self.0, passphrase, &mut create_rng())?)
     }
 
     /// Returns the key file.

@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Deserialize;
-use tally_client::{PreparedBid, prepare_bid, prepare_claim};
+use tally_client::{PreparedBid, UndeclaredBid, prepare_bid, recover_bid};
 use tally_crypto::bid::BidSecret;
 use tally_protocol::encoding::{decode, encode};
-use tally_protocol::rows::{list_awards, list_curves, list_results};
+use tally_protocol::rows::{list_award_counts, list_awards, list_curves, list_results};
 use tally_protocol::{Item, LaneIndex, PublicKey, SigningKey};
 use tally_sheets::{Format, write_awards, write_curves, write_lane_sheet, write_results};
 use tsify::{Ts, Tsify};
@@ -82,7 +82,11 @@ pub(crate) enum Job {
         seed: [u8; 32],
         steps: Vec<(LaneIndex, Option<u16>)>,
     },
-    ProveClaims(PublicKey, Vec<EncodedBid>),
+    RecoverBids {
+        seed: [u8; 32],
+        bids: Vec<(LaneIndex, Vec<u8>)>,
+    },
+    Declare(PublicKey, Vec<UndeclaredBid>),
     Export(ExportKind, SheetFormat),
 }
 
@@ -123,22 +127,34 @@ impl Round {
                         .collect::<Result<_, JsError>>()?,
                 )
             }
-            Job::ProveClaims(carrier, bids) => {
-                let prove = |bid: EncodedBid| {
-                    let claim = prepare_claim(
+            Job::RecoverBids { seed, bids } => {
+                let key = SigningKey::from_seed(&seed);
+                let recover = |(lane, bytes): (_, Vec<u8>)| {
+                    Ok(EncodedBid::new(&recover_bid(
                         round,
-                        self.get_result()?,
-                        &carrier,
-                        &bid.decode()?,
-                        &mut rng,
-                    )?;
-                    Ok((claim.lane, claim.bytes.into()))
+                        &key,
+                        &Item {
+                            lane,
+                            bytes: bytes.into(),
+                        },
+                    )?))
                 };
-                JobOutput::Claims(
+                JobOutput::Bids(
                     bids.into_iter()
-                        .map(prove)
+                        .map(recover)
                         .collect::<Result<_, JsError>>()?,
                 )
+            }
+            Job::Declare(carrier, bids) => {
+                let declare = |bid: &UndeclaredBid| {
+                    Ok((
+                        bid.lane,
+                        bid.prepare_declaration(round, &carrier, &mut rng)?
+                            .bytes
+                            .into(),
+                    ))
+                };
+                JobOutput::Claims(bids.iter().map(declare).collect::<Result<_, JsError>>()?)
             }
             Job::Export(kind, format) => return self.export_table(kind, format.into()),
         };
@@ -158,14 +174,11 @@ impl Round {
                 write_curves(format, list_curves(manifest, &self.get_result()?.lanes))
             }
             ExportKind::Awards => {
-                let awards = self
-                    .awards
-                    .as_ref()
-                    .ok_or_else(|| JsError::new("the round's claims are not loaded"))?;
-                write_awards(
-                    format,
-                    list_awards(manifest, &self.get_result()?.lanes, awards),
-                )
+                let rows = match &self.awards {
+                    Some(awards) => list_awards(manifest, self.get_summaries()?, awards),
+                    None => list_award_counts(manifest, self.get_summaries()?, &self.counts),
+                };
+                write_awards(format, rows)
             }
         }?)
     }

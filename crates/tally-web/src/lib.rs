@@ -18,6 +18,7 @@ macro_rules! define_views {
     )+};
 }
 
+mod awards;
 mod book;
 mod identity;
 mod job;

@@ -125,6 +125,12 @@ impl Download {
             .reject_body(convert_time(now_ms), &network.health, message);
     }
 
+    /// See [`tally_client::Download::request_next_copy`].
+    #[wasm_bindgen(js_name = requestNextCopy)]
+    pub fn request_next_copy(&mut self, now_ms: f64) {
+        self.machine.request_next_copy(convert_time(now_ms));
+    }
+
     /// Returns whether a weak quorum says that the document does not exist.
     #[wasm_bindgen(js_name = isAbsent)]
     pub fn is_absent(&self, network: &Network) -> bool {

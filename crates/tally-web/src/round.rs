@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use tally_client::{
-    decode_claims, decode_curve, decode_overview, decode_result, decode_roster_entry,
-    decode_whole_round,
+    decode_claims, decode_curve, decode_openings, decode_overview, decode_result,
+    decode_roster_entry, decode_totals, decode_whole_round,
 };
 use tally_protocol::{
-    CarrierIndex, Lane, LaneAward, LaneIndex, LaneResult, LaneStatus, Price, PublicKey,
-    PublishedResult, ResultOverview, RosterEntry, VerifiedRound, draw_awards,
+    CarrierIndex, Format, Lane, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus,
+    LaneSummary, Price, PublicKey, PublishedResult, PublishedTotals, ResultOverview, RosterEntry,
+    VerifiedRound, count_awards, draw_awards,
 };
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -29,8 +30,12 @@ pub enum DocumentKind {
     Overview,
     /// The curves and clearing prices.
     Result,
-    /// The accepted claims.
+    /// The public claims of a version 1 round.
     Claims,
+    /// The sums of the declarations.
+    Totals,
+    /// The exchange's proofs of what those sums hold.
+    Openings,
 }
 
 define_views! {
@@ -42,6 +47,9 @@ define_views! {
         close_time: u64,
         min_bids: u32,
         carrier_count: usize,
+        /// The rule, and what it reveals.
+        award_rule: &'static str,
+        has_public_claims: bool,
     }
 
     /// The terms of a lane.
@@ -67,9 +75,11 @@ define_views! {
         #[serde(skip_serializing_if = "Option::is_none")]
         clearing_price: Option<Price>,
         #[serde(skip_serializing_if = "Option::is_none")]
-        winner_count: Option<usize>,
+        winner_count: Option<u32>,
         #[serde(skip_serializing_if = "Option::is_none")]
         shortfall: Option<u32>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        undisclosed: Option<u32>,
     }
 
     /// The ids of a lane's claimants, in draw order.
@@ -87,8 +97,11 @@ pub struct Round {
     pub(crate) overview: Option<ResultOverview>,
     curves: BTreeMap<usize, LaneResult>,
     pub(crate) result: Option<PublishedResult>,
-    /// In ascending order of lane.
+    /// Those of a version 1 round, in ascending order of lane.
     pub(crate) awards: Option<Vec<LaneAward>>,
+    totals: Option<PublishedTotals>,
+    /// In ascending order of lane.
+    pub(crate) counts: Vec<LaneCount>,
 }
 
 impl Round {
@@ -100,6 +113,8 @@ impl Round {
             curves: BTreeMap::new(),
             result: None,
             awards: None,
+            totals: None,
+            counts: Vec::new(),
         }
     }
 
@@ -115,6 +130,10 @@ impl Round {
             .ok_or_else(|| JsError::new("the round's clearing prices are not loaded"))
     }
 
+    pub(crate) fn get_summaries(&self) -> Result<&[LaneSummary], JsError> {
+        Ok(&self.get_overview()?.summaries.lanes)
+    }
+
     pub(crate) fn get_result(&self) -> Result<&PublishedResult, JsError> {
         self.result
             .as_ref()
@@ -126,7 +145,7 @@ impl Round {
         terms.ok_or_else(|| JsError::new(&format!("the round has no lane with index {lane}")))
     }
 
-    pub(crate) fn find_award(&self, lane: LaneIndex) -> Option<&LaneAward> {
+    fn find_award(&self, lane: LaneIndex) -> Option<&LaneAward> {
         let awards = self.awards.as_ref()?;
         awards.get(
             awards
@@ -147,6 +166,8 @@ impl Round {
             close_time: manifest.close_time.0,
             min_bids: manifest.min_bids,
             carrier_count: manifest.carriers.len(),
+            award_rule: manifest.award_rule.description(),
+            has_public_claims: manifest.format == Format::V1,
         };
         Ok(view.into_ts()?)
     }
@@ -186,11 +207,39 @@ impl Round {
                     decode_whole_round(self.verified.committee(), self.verified.id(), bytes)?
             }
             DocumentKind::Overview => self.overview = Some(decode_overview(&self.verified, bytes)?),
-            DocumentKind::Result => self.result = Some(decode_result(&self.verified, bytes)?),
+            DocumentKind::Result => {
+                let result = self.result.insert(decode_result(&self.verified, bytes)?);
+                self.overview.get_or_insert_with(|| result.get_overview());
+            }
+            DocumentKind::Totals => {
+                let published = decode_totals(&self.verified, bytes)?;
+                self.counts = count_awards(
+                    &self.verified,
+                    self.get_summaries()?,
+                    &published.totals,
+                    None,
+                )?;
+                self.totals = Some(published);
+            }
+            DocumentKind::Openings => {
+                let published = self
+                    .totals
+                    .as_ref()
+                    .ok_or_else(|| JsError::new("the totals are not loaded"))?;
+                let openings = decode_openings(&self.verified, published, bytes)?;
+                self.counts = count_awards(
+                    &self.verified,
+                    self.get_summaries()?,
+                    &published.totals,
+                    Some(&openings),
+                )?;
+            }
             DocumentKind::Claims => {
                 let result = self.get_result()?;
                 let claims = decode_claims(&self.verified, result, bytes)?.claims;
-                self.awards = Some(draw_awards(self.verified.manifest(), result, &claims));
+                let awards = draw_awards(self.verified.manifest(), result, &claims);
+                self.counts = awards.iter().map(LaneCount::from).collect();
+                self.awards = Some(awards);
             }
         }
         Ok(())
@@ -225,14 +274,18 @@ impl Round {
             .iter()
             .zip(&self.get_overview()?.summaries.lanes);
         convert_views(lanes.zip(0..).map(|((lane, result), index)| {
-            let award = self.find_award(LaneIndex(index));
+            let position = self
+                .counts
+                .binary_search_by_key(&LaneIndex(index), |count| count.lane);
+            let count = position.ok().map(|position| self.counts[position]);
             LaneResultView {
                 status: result.status(),
                 bid_count: result.bid_count,
                 clearing_step: result.clearing_step,
                 clearing_price: result.clearing_step.map(|step| lane.get_price(step)),
-                winner_count: award.map(|award| award.winners.len()),
-                shortfall: award.map(|award| award.shortfall),
+                winner_count: count.map(|count| count.awarded),
+                shortfall: count.map(|count| count.shortfall),
+                undisclosed: count.map(|count| count.undisclosed),
             }
         }))
     }

@@ -2,7 +2,7 @@
 
 from ..committee import Committee
 from ..errors import attribute_errors, require
-from ..messages import Cancelled, Certificate, Checkpoint, Completed
+from ..messages import Cancelled, Certificate, Checkpoint, Completed, Declared
 
 
 def check_checkpoint(
@@ -15,9 +15,12 @@ def check_checkpoint(
             actual.round == expected.round, f"round is {actual.round}, expected {expected.round}"
         )
         match actual.conclusion, expected.conclusion:
-            case Completed(result, claims), Completed(expected_result, expected_claims):
+            case (
+                Completed(result) | Declared(result),
+                Completed(expected_result) | Declared(expected_result),
+            ):
                 require(result == expected_result, "it is for another result")
-                require(claims == expected_claims, "it is for other claims than the archive's")
+                require(actual == expected, "it is for other claims than the archive's")
             case Cancelled(proposal), Cancelled(expected_proposal):
                 require(proposal == expected_proposal, "it is for another Cancel proposal")
             case _:

@@ -13,6 +13,7 @@ from ..messages import (
     Certificate,
     CertifiedRound,
     Checkpoint,
+    ClearingSteps,
     Entry,
     ItemKind,
     Proposal,
@@ -32,14 +33,20 @@ MAX_FRAME_SIZE = 64 * 2**20
 class _Section(IntEnum):
     ROUND = 0
     SETUP = 1
-    BIDS = 2
-    SHARES = 3
-    RESULT = 4
-    CLAIMS = 5
-    CHECKPOINT = 6
+    CLEARING_STEPS = 2
+    BIDS = 3
+    SHARES = 4
+    RESULT = 5
+    CLAIMS = 6
+    CHECKPOINT = 7
 
 
-_SINGLE_ENTRY_SECTIONS = {_Section.ROUND, _Section.RESULT, _Section.CHECKPOINT}
+_SINGLE_ENTRY_SECTIONS = {
+    _Section.ROUND,
+    _Section.CLEARING_STEPS,
+    _Section.RESULT,
+    _Section.CHECKPOINT,
+}
 _CANCELLED_SECTIONS = {_Section.ROUND, _Section.SETUP, _Section.CHECKPOINT}
 
 
@@ -49,6 +56,7 @@ class Archive:
 
     round: CertifiedRound | None = None
     setup: list[SignedRecord] = field(default_factory=list)
+    clearing_steps: ClearingSteps | None = None
     bids: list[ArchivedSubmission] = field(default_factory=list)
     shares: list[SignedRecord] = field(default_factory=list)
     result: PublishedResult | None = None
@@ -107,6 +115,9 @@ def _add_entry(archive: Archive, entry: Entry) -> _Section:
         case SignedRecord():
             archive.setup.append(entry)
             return _Section.SETUP
+        case ClearingSteps():
+            archive.clearing_steps = entry
+            return _Section.CLEARING_STEPS
         case ArchivedSubmission() if entry.header.kind is ItemKind.BID:
             archive.bids.append(entry)
             return _Section.BIDS

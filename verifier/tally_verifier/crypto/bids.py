@@ -7,7 +7,15 @@ from dataclasses import dataclass
 from ..errors import MalformedError, require
 from .layout import Layout
 from .one_of_many import Statement, Trace, verify_proof
-from .ristretto import IDENTITY, FieldReader, Point, decode_point, encode_points, sum_products
+from .ristretto import (
+    IDENTITY,
+    FieldReader,
+    Point,
+    decode_point,
+    encode_points,
+    sum_points,
+    sum_products,
+)
 from .transcript import Transcript
 
 
@@ -75,6 +83,11 @@ def verify_bid(keys: BidKeys, context: bytes, bid: bytes) -> Trace:
     return verify_proof(statement, transcript, bid[keys.layout.ciphertext_size :])
 
 
+def fold_elements(points: list[Point], element_index: int) -> Point:
+    """awards.md 3.1: the sum of the points before `element_index`, less the point at it."""
+    return sum_points(points[:element_index]) - points[element_index]
+
+
 def verify_claim(
     keys: BidKeys, context: bytes, valid_bid: bytes, clearing_step: int, proof: bytes
 ) -> Trace:
@@ -84,16 +97,15 @@ def verify_claim(
         raise MalformedError(f"clearing_step {clearing_step} is not below {layout.step_count}")
     ciphertext = Ciphertext.decode_prefix(layout, valid_bid)
     element_index, last_slot = divmod(clearing_step, layout.steps_per_element)
-    signs = [1] * element_index + [-1]
     negated_values = [
         -weight if slot <= last_slot else 1 for slot, weight in enumerate(layout.slot_weights)
     ]
     statement = Statement(
         radices=(2 * layout.steps_per_element,),
         values=layout.slot_weights + negated_values,
-        key=sum_products(signs, keys.points[: len(signs)]),
+        key=fold_elements(keys.points, element_index),
         ephemeral=ciphertext.ephemeral,
-        element=sum_products(signs, ciphertext.elements[: len(signs)]),
+        element=fold_elements(ciphertext.elements, element_index),
     )
     transcript = Transcript(
         "tally v1 award claim", keys.digest, context, valid_bid, struct.pack("<H", clearing_step)

@@ -105,7 +105,7 @@ export function createBidsCard(session: Session): HTMLElement {
       ),
     ),
     createHint(
-      "This browser verified every answer against the committee's signatures. Receipts reveal no price. The saved bids do, so keep that file private; you need it to claim awards if this browser's storage is cleared.",
+      "This browser verified every answer against the committee's signatures. Receipts reveal no price. The saved bids do, so keep that file private.",
     ),
     actions.errors,
   );
@@ -140,7 +140,7 @@ export function createRestoreCard(session: Session): HTMLElement {
   return createCard(
     "Bids made elsewhere",
     createHint(
-      "Did you bid in this round from another browser or with the tally command? Load those saved bids to add them to the ones here, and to claim their awards.",
+      "Accepted bids return from the committee by themselves. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
     ),
     createRow(actions.createFileButton("Load saved bids", "", restore)),
     actions.errors,

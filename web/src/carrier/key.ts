@@ -39,6 +39,30 @@ function createForm(
   return createElement("form", { onsubmit }, ...fields, createRow(button));
 }
 
+/** Returns a form that asks for a new passphrase twice. */
+function createPassphraseForm(
+  actions: Actions,
+  label: string,
+  onPassphrase: (passphrase: string) => Promise<void>,
+): HTMLFormElement {
+  const createInput = () =>
+    createElement("input", {
+      type: "password",
+      autocomplete: "new-password",
+      required: true,
+      minLength: MIN_PASSPHRASE_LENGTH,
+    });
+  const [passphrase, repetition] = [createInput(), createInput()];
+  const fields = [
+    createField("New passphrase", passphrase),
+    createField("Repeat the passphrase", repetition),
+  ];
+  return createForm(actions, fields, label, () => {
+    if (passphrase.value !== repetition.value) throw new Error("The two passphrases differ.");
+    return onPassphrase(passphrase.value);
+  });
+}
+
 /** The card that leads to an unlocked key. */
 export class KeyCard {
   readonly element: HTMLElement;
@@ -72,38 +96,71 @@ export class KeyCard {
           () => this.#showPassphraseForm(Identity.generate(), false),
           "primary",
         ),
-        this.#actions.createFileButton("Import a key file", "", (bytes) =>
-          this.#showPassphraseForm(Identity.decode(bytes), true),
-        ),
+        this.#actions.createFileButton("Import a key file", "", (bytes) => this.#importKey(bytes)),
       ),
     );
   }
 
   #showPassphraseForm(identity: Identity, isBackedUp: boolean): void {
-    const createInput = () =>
-      createElement("input", {
-        type: "password",
-        autocomplete: "new-password",
-        required: true,
-        minLength: MIN_PASSPHRASE_LENGTH,
-      });
-    const [passphrase, repetition] = [createInput(), createInput()];
-    const fields = [
-      createField("New passphrase", passphrase),
-      createField("Repeat the passphrase", repetition),
-    ];
+    const form = createPassphraseForm(this.#actions, "Save the key", async (passphrase) => {
+      await this.vault.storeKey(identity, passphrase, isBackedUp);
+      this.#setIdentity(identity);
+    });
     setChildren(
       this.#content,
       createHint(
         `Choose a passphrase of at least ${MIN_PASSPHRASE_LENGTH} characters. It encrypts the key in this browser's storage.`,
       ),
-      createForm(this.#actions, fields, "Save the key", async () => {
-        if (passphrase.value !== repetition.value) throw new Error("The two passphrases differ.");
-        await this.vault.storeKey(identity, passphrase.value, isBackedUp);
-        this.#setIdentity(identity);
-      }),
+      form,
+    );
+    form.querySelector("input")?.focus();
+  }
+
+  #importKey(bytes: Uint8Array): void {
+    if (!Identity.isBackup(bytes)) return this.#showPassphraseForm(Identity.decode(bytes), true);
+    const passphrase = createElement("input", {
+      type: "password",
+      autocomplete: "off",
+      required: true,
+    });
+    setChildren(
+      this.#content,
+      createForm(
+        this.#actions,
+        [createField("Passphrase of the backup", passphrase)],
+        "Open the backup",
+        () => this.#showPassphraseForm(Identity.decryptBackup(bytes, passphrase.value), true),
+      ),
+      createRow(this.#actions.createButton("Use another key", () => this.#showChoice(), "link")),
     );
     passphrase.focus();
+  }
+
+  #openBackupDialog(identity: Identity): void {
+    const actions = new Actions();
+    const saveBackup = async (name: string, content: Uint8Array | string) => {
+      saveFile(name, content);
+      await this.vault.markBackedUp();
+      dialog.close();
+      this.#showKey();
+    };
+    const dialog = openDialog(
+      "Back up the key",
+      createHint(
+        "Whoever has the key can bid as you and read your past prices, so the backup has its own passphrase. Nobody can reset it: keep it in a password manager.",
+      ),
+      createPassphraseForm(actions, "Download the backup", (passphrase) =>
+        saveBackup("key.backup", identity.encryptBackup(passphrase)),
+      ),
+      createRow(
+        actions.createButton(
+          "Download without a passphrase",
+          () => saveBackup("secret.key", identity.encode()),
+          "link",
+        ),
+      ),
+      actions.errors,
+    );
   }
 
   #showUnlockForm(): void {
@@ -148,12 +205,8 @@ export class KeyCard {
     this.#guard([round, isLookupPending, this.vault.isBackedUp], () => {
       const carrierId = round && this.#carrierIds.get(round);
       const backupButton = this.#actions.createButton(
-        "Download key backup",
-        async () => {
-          saveFile("secret.key", identity.encode());
-          await this.vault.markBackedUp();
-          this.#showKey();
-        },
+        "Back up the key",
+        () => this.#openBackupDialog(identity),
         this.vault.isBackedUp ? "" : "primary",
       );
       const details: Child[] = [

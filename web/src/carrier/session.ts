@@ -1,12 +1,15 @@
 // One key's work in one round. Nothing is sent before the book that holds it has been synced.
 
 import {
+  Awards,
   Book,
   type Identity,
   type ItemView,
   type Kind,
   type MergeView,
   type OfferView,
+  type OutcomeView,
+  Recorded,
   type SavedLaneView,
   type Transfer,
 } from "tally-web";
@@ -14,12 +17,16 @@ import {
 import { runOperation } from "../http";
 import type { JobRunner } from "../jobs";
 import type { LoadedRound, Monitor } from "../monitor";
-import { Observable } from "../signal";
+import { Observable, Wakeup } from "../signal";
 import { formatError } from "../ui/dom";
 import { BookVault } from "./vault";
 
 /** The shortest time between two updates of the view while verdicts arrive. */
 const REFRESH_INTERVAL_MS = 200;
+
+/** A failed attempt has asked every node, so the interval between attempts doubles up to a limit. */
+const MIN_RETRY_INTERVAL_MS = 4_000;
+const MAX_RETRY_INTERVAL_MS = 900_000;
 
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
@@ -32,6 +39,16 @@ export function isUndecided(item: ItemView | undefined): boolean {
 export class Session extends Observable {
   /** The lanes with a saved bid. It is a new array after each change. */
   lanes: SavedLaneView[] = [];
+  /** The outcome on each lane, once the round has a result. */
+  outcomes: OutcomeView[] = [];
+  /** The number of bids on cleared lanes that have no declaration. */
+  undeclaredCount = 0;
+  readonly awards = new Awards();
+  /** Why the book could not be compared with the committee's record. */
+  recoveryError: string | undefined;
+  readonly #startedSteps = new Set<string>();
+  readonly #awardsWakeup = new Wakeup();
+  readonly #idleWakeups = new Set<Wakeup>();
   /** The step during which the book must not be changed otherwise. */
   task: { label: string; fraction?: number } | undefined;
   /** The number of deliveries that wait for verdicts. */
@@ -53,6 +70,7 @@ export class Session extends Observable {
   ) {
     super();
     this.#book = new Book(round.core, identity);
+    this.subscribe(() => this.#idleWakeups.forEach((wakeup) => wakeup.set()));
   }
 
   /** Loads the saved bids, and resumes a submission that was interrupted. */
@@ -76,7 +94,28 @@ export class Session extends Observable {
     clearTimeout(this.#refreshTimer);
     this.#refreshTimer = undefined;
     this.lanes = this.#book.listLanes(this.round.core);
+    this.outcomes = this.awards.listOutcomes(this.round.core, this.identity, this.#book);
+    this.undeclaredCount = this.#book.countUndeclaredBids(this.round.core);
     this.notify();
+  }
+
+  /** Starts what the round's progress calls for: recovering bids from the key, and loading awards. */
+  followRound(): void {
+    const { monitor, round } = this;
+    if (monitor.round !== round || round.terms.hasPublicClaims) return;
+    if (round.results) void this.#runStep("recovery", () => this.#recoverItems(true));
+    else if (monitor.phase === "bidding" && this.lanes.length === 0)
+      void this.#runStep("early recovery", () => this.#recoverItems(false));
+    if (monitor.phase === "completed")
+      void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
+  }
+
+  checkAwardsNow(): void {
+    this.#awardsWakeup.set();
+  }
+
+  exportDispute(): Uint8Array {
+    return this.awards.exportDispute(this.round.core, this.identity, this.#book);
   }
 
   /** The name that the saved bids have in the directory of `tally carrier`. */
@@ -114,11 +153,11 @@ export class Session extends Observable {
     });
   }
 
-  submitClaims(lanes: number[]): Promise<boolean> {
+  submitClaims(): Promise<boolean> {
     return this.#runTask(async () => {
-      const jobs = this.#book.createClaimJobs(Uint32Array.from(lanes));
+      const jobs = this.#book.createClaimJobs(this.round.core, this.identity);
       for (const output of await this.#runJobs("Proving claims", jobs))
-        this.#book.addClaims(output);
+        this.#book.addJobOutput(output);
       await this.#startDeliveries("claim", true);
     });
   }
@@ -126,6 +165,72 @@ export class Session extends Observable {
   /** Resends the sent items that have no verdict, with the same bytes. */
   resendUndecided(kind: Kind): Promise<boolean> {
     return this.#runTask(() => this.#startDeliveries(kind, false));
+  }
+
+  /** Repeats `step` until it succeeds, unless a step of this `name` was started before. */
+  async #runStep(name: string, step: () => Promise<void>, wakeup = new Wakeup()): Promise<void> {
+    if (this.#startedSteps.has(name)) return;
+    this.#startedSteps.add(name);
+    for (let intervalMs = MIN_RETRY_INTERVAL_MS; ; intervalMs *= 2) {
+      try {
+        return await step();
+      } catch {
+        await wakeup.wait(Math.min(intervalMs, MAX_RETRY_INTERVAL_MS) * (0.5 + Math.random()));
+      }
+    }
+  }
+
+  async #loadAwards(): Promise<void> {
+    const { awards, identity, round } = this;
+    const prefix = `carriers/${identity.publicKey}`;
+    await round.loadResource(`${prefix}/standing`, (bytes) =>
+      awards.addStanding(round.core, identity, bytes),
+    );
+    this.refresh();
+    if (!awards.isAwaitingNotice) return;
+    await round.loadResource(`${prefix}/notice`, (bytes) => awards.addNotice(round.core, bytes));
+    this.refresh();
+  }
+
+  /** Adds the accepted items that the book lacks. Unless `isThorough`, one empty list is believed. */
+  async #recoverItems(isThorough: boolean): Promise<void> {
+    const { identity, round } = this;
+    const decode = (bytes: Uint8Array) => new Recorded(round.core, identity, bytes);
+    let copyCount = 0;
+    try {
+      for await (using recorded of round.downloadCopies(
+        `carriers/${identity.publicKey}/submissions`,
+        decode,
+      )) {
+        const isSufficient =
+          this.#book.isConfirmedBy(recorded) || (!isThorough && recorded.isEmpty);
+        if (!recorded.isEmpty) await this.#addRecorded(recorded);
+        if (
+          ++copyCount >= (isSufficient && copyCount === 1 ? 1 : this.monitor.committee.weakQuorum)
+        )
+          break;
+      }
+      this.recoveryError = undefined;
+    } catch (error) {
+      this.recoveryError = formatError(error);
+      throw error;
+    } finally {
+      this.notify();
+    }
+  }
+
+  /** Waits for earlier verdicts, since only a refused bid is replaced, and then adds `recorded`. */
+  async #addRecorded(recorded: Recorded): Promise<void> {
+    const wakeup = new Wakeup();
+    this.#idleWakeups.add(wakeup);
+    while (this.task || this.deliveryCount > 0) await wakeup.wait(MIN_RETRY_INTERVAL_MS);
+    this.#idleWakeups.delete(wakeup);
+    await this.#runTask(async () => {
+      const jobs = this.#book.createRecoveryJobs(this.identity, recorded);
+      for (const output of await this.#runJobs("Recovering bids", jobs))
+        this.#book.addJobOutput(output);
+      if (this.#book.addRecordedClaims(recorded) + jobs.length > 0) await this.#resumeDeliveries();
+    });
   }
 
   /** Runs `task` unless another one is running, and returns whether it succeeded. */

@@ -11,8 +11,8 @@ import {
   formatError,
   setChildren,
 } from "../ui/dom";
+import { createAwardsCard } from "./awards";
 import { createBidsCard, createProgressCard, createRestoreCard } from "./bids";
-import { createClaimsCard } from "./claims";
 import { KeyCard } from "./key";
 import { PricesCard } from "./prices";
 import { Session, isUnsent } from "./session";
@@ -42,9 +42,7 @@ async function createSessionCards(
   monitor.subscribe(() => {
     prices.element.hidden = monitor.phase !== "bidding";
     guard([round.results], () => session.refresh());
-    // A claim's preview needs the curves.
-    if (round.results && session.lanes.length > 0)
-      round.loadDocument("result").catch(() => undefined);
+    session.followRound();
   });
   const unsentGuard = createChangeGuard();
   const reportUnsentBids = () => {
@@ -64,7 +62,7 @@ async function createSessionCards(
   return [
     createProgressCard(session),
     createUnsentNotice(session, prices, monitor),
-    createClaimsCard(session, monitor),
+    createAwardsCard(session, monitor),
     createBidsCard(session),
     prices.element,
     createRestoreCard(session),

@@ -28,7 +28,7 @@ const PHASES: Record<RoundPhase, { stageIndex: number; description: string }> = 
   claiming: { stageIndex: 3, description: "The result is published. Carriers can claim awards." },
   concluding: {
     stageIndex: 4,
-    description: "Claims have closed. The nodes are certifying the awards.",
+    description: "Claims have closed. The nodes are certifying them.",
   },
   completed: { stageIndex: STAGES.length, description: "The round is complete." },
   cancelled: { stageIndex: -1, description: "The round was cancelled. No bid was decrypted." },

@@ -15,6 +15,7 @@ import {
   createFigures,
   createHint,
   createNotice,
+  createRow,
   createUserText,
   formatError,
   openDialog,
@@ -104,13 +105,15 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
 export function createResultsCard(
   round: LoadedRound,
   results: LaneResultView[],
+  hasEnded: boolean,
   jobs: JobRunner,
 ): HTMLElement {
   const rows = round.lanes.flatMap((lane): Row[] => {
     const result = results[lane.index];
     return result ? [{ ...result, lane }] : [];
   });
-  const hasAwards = round.documents.claims !== undefined;
+  const { claims, totals, openings } = round.documents;
+  const hasAwards = (claims ?? totals) !== undefined;
   const columns: Column<Row>[] = [
     {
       title: "Lane",
@@ -143,7 +146,8 @@ export function createResultsCard(
       {
         title: "Awarded",
         className: "number",
-        render: ({ winnerCount }) => winnerCount !== undefined && formatCount(winnerCount),
+        render: ({ winnerCount, undisclosed }) =>
+          undisclosed ? "Undisclosed" : winnerCount !== undefined && formatCount(winnerCount),
       },
       {
         title: "Shortfall",
@@ -197,15 +201,28 @@ export function createResultsCard(
     figures.push(
       ["Awards", sumRows((row) => row.winnerCount)],
       ["Shortfall", sumRows((row) => row.shortfall)],
+      ["Undisclosed", sumRows((row) => row.undisclosed)],
     );
   const actions = new Actions();
+  const loadCounts = async () => {
+    await round.loadAwardCounts();
+    if (!round.documents.openings) throw new Error("The exchange has not posted the awards yet.");
+  };
   return createCard(
     "Results",
     createHint(
       "This browser verified the committee's signatures on these figures. Select a lane for its curve",
-      hasAwards ? " and awards." : ".",
+      claims ? " and awards." : ".",
     ),
     createFigures(figures),
+    totals &&
+      createHint(
+        "Only the exchange and each winner know who won. A count stays undisclosed where it could point to a winner.",
+      ),
+    hasEnded &&
+      !claims &&
+      !openings &&
+      createRow(actions.createButton("Load the award counts", loadCounts)),
     table.element,
     createElement(
       "div",

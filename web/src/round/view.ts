@@ -107,12 +107,12 @@ export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement 
           ),
       ),
     );
-    lanesGuard([round, round?.results], () =>
+    lanesGuard([round, round?.results, monitor.phase === "completed"], () =>
       setChildren(
         lanes,
         round &&
           (round.results
-            ? createResultsCard(round, round.results, jobs)
+            ? createResultsCard(round, round.results, monitor.phase === "completed", jobs)
             : createLanesCard(round, jobs)),
       ),
     );

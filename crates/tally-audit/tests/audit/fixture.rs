@@ -6,7 +6,8 @@ use curve25519_dalek::Scalar;
 use rand_chacha::ChaCha20Rng;
 use rand_core::SeedableRng;
 use tally_audit::{AuditError, Finding, Report, audit_archive};
-use tally_crypto::bid::{BidSecret, Decoder, LaneTotal, encrypt_bid, prove_claim};
+use tally_crypto::bid::award::{get_declared_ciphertext, prove_declaration};
+use tally_crypto::bid::{BidSecret, Decoder, LaneTotal, encrypt_bid};
 use tally_crypto::threshold::{
     Dealing, EncodedTotal, KeyShare, PublicKeySet, TransportSecret, create_dealing,
     create_decryption_shares, decrypt_totals, open_dealings,
@@ -88,6 +89,8 @@ fn create_manifest(lane_count: usize) -> Manifest {
         min_bids: 3,
         step_count: 16,
         steps_per_element: 3,
+        award_key: derive_award_secret(&create_committee(), &derive_key(EXCHANGE), ROUND)
+            .get_public_keys(),
         lanes: (0..lane_count).map(create_lane).collect(),
         carriers: (0..6).map(create_carrier).collect(),
         ..Manifest::default()
@@ -164,6 +167,7 @@ pub struct Fixture {
     pub encrypted_bids: Vec<(u8, Item, BidSecret)>,
     pub certified: Option<CertifiedRound>,
     pub records: Vec<Entry>,
+    pub clearing_steps: Option<Vec<Option<u16>>>,
     pub bids: Vec<Entry>,
     pub shares: Vec<Entry>,
     pub result: Option<PublishedResult>,
@@ -273,6 +277,7 @@ impl Fixture {
             encrypted_bids: Vec::new(),
             certified: Some(certified),
             records,
+            clearing_steps: None,
             bids: Vec::new(),
             shares: Vec::new(),
             result: None,
@@ -321,22 +326,26 @@ impl Fixture {
         fixture
     }
 
-    /// The round of [`BIDS`], with the claims of carriers 0 to 2 on lane 0 and a checkpoint.
+    /// The round of [`BIDS`], with the declarations of carriers 0 to 3 on lane 0 and a checkpoint.
     pub fn complete_round() -> Self {
         let mut fixture = Self::publish_result(4, &BIDS);
-        let mut claims = Vec::new();
-        for carrier in [2, 0, 1] {
+        let mut answers = Vec::new();
+        for carrier in [2, 0, 3, 1] {
             let item = fixture.create_claim(carrier, 0, 5);
+            let answer = get_declared_ciphertext(&item.bytes).expect("it is a declaration");
+            answers.push((item.lane, CarrierIndex(carrier.into()), answer));
             fixture
                 .claims
                 .push(sign_item(carrier, ItemKind::Claim, item));
-            claims.push(Claim {
-                lane: LaneIndex(0),
-                carrier: CarrierIndex(carrier.into()),
-            });
         }
-        claims.sort();
-        let conclusion = Conclusion::completed(fixture.get_result().certificate.statement, &claims);
+        let result = fixture.get_result().clone();
+        fixture.clearing_steps = Some(result.lanes.iter().map(|lane| lane.clearing_step).collect());
+        let bids = BIDS.map(|(carrier, lane, _)| (LaneIndex(lane), CarrierIndex(carrier.into())));
+        let conclusion = Conclusion::Declared {
+            result: result.certificate.statement,
+            declarations: Ranking::new(&fixture.round, &Declarations::new(&result, bids, answers))
+                .summarize(),
+        };
         fixture.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,
             conclusion,
@@ -407,30 +416,27 @@ impl Fixture {
         )
     }
 
-    /// Proves that the carrier's latest bid on `lane` says yes at `step`.
+    /// Declares the answer of the carrier's latest bid on `lane` at `step`.
     pub fn create_claim(&mut self, carrier: u8, lane: u32, step: u16) -> Item {
         let lane = LaneIndex(lane);
         let bid = self
             .encrypted_bids
             .iter()
             .rfind(|bid| bid.0 == carrier && bid.1.lane == lane);
-        let (_, Item { bytes, .. }, secret) = bid.expect("the carrier has a bid on the lane");
+        let (_, _, secret) = bid.expect("the carrier has a bid on the lane");
         let context = self
             .round
             .get_claim_context(&get_carrier_key(carrier).public_key(), lane);
-        let proof = prove_claim(
-            self.round.encryption_key(),
+        let bytes = prove_declaration(
+            self.round.award_key(),
             &context,
-            bytes,
             secret,
             step,
             &mut self.rng,
         );
         Item {
             lane,
-            bytes: [bytes, &proof.expect("the bid says yes")[..]]
-                .concat()
-                .into(),
+            bytes: bytes.expect("the step is on the grid").into(),
         }
     }
 
@@ -504,7 +510,9 @@ impl Fixture {
 
     pub fn encode_archive(&self) -> Vec<u8> {
         let entries = (self.certified.clone().map(Entry::Round).into_iter())
-            .chain([&self.records[..], &self.bids, &self.shares].concat())
+            .chain(self.records.clone())
+            .chain(self.clearing_steps.clone().map(Entry::ClearingSteps))
+            .chain([&self.bids[..], &self.shares].concat())
             .chain(
                 self.result
                     .clone()

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 
 use tally_audit::{ArchiveState, write_bids_csv, write_curves_csv, write_results_csv};
-use tally_protocol::{CarrierIndex, Committee, LaneStatus, NodeId, RecordBody, draw_awards};
+use tally_protocol::{CarrierIndex, Committee, LaneStatus, NodeId, RecordBody};
 
 use crate::fixture::*;
 
@@ -22,7 +22,7 @@ fn completed_round_passes_with_the_plaintext_curves() {
     );
     assert_eq!(report.disqualified_dealers, NodeId(4).into());
     let claimants: Vec<_> = report.claims.iter().map(|claim| claim.carrier).collect();
-    assert_eq!(claimants, [0, 1, 2].map(CarrierIndex));
+    assert_eq!(claimants, [0, 1, 2, 3].map(CarrierIndex));
 
     let mut expected_bids = BIDS.map(|(carrier, lane, _)| (lane, u32::from(carrier)));
     expected_bids.sort();
@@ -158,9 +158,11 @@ fn committed_archives_pass() {
     assert_eq!(report.state(), ArchiveState::Completed);
     let (round, result) = (report.round.unwrap(), report.result.unwrap());
     let (manifest, lanes) = (round.manifest(), &result.lanes);
-    let award = &draw_awards(manifest, &result, &report.claims)[0];
-    let list_winner = |carrier: &CarrierIndex| format!("L{},C{carrier}\n", award.lane);
-    let winners: String = award.winners.iter().map(list_winner).collect();
+    let ranking = &report.declarations.unwrap().1.lanes[0].declarers;
+    let declarers: String = ranking
+        .iter()
+        .map(|(carrier, _)| format!("L0,C{carrier}\n"))
+        .collect();
     for (name, text) in [
         (
             "results.csv",
@@ -174,7 +176,7 @@ fn committed_archives_pass() {
             "bids.csv",
             capture_text(|output| write_bids_csv(output, Some(manifest), &report.bids)),
         ),
-        ("winners.csv", format!("lane_id,carrier_id\n{winners}")),
+        ("declarers.csv", format!("lane_id,carrier_id\n{declarers}")),
     ] {
         assert_eq!(load_file(name, text.as_bytes()), text.as_bytes(), "{name}");
     }

@@ -126,15 +126,17 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     let value = serde_json::json!({
         "round": session.round.id(),
         "title": manifest.title,
+        "award_rule": manifest.award_rule,
         "close_time": get_close_time(&session),
         "lane_count": manifest.lanes.len(),
         "file": name,
     });
     output.print_result(&value, || {
         format!(
-            "Wrote the {} lanes of {} to {name}.\n{}\nFill in the price column, then run `tally carrier submit {name}`.",
+            "Wrote the {} lanes of {} to {name}.\n{}\n{}\nFill in the price column, then run `tally carrier submit {name}`.",
             manifest.lanes.len(),
             session.describe_round(),
+            manifest.award_rule.description(),
             describe_close(&session)
         )
     });

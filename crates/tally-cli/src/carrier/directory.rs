@@ -6,13 +6,14 @@
 //! | `enrolment.toml` | The public enrolment request |
 //! | `rounds/COMMITTEE-ROUND.round` | The certified manifest and keys, verified on every read |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
+//! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use tally_client::{BidBook, decode_roster_entry, decode_round};
+use tally_client::{BidBook, Dispute, decode_roster_entry, decode_round};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{Committee, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound};
@@ -157,6 +158,16 @@ impl Directory {
 
     pub fn save_book(&self, round: &VerifiedRound, book: &BidBook) -> anyhow::Result<()> {
         self.save_file(round, "bids", &book.to_bytes())
+    }
+
+    /// Saves the evidence against the exchange, and returns its path.
+    pub fn save_dispute(
+        &self,
+        round: &VerifiedRound,
+        dispute: &Dispute,
+    ) -> anyhow::Result<PathBuf> {
+        self.save_file(round, "dispute", &encode_versioned(dispute))?;
+        Ok(self.get_round_path(round.committee(), round.id(), "dispute"))
     }
 
     /// Replaces a file atomically and durably. Only the owner can read it, even while it is written.

@@ -1,11 +1,15 @@
 //! `tally carrier`: a carrier's week, from enrolment to awards.
 
+mod awards;
+mod backup;
 mod bid;
 mod claim;
 mod directory;
 mod enrol;
+mod evidence;
 mod import;
 mod preview;
+mod recover;
 mod send;
 mod session;
 mod status;
@@ -37,8 +41,11 @@ enum Command {
     Import(import::Arguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
-    Claim(claim::ClaimArguments),
-    Awards(claim::AwardsArguments),
+    Claim(claim::Arguments),
+    Awards(awards::Arguments),
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
+    Recover(recover::Arguments),
 }
 
 /// Runs the command.
@@ -52,7 +59,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Import(arguments) => import::run(arguments, output),
         Command::Status(arguments) => status::run(arguments, output),
         Command::Verify(arguments) => verify::run(arguments, output),
-        Command::Claim(arguments) => claim::run_claim(arguments, output),
-        Command::Awards(arguments) => claim::run_awards(arguments, output),
+        Command::Claim(arguments) => claim::run(arguments, output),
+        Command::Awards(arguments) => awards::run(arguments, output),
+        Command::Backup(arguments) => backup::run_backup(arguments, output),
+        Command::Restore(arguments) => backup::run_restore(arguments, output),
+        Command::Recover(arguments) => recover::run(arguments, output),
     }
 }

@@ -85,11 +85,12 @@ impl<'a> Preview<'a> {
             )
         });
         format!(
-            "{}\nBids in {}: {}, of which {} rounded up to the grid.\n{}",
+            "{}\nBids in {}: {}, of which {} rounded up to the grid.\n{}\n{}",
             format_lane_table(session.round.manifest(), ["entered", "bid", ""], rows),
             session.describe_round(),
             self.bids.len(),
             self.bids.iter().filter(|row| is_rounded(row)).count(),
+            session.round.manifest().award_rule.description(),
             describe_close(session)
         )
     }

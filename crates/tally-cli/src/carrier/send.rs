@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rayon::prelude::*;
 use tally_client::{SubmitOptions, Verdict};
-use tally_protocol::{ItemKind, Timestamp};
+use tally_protocol::{ItemKind, Submission, Timestamp};
 
 use super::session::{Carrier, Session};
 use crate::output::{Output, Progress};
@@ -17,6 +17,15 @@ pub struct SendOptions {
     /// How long to wait for answers before reporting the rest as not yet known.
     #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = parse_duration)]
     timeout: Duration,
+}
+
+impl Default for SendOptions {
+    /// For a command that only asks for receipts.
+    fn default() -> Self {
+        Self {
+            timeout: Duration::from_secs(30),
+        }
+    }
 }
 
 /// Applies `prove` to `inputs` on all cores, and keeps their order.
@@ -48,6 +57,25 @@ pub fn send_items(
     let submissions = carrier
         .book
         .release_submissions(&session.round, &carrier.key, kind)?;
+    deliver_submissions(
+        session,
+        carrier,
+        (kind, submissions),
+        deadline,
+        options,
+        output,
+    )
+}
+
+/// Sends `submissions`, which the book has signed, and saves the verdicts.
+pub fn deliver_submissions(
+    session: &Session,
+    carrier: &mut Carrier,
+    (kind, submissions): (ItemKind, Vec<Submission>),
+    deadline: Option<Timestamp>,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
     // Nothing may leave before the bytes and their secrets are on disk.
     session.save_book(carrier)?;
     if submissions.is_empty() {

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::anyhow;
 use tally_client::{BidBook, Client, RoundStatus, Watcher};
 use tally_protocol::api::Phase;
 use tally_protocol::{
@@ -20,11 +20,11 @@ use crate::network::{attach_status, create_runtime};
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
-    committee: CommitteeArgument,
+    pub committee: CommitteeArgument,
     #[command(flatten)]
     directory: Directory,
     /// The round [default: the committee's current one for a sheet, otherwise the latest one with
-    /// saved bids]. A round that was downloaded before is read without the network.
+    /// saved bids or a result]. A round that was downloaded before is read without the network.
     #[arg(long, value_name = "NUMBER")]
     pub round: Option<u64>,
 }
@@ -33,7 +33,10 @@ pub struct Options {
 #[derive(Clone, Copy)]
 pub enum DefaultRound {
     Current,
+    /// The latest with saved bids, without the network. Without any, the latest that has opened.
     LatestSaved,
+    /// The latest that has saved bids or has reached this phase.
+    LatestFrom(Phase),
 }
 
 /// A verified round, and the means to reach its committee.
@@ -93,18 +96,30 @@ impl Session {
             directory.save_round(&round)?;
             anyhow::Ok(round)
         };
+        let saved_round = directory.find_latest_round(client.committee());
+        let load_latest_round = |phase| {
+            directory.read_key()?;
+            let status = match runtime.block_on(client.get_current_round()) {
+                Err(error) if saved_round.is_none() => return Err(attach_status(error)),
+                result => result.ok(),
+            };
+            let first_round = client.committee().file().first_round;
+            let reached = status.map(|status| {
+                RoundId(status.round.0.saturating_sub((status.phase < phase).into()))
+            });
+            let id = reached
+                .max(saved_round)
+                .unwrap_or_default()
+                .max(first_round);
+            Ok((load_round(id)?, status))
+        };
         let (round, status) = match (round, default_round) {
             (Some(round), _) => (load_round(RoundId(round))?, None),
-            (None, DefaultRound::LatestSaved) => {
-                directory.read_key()?;
-                let round = directory.find_latest_round(client.committee());
-                (
-                    load_round(round.context(
-                        "no bids are saved for this committee: run `tally carrier submit SHEET`",
-                    )?)?,
-                    None,
-                )
+            (None, DefaultRound::LatestSaved) if let Some(saved) = saved_round => {
+                (load_round(saved)?, None)
             }
+            (None, DefaultRound::LatestSaved) => load_latest_round(Phase::Bidding)?,
+            (None, DefaultRound::LatestFrom(phase)) => load_latest_round(phase)?,
             (None, DefaultRound::Current) => {
                 let mut watcher = client.create_watcher();
                 let wait_for_status = |watcher: &mut Watcher| {

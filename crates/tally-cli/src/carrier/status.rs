@@ -8,8 +8,9 @@ use serde::Serialize;
 use tally_client::SavedLane;
 use tally_protocol::api::encode_base64;
 use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
-use tally_sheets::{DECOY, Format, ReceiptRow, write_receipts};
+use tally_sheets::{DECOY, Format, write_receipts};
 
+use super::recover::read_or_recover_carrier;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
 use crate::files::write_file;
@@ -125,7 +126,7 @@ impl<'a> VerdictSummary<'a> {
         };
         let (noun, command) = match self.kind {
             ItemKind::Bid => ("Bids", "submit"),
-            ItemKind::Claim => ("Claims", "claim"),
+            ItemKind::Claim => ("Declarations", "claim"),
         };
         let mut text = String::new();
         if !self.lanes.is_empty() {
@@ -190,18 +191,12 @@ pub fn print_verdicts(
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
-    let carrier = session.read_carrier()?;
+    let carrier = read_or_recover_carrier(&session, output)?;
     if let Some(path) = &arguments.output {
-        let rows = list_verdicts(&session, &carrier, ItemKind::Bid)
-            .into_iter()
-            .map(|row| ReceiptRow {
-                lane_id: row.lane_id,
-                status: row.status,
-                reason: row.reason,
-                bid_id: row.id,
-                receipt: row.receipt,
-            });
-        let bytes = write_receipts(Format::from_path(path)?, rows)?;
+        let bytes = write_receipts(
+            Format::from_path(path)?,
+            &carrier.book.list_receipt_rows(&session.round),
+        )?;
         write_file(path, |file| file.write_all(&bytes))?;
         output.print_message(&format!("Wrote the receipts to {}.", path.display()));
     }

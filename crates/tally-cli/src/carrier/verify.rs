@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use serde::Serialize;
 use tally_audit::{ArchiveState, AuditError, Report};
-use tally_protocol::{Claim, ItemKind, RoundId};
+use tally_protocol::{Claim, Committee, ItemKind, RoundId};
 
+use super::evidence::{verify_dispute, verify_receipts};
+use super::recover::read_or_recover_carrier;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{VerdictRow, list_verdicts};
 use crate::archive::audit_file;
@@ -18,12 +20,19 @@ use crate::output::{Output, format_table};
 #[command(after_help = "Examples:
   tally carrier verify
   tally carrier verify --round 7 --archive round-7.archive
+  tally carrier verify --receipts receipts.csv
 
 Exit codes: 0 everything agrees, 1 a receipt or the archive is invalid, or they contradict each other.")]
 pub struct Arguments {
     /// Audit this archive, and check that it counts exactly the accepted bids and claims.
     #[arg(long, value_name = "FILE")]
     archive: Option<PathBuf>,
+    /// Check any carrier's exported receipts and refusals instead. This needs no key.
+    #[arg(long, value_name = "FILE", conflicts_with = "round")]
+    receipts: Option<PathBuf>,
+    /// Check any carrier's evidence against the exchange instead. This needs no key or network.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["round", "archive", "receipts"])]
+    dispute: Option<PathBuf>,
     #[command(flatten)]
     options: Options,
 }
@@ -46,8 +55,13 @@ struct Summary<'a> {
     items: Vec<CheckedItem<'a>>,
 }
 
-fn audit_round(session: &Session, path: &Path, output: &Output) -> anyhow::Result<Report> {
-    let report = match audit_file(session.client.committee(), path, 0, output) {
+pub fn audit_round(
+    committee: &Committee,
+    expected: RoundId,
+    path: &Path,
+    output: &Output,
+) -> anyhow::Result<Report> {
+    let report = match audit_file(committee, path, 0, output) {
         Err(AuditError::Invalid(finding)) => {
             return Err(
                 ExitStatus::Failed.attach(anyhow::anyhow!("the archive is invalid: {finding}"))
@@ -55,18 +69,10 @@ fn audit_round(session: &Session, path: &Path, output: &Output) -> anyhow::Resul
         }
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };
-    let (actual, expected) = (report.round_id, session.round.id());
+    let actual = report.round_id;
     ensure!(
         actual == expected,
         "the archive is of round {actual}, not {expected}: pass --round {actual}"
-    );
-    let is_same_round = report
-        .round
-        .as_ref()
-        .is_some_and(|round| round.digest() == session.round.digest());
-    ensure!(
-        is_same_round,
-        "the archive has another manifest or other keys than the saved round {expected}"
     );
     Ok(report)
 }
@@ -167,8 +173,19 @@ impl Summary<'_> {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    if let Some(path) = &arguments.dispute {
+        return verify_dispute(&arguments.options.committee.load()?, path, output);
+    }
+    if let Some(path) = &arguments.receipts {
+        return verify_receipts(
+            arguments.options.committee.load()?,
+            path,
+            arguments.archive.as_deref(),
+            output,
+        );
+    }
     let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
-    let carrier = session.read_carrier()?;
+    let carrier = read_or_recover_carrier(&session, output)?;
     ensure!(
         !carrier.book.lanes().is_empty(),
         "no bids are saved for {}",
@@ -176,8 +193,23 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     );
     let archive = arguments
         .archive
-        .map(|path| audit_round(&session, &path, output))
+        .map(|path| {
+            audit_round(
+                session.client.committee(),
+                session.round.id(),
+                &path,
+                output,
+            )
+        })
         .transpose()?;
+    let is_same_round = |report: &Report| {
+        report.round.as_ref().map(|round| round.digest()) == Some(session.round.digest())
+    };
+    ensure!(
+        archive.as_ref().is_none_or(is_same_round),
+        "the archive has another manifest or other keys than the saved round {}",
+        session.round.id()
+    );
     let mut items = Vec::new();
     for kind in [ItemKind::Bid, ItemKind::Claim] {
         let rows = list_verdicts(&session, &carrier, kind);

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
-use tally_protocol::{Manifest, Motion, Proposal, Timestamp};
+use tally_protocol::{AwardRule, Manifest, Motion, Proposal, Timestamp, derive_award_secret};
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
 };
@@ -50,6 +50,10 @@ pub struct Arguments {
     /// How long an outage at the close holds the result, so that you can extend or cancel first.
     #[arg(long, value_name = "DURATION", default_value = "10m", value_parser = parse_duration)]
     outage_hold: Duration,
+    /// Who wins where more carriers qualify than a lane needs: draw, or cheapest-first, which also
+    /// shows the exchange who bid exactly the clearing price.
+    #[arg(long, value_name = "RULE", default_value = "draw", value_parser = parse_award_rule)]
+    award_rule: AwardRule,
     /// Check the files and show the round, without a key, a committee or the network.
     #[arg(long)]
     dry_run: bool,
@@ -77,6 +81,13 @@ pub struct Arguments {
     grace_ms: u32,
     #[command(flatten)]
     proposal: ProposalArguments,
+}
+
+fn parse_award_rule(text: &str) -> Result<AwardRule, &'static str> {
+    let mut rules = [AwardRule::Draw, AwardRule::CheapestFirst].into_iter();
+    rules
+        .find(|rule| rule.code() == text)
+        .ok_or("expected draw or cheapest-first")
 }
 
 /// Returns the manifest and the number of suspended carriers that it leaves out.
@@ -140,6 +151,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         min_bids,
         step_count,
         steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
+        award_rule: arguments.award_rule,
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::Complete(carriers),
@@ -166,6 +178,7 @@ fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
                 manifest.claim_period_ms,
             ))),
         ),
+        ("Award rule", Some(manifest.award_rule.code().to_owned())),
         (
             "Lanes",
             Some(format!(
@@ -210,18 +223,18 @@ fn format_lanes(manifest: &Manifest) -> String {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let (manifest, suspended_count) = build_manifest(&arguments, output)?;
+    let (mut manifest, suspended_count) = build_manifest(&arguments, output)?;
     let terms = format_terms(&manifest, suspended_count);
     let mut value = json!({
         "title": manifest.title,
         "close_time": manifest.close_time,
         "outage_hold_ms": manifest.outage_hold_ms,
         "claim_period_ms": manifest.claim_period_ms,
+        "award_rule": manifest.award_rule,
         "min_bids": manifest.min_bids,
         "lane_count": manifest.lanes.len(),
         "carrier_count": manifest.carriers.len(),
         "suspended_count": suspended_count,
-        "manifest_digest": manifest.get_digest(),
     });
     if arguments.dry_run {
         value["lanes"] = json!(manifest.lanes);
@@ -236,14 +249,17 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
 
     block_on(async {
         let (proposer, start_time) = (Proposer::new(&arguments.proposal)?, Instant::now());
-        let (client, manifest) = (&proposer.client, Arc::new(manifest));
+        let client = &proposer.client;
         let status = client.get_current_round().await?;
         let round = status.round;
+        manifest.award_key =
+            derive_award_secret(client.committee(), &proposer.key, round).get_public_keys();
+        value["manifest_digest"] = json!(manifest.get_digest());
         let result = proposer
             .propose(
                 Proposal {
                     round,
-                    motion: Motion::Open(manifest),
+                    motion: Motion::Open(Arc::new(manifest)),
                 },
                 output,
             )

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use tally_protocol::SigningKey;
 use tally_protocol::key_file::{create_key_file, read_key_file};
+use tally_protocol::{Committee, SigningKey};
 
 use crate::exit::ExitStatus;
 use crate::output::Output;
@@ -17,9 +17,24 @@ pub struct KeyArgument {
         long = "key",
         env = "TALLY_EXCHANGE_KEY",
         value_name = "FILE",
-        default_value = "exchange.key"
+        default_value = Self::DEFAULT_PATH
     )]
     pub key_path: PathBuf,
+}
+
+impl KeyArgument {
+    pub const DEFAULT_PATH: &str = "exchange.key";
+
+    /// Reads the key, and checks that it is that of the exchange of `committee`.
+    pub fn load(&self, committee: &Committee) -> anyhow::Result<SigningKey> {
+        let (key, path) = (read_key_file(&self.key_path)?, self.key_path.display());
+        let (actual, expected) = (key.public_key(), committee.file().exchange_key);
+        anyhow::ensure!(
+            actual == expected,
+            "{path} holds key {actual}, but the committee file's exchange_key is {expected}"
+        );
+        Ok(key)
+    }
 }
 
 /// Create the exchange's signing key, or show its public half

@@ -1,6 +1,7 @@
 //! `tally exchange`: the exchange's key, its roster, and its proposals to the committee.
 
 mod amend;
+mod award;
 mod create;
 mod key;
 mod proposal;
@@ -8,6 +9,7 @@ mod roster;
 
 use clap::Subcommand;
 
+pub use self::key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::output::Output;
 
@@ -17,7 +19,8 @@ use crate::output::Output;
   tally exchange key new
   tally exchange roster enrol requests/
   tally exchange create --lanes lanes.xlsx --close \"2027-03-04 17:00 America/Chicago\" --dry-run
-  tally exchange extend --by 30m")]
+  tally exchange extend --by 30m
+  tally exchange award --wait 25h")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -28,6 +31,7 @@ enum Command {
     Key(key::Arguments),
     Roster(roster::Arguments),
     Create(create::Arguments),
+    Award(award::Arguments),
     Extend(amend::ExtendArguments),
     Cancel(amend::CancelArguments),
     Release(amend::ReleaseArguments),
@@ -41,6 +45,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Roster(arguments) => roster::run(arguments, output),
         Command::Create(arguments) => create::run(arguments, output),
         Command::Release(arguments) => amend::release_round(arguments, output),
+        Command::Award(arguments) => award::run(arguments, output),
         Command::Extend(arguments) => amend::extend_round(arguments, output),
         Command::Void(arguments) => amend::void_round(arguments, output),
         Command::Cancel(arguments) => amend::cancel_round(arguments, output),

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use serde::Serialize;
 use tally_client::{Client, ClientError};
 use tally_protocol::api::{NodeStatus, Objection, ProposalStatus};
-use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
     Committee, Digest, Motion, Proposal, RoundId, SignedProposal, SigningKey, Statement,
 };
@@ -104,22 +103,14 @@ impl ProposalReport {
 /// A client with the exchange's key.
 pub struct Proposer {
     pub client: Client,
-    key: SigningKey,
+    pub key: SigningKey,
     timeout: Duration,
 }
 
 impl Proposer {
     pub fn new(arguments: &ProposalArguments) -> anyhow::Result<Self> {
-        let (committee, key) = (
-            arguments.committee.load()?,
-            read_key_file(&arguments.key.key_path)?,
-        );
-        let (actual, expected) = (key.public_key(), committee.file().exchange_key);
-        let path = arguments.key.key_path.display();
-        ensure!(
-            actual == expected,
-            "{path} holds key {actual}, but the committee file's exchange_key is {expected}"
-        );
+        let committee = arguments.committee.load()?;
+        let key = arguments.key.load(&committee)?;
         Ok(Self {
             client: Client::new(committee)?,
             key,

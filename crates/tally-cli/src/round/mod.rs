@@ -1,11 +1,13 @@
 //! `tally round`: what anyone can read about a round.
 
 mod archive;
+mod awards;
 mod source;
 mod status;
 mod tables;
 
-pub use self::source::{is_cancelled, report_cancellation};
+pub use self::awards::summarize_awards;
+pub use self::source::{Milestone, RoundArguments, is_cancelled, report_cancellation};
 #[cfg(feature = "node")]
 pub use self::status::describe_proposal;
 pub use self::status::{describe_phase, find_proposal, format_answers};
@@ -41,11 +43,7 @@ enum Command {
   tally round curves --lane CHI-DAL
   tally round curves --output curves.csv")]
     Curves(tables::Arguments),
-    /// Show or export the winners and shortfalls, once the claim period is over
-    #[command(after_help = "Examples:
-  tally round awards --output awards.xlsx
-  tally round awards --round 12 --lane CHI-DAL")]
-    Awards(tables::Arguments),
+    Awards(awards::Arguments),
     Archive(archive::Arguments),
 }
 
@@ -55,7 +53,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Status(arguments) => status::print_status(&arguments, output),
         Command::Result(arguments) => tables::print_results(&arguments, output),
         Command::Curves(arguments) => tables::print_curves(&arguments, output),
-        Command::Awards(arguments) => tables::print_awards(&arguments, output),
+        Command::Awards(arguments) => awards::print_awards(&arguments, output),
         Command::Archive(arguments) => archive::save_archive(&arguments, output),
     }?;
     Ok(ExitStatus::Success)

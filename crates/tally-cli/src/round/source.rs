@@ -8,7 +8,9 @@ use anyhow::{Context, anyhow};
 use tally_audit::AuditError;
 use tally_client::{Client, RoundStatus};
 use tally_protocol::api::Phase;
-use tally_protocol::{Claim, Committee, LaneSummary, PublishedResult, RoundId, VerifiedRound};
+use tally_protocol::{
+    Claim, Committee, Declarations, LaneSummary, PublishedResult, RoundId, VerifiedRound,
+};
 
 use super::describe_phase;
 use crate::archive::audit_file;
@@ -145,8 +147,9 @@ pub struct SourceArguments {
 pub struct Documents {
     pub round: Arc<VerifiedRound>,
     pub result: Arc<PublishedResult>,
-    /// Complete only for [`Milestone::End`].
+    /// These two come only from an archive.
     pub claims: Vec<Claim>,
+    pub declarations: Option<Arc<Declarations>>,
 }
 
 /// Returns the error for a request for the result of a cancelled round.
@@ -165,7 +168,14 @@ impl SourceArguments {
             return read_archive(&committee, path, milestone, output);
         }
         self.download(committee, milestone, output, async |client, round| {
-            fetch_documents(client, round, milestone).await
+            let round = client.get_terms(round).await?;
+            let result = Arc::new(client.get_result(&round).await?);
+            Ok(Documents {
+                round,
+                result,
+                claims: Vec::new(),
+                declarations: None,
+            })
         })
     }
 
@@ -184,13 +194,22 @@ impl SourceArguments {
             output,
             async |client, round| {
                 let round = client.get_terms(round).await?;
-                let overview = client.get_result_overview(&round).await?;
-                Ok((round, overview.summaries.lanes))
+                let summaries = client.get_lane_summaries(&round).await?;
+                Ok((round, summaries))
             },
         )
     }
 
-    fn download<T>(
+    pub fn load_committee(&self) -> anyhow::Result<Committee> {
+        self.round.committee.load()
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.archive.is_some()
+    }
+
+    /// Waits for `milestone`, and calls `fetch` with the selected round.
+    pub fn download<T>(
         &self,
         committee: Committee,
         milestone: Milestone,
@@ -209,24 +228,6 @@ impl SourceArguments {
             }
         })
     }
-}
-
-async fn fetch_documents(
-    client: &Client,
-    round: RoundId,
-    milestone: Milestone,
-) -> anyhow::Result<Documents> {
-    let round = client.get_round(round).await?;
-    let result = client.get_result(&round).await?;
-    let claims = match milestone {
-        Milestone::Result => Vec::new(),
-        Milestone::End => client.get_claims(&round, &result).await?.claims,
-    };
-    Ok(Documents {
-        round,
-        result: Arc::new(result),
-        claims,
-    })
 }
 
 /// Returns whether enough nodes to include an honest one report `round` as cancelled.
@@ -266,5 +267,6 @@ fn read_archive(
         round,
         result,
         claims: report.claims,
+        declarations: report.declarations.map(|(_, declarations)| declarations),
     })
 }

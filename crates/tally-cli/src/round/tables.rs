@@ -1,4 +1,4 @@
-//! `tally round result`, `curves` and `awards`: one table each, as text, JSON, CSV or xlsx.
+//! `tally round result` and `curves`, and the output of a table as text, JSON, CSV or xlsx.
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -6,13 +6,12 @@ use std::path::PathBuf;
 use anyhow::bail;
 use serde::Serialize;
 use tally_protocol::rows::{
-    AWARD_COLUMNS, AwardRow, AwardStatus, CURVE_COLUMNS, CurveRow, RESULT_COLUMNS, ResultRow,
-    list_awards, list_curves, list_summaries,
+    CURVE_COLUMNS, CurveRow, RESULT_COLUMNS, ResultRow, list_curves, list_summaries,
 };
-use tally_protocol::{RoundId, VerifiedRound, draw_awards};
-use tally_sheets::{Format, WriteError, write_awards, write_curves, write_results};
+use tally_protocol::{RoundId, VerifiedRound};
+use tally_sheets::{Format, WriteError, write_curves, write_results};
 
-use super::source::{Documents, Milestone, SourceArguments};
+use super::source::{Milestone, SourceArguments};
 use crate::audit::LaneCounts;
 use crate::files::write_file;
 use crate::output::{Output, format_table};
@@ -26,7 +25,7 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     #[command(flatten)]
-    source: SourceArguments,
+    pub source: SourceArguments,
 }
 
 #[derive(Serialize)]
@@ -41,24 +40,12 @@ struct TableDocument<'a, Row> {
 }
 
 impl Arguments {
-    /// Returns the documents and a predicate on lane ids. Bad options fail before any waiting.
-    fn load_documents(
-        &self,
-        milestone: Milestone,
-        output: &Output,
-    ) -> anyhow::Result<(Documents, impl Fn(&str) -> bool)> {
-        self.check_output_format()?;
-        let documents = self.source.load_documents(milestone, output)?;
-        let is_selected = self.select_lanes(&documents.round)?;
-        Ok((documents, is_selected))
-    }
-
-    fn check_output_format(&self) -> anyhow::Result<()> {
+    pub fn check_output_format(&self) -> anyhow::Result<()> {
         self.output.as_deref().map(Format::from_path).transpose()?;
         Ok(())
     }
 
-    fn select_lanes(
+    pub fn select_lanes(
         &self,
         round: &VerifiedRound,
     ) -> anyhow::Result<impl Fn(&str) -> bool + use<'_>> {
@@ -71,7 +58,7 @@ impl Arguments {
     }
 
     /// Exports or prints `rows`, followed by `summary`.
-    fn print_table<Row: Serialize, const N: usize>(
+    pub fn print_table<Row: Serialize, const N: usize>(
         &self,
         (round, summary): (&VerifiedRound, String),
         rows: Vec<Row>,
@@ -107,7 +94,7 @@ impl Arguments {
     }
 }
 
-fn format_optional(value: Option<impl ToString>) -> String {
+pub fn format_optional(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 
@@ -141,7 +128,9 @@ pub fn print_results(arguments: &Arguments, output: &Output) -> anyhow::Result<(
 }
 
 pub fn print_curves(arguments: &Arguments, output: &Output) -> anyhow::Result<()> {
-    let (documents, is_selected) = arguments.load_documents(Milestone::Result, output)?;
+    arguments.check_output_format()?;
+    let documents = arguments.source.load_documents(Milestone::Result, output)?;
+    let is_selected = arguments.select_lanes(&documents.round)?;
     let rows = list_curves(documents.round.manifest(), &documents.result.lanes);
     let mut rows: Vec<_> = rows.filter(|row| is_selected(row.lane_id)).collect();
     let mut summary = format!(
@@ -166,47 +155,6 @@ pub fn print_curves(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         CURVE_COLUMNS,
         format_row,
         write_curves,
-        output,
-    )
-}
-
-pub fn print_awards(arguments: &Arguments, output: &Output) -> anyhow::Result<()> {
-    let (documents, is_selected) = arguments.load_documents(Milestone::End, output)?;
-    let (manifest, result) = (documents.round.manifest(), &documents.result);
-    let mut rows = list_awards(
-        manifest,
-        &result.lanes,
-        &draw_awards(manifest, result, &documents.claims),
-    );
-    rows.retain(|row| is_selected(row.lane_id));
-    let [awarded, unsuccessful, shortfall] = [
-        AwardStatus::Awarded,
-        AwardStatus::Unsuccessful,
-        AwardStatus::Shortfall,
-    ]
-    .map(|status| {
-        rows.iter()
-            .filter(|row| row.status == status)
-            .map(|row| u64::from(row.count))
-            .sum::<u64>()
-    });
-    let summary =
-        format!("{awarded} awarded, {unsuccessful} lost the draw, and a shortfall of {shortfall}");
-    let format_row = |row: &AwardRow| {
-        [
-            row.lane_id.to_owned(),
-            row.clearing_price.to_string(),
-            row.status.code().to_owned(),
-            format_optional(row.carrier_id),
-            row.count.to_string(),
-        ]
-    };
-    arguments.print_table(
-        (&documents.round, summary),
-        rows,
-        AWARD_COLUMNS,
-        format_row,
-        write_awards,
         output,
     )
 }

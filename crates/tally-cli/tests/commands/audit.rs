@@ -4,11 +4,11 @@ use std::fs;
 
 use crate::workspace::Workspace;
 
-fn copy_vectors() -> Workspace {
+fn copy_vectors(name: &str) -> Workspace {
     let workspace = Workspace::new();
-    let directory = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/../../docs/spec/vectors/archive"
+    let directory = &format!(
+        "{}/../../docs/spec/vectors/{name}",
+        env!("CARGO_MANIFEST_DIR")
     );
     for entry in fs::read_dir(directory).expect(directory).flatten() {
         fs::copy(entry.path(), workspace.get_path("").join(entry.file_name())).expect(directory);
@@ -18,7 +18,7 @@ fn copy_vectors() -> Workspace {
 
 #[test]
 fn valid_archive_passes_and_lists_its_bids() {
-    let workspace = copy_vectors();
+    let workspace = copy_vectors("archive");
     let summary = workspace.run_json(
         "audit completed.archive --require-checkpoint --list-bids counted.csv",
         0,
@@ -36,10 +36,10 @@ fn valid_archive_passes_and_lists_its_bids() {
 
 #[test]
 fn exit_codes_separate_invalid_unreadable_and_incomplete_archives() {
-    let workspace = copy_vectors();
+    let workspace = copy_vectors("archive");
     let mut archive = fs::read(workspace.get_path("completed.archive")).unwrap();
-    // The frame of a 3-of-4 checkpoint has 349 bytes.
-    workspace.write_file("open.archive", &archive[..archive.len() - 349]);
+    // The frame of a 3-of-4 checkpoint has 413 bytes.
+    workspace.write_file("open.archive", &archive[..archive.len() - 413]);
     workspace.assert_output(
         "audit open.archive",
         0,
@@ -72,8 +72,8 @@ fn exit_codes_separate_invalid_unreadable_and_incomplete_archives() {
 }
 
 #[test]
-fn tables_of_an_archive_match_the_vectors() {
-    let workspace = copy_vectors();
+fn tables_of_a_version_1_archive_match_the_vectors() {
+    let workspace = copy_vectors("archive-v1");
     for (command, expected) in [("result", "results.csv"), ("curves", "curves.csv")] {
         workspace.run_command(
             &format!("round {command} --archive completed.archive --output out.csv"),

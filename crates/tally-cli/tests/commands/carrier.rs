@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use crate::workspace::Workspace;
 
 /// Returns `field` of every entry of `rows`.
-fn list_field(rows: &Value, field: &str) -> Value {
+pub fn list_field(rows: &Value, field: &str) -> Value {
     rows.as_array()
         .into_iter()
         .flatten()
@@ -136,7 +136,7 @@ fn submit_without_a_sheet_never_reports_a_cancelled_round_as_accepted() {
 }
 
 #[test]
-fn claim_that_reveals_the_price_needs_consent_and_the_archive_agrees() {
+fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
     let ids = ["A", "B", "C", "D", "E", "late"];
     let workspace = open_round(&ids, "--close +12s --claim-period 8s");
     for (id, price) in ids[..5].iter().zip([110, 120, 130, 140, 150]) {
@@ -153,31 +153,44 @@ fn claim_that_reveals_the_price_needs_consent_and_the_archive_agrees() {
         "refused: late",
     );
 
-    let report = workspace.run_json("carrier claim --directory A", 1);
+    let report = workspace.run_json("carrier claim --lane 007 --directory A", 0);
     assert_eq!(
         list_field(&report["claims"]["lanes"], "lane_id"),
         json!(["007"])
     );
-    assert_eq!(list_field(&report["skipped"], "lane_id"), json!(["TIE"]));
     workspace.assert_output(
-        "carrier claim --lane 007 --directory C",
+        "carrier claim --lane X --directory C",
         2,
-        "has no saved bid that says yes",
+        "is not a cleared lane",
     );
-    workspace.run_command("carrier claim --reveal-price --directory C", 0);
 
     workspace.run_command("round archive --require-checkpoint --wait 2m", 0);
-    let get_outcomes = |id| {
-        list_field(
-            &workspace.run_json(&format!("carrier awards --directory {id}"), 0)["lanes"],
-            "outcome",
-        )
-    };
-    assert_eq!(get_outcomes("A"), json!(["awarded", "not_claimed"]));
-    assert_eq!(
-        get_outcomes("C"),
-        json!(["above_clearing_price", "awarded"])
-    );
+    for (id, exit_code, finding, forgery) in [
+        ("A", 0, "certified for A", ["007,accepted", "TIE,accepted"]),
+        (
+            "late",
+            1,
+            "signed for this bid_id",
+            [",late,", ",malformed,"],
+        ),
+    ] {
+        for name in ["receipts.xlsx", "receipts.csv"] {
+            workspace.run_command(
+                &format!("carrier status --output {name} --directory {id}"),
+                exit_code,
+            );
+            workspace.assert_output(&format!("carrier verify --receipts {name}"), 0, finding);
+        }
+        let verify = "carrier verify --receipts receipts.csv --archive round-1.archive";
+        workspace.run_command(verify, 0);
+        workspace.write_file(
+            "receipts.csv",
+            workspace
+                .read_text("receipts.csv")
+                .replace(forgery[0], forgery[1]),
+        );
+        workspace.assert_output(verify, 1, "INVALID");
+    }
     for (id, expected) in [
         ("A", json!([true, true, true])),
         ("late", json!([false, false])),

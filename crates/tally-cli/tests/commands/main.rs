@@ -1,6 +1,7 @@
 //! Runs the `tally` binary as its users do.
 
 mod audit;
+mod awards;
 mod carrier;
 mod exchange;
 mod operators;

@@ -64,7 +64,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
     let summary = "5 awarded, 1 lost the draw, and a shortfall of 1";
     workspace.assert_output("round awards --wait 2m", 0, summary);
     workspace.assert_output(
-        "carrier claim --reveal-price --directory D",
+        "carrier claim --directory D",
         1,
         "the claim period of round 1 (lanes) is over",
     );

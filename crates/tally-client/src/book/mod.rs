@@ -4,25 +4,27 @@
 //! [`BidBook::release_submissions`] and the first request; from then on the lane is never encrypted
 //! again, and a resumed submission sends the same bytes.
 
+mod declarations;
 mod merge;
+mod receipts;
+mod recovery;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rand_core::CryptoRng;
 use tally_crypto::bid::BidSecret;
 use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned, hash};
 use tally_protocol::{
-    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, PublishedResult, Reason, SigningKey,
-    Submission, SubmissionError, VerifiedRound,
+    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, Submission,
+    SubmissionError, VerifiedRound,
 };
 use zeroize::Zeroizing;
 
+pub use self::declarations::UndeclaredBid;
 pub use self::merge::MergeReport;
-use crate::{
-    EvidenceError, ItemReport, PrepareError, PreparedBid, Subject, Verdict, prepare_claim,
-    sign_submissions,
-};
+pub use self::receipts::RowEvidence;
+pub use self::recovery::{RecordedItems, RecoveryError, recover_bid};
+use crate::{EvidenceError, ItemReport, PreparedBid, Subject, Verdict, sign_submissions};
 
 const MAGIC: &[u8] = b"TALLYBK";
 const CHECKSUM_DOMAIN: &str = "tally v1 bid book";
@@ -48,9 +50,6 @@ pub enum BookError {
     /// The saved verdict on the lane with this id is not proved.
     #[error("lane {0:?}: {1}")]
     Evidence(String, EvidenceError),
-    /// A claim cannot be proved.
-    #[error(transparent)]
-    Prepare(#[from] PrepareError),
     /// An item cannot be sent.
     #[error(transparent)]
     Submission(#[from] SubmissionError),
@@ -167,25 +166,6 @@ pub enum BidPlan {
     Keep,
     /// A bid at this other step has been sent.
     Conflict(Option<u16>),
-}
-
-/// A lane on which the carrier can claim an award.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ClaimPreview {
-    /// The lane.
-    pub lane: LaneIndex,
-    /// The step of the clearing price.
-    pub clearing_step: u16,
-    /// The number of steps up to `clearing_step` at which anyone bid. A claim shows everyone that
-    /// the carrier's step is one of these.
-    pub candidate_step_count: usize,
-}
-
-impl ClaimPreview {
-    /// Whether the published curve and the claim together give the carrier's exact price.
-    pub fn reveals_price(&self) -> bool {
-        self.candidate_step_count == 1
-    }
 }
 
 /// One carrier's bids in one round. It reveals the prices, so store it privately.
@@ -331,73 +311,6 @@ impl BidBook {
             !saved.bid.is_sent() && !offers.contains_key(lane)
         });
         Ok(discarded.count())
-    }
-
-    /// Returns the lanes on which the carrier's bid may be counted and says yes at the clearing
-    /// price, whether claimed or not.
-    pub fn preview_claims(&self, result: &PublishedResult) -> Vec<ClaimPreview> {
-        let create_preview = |(&lane, saved): (&LaneIndex, &SavedLane)| {
-            let lane_result = result.lanes.get(lane.0 as usize)?;
-            let clearing_step = lane_result.clearing_step?;
-            let mut supply = lane_result
-                .supply
-                .get(..=usize::from(clearing_step))?
-                .to_vec();
-            supply.dedup();
-            let candidate_step_count = supply.iter().filter(|count| **count > 0).count();
-            let is_winning = saved.may_be_counted() && saved.step()? <= clearing_step;
-            is_winning.then_some(ClaimPreview {
-                lane,
-                clearing_step,
-                candidate_step_count,
-            })
-        };
-        self.lanes.iter().filter_map(create_preview).collect()
-    }
-
-    /// Proves the claim on `lane`, or returns `None` if the book has one. The book is unchanged, so
-    /// that claims can be proved in parallel.
-    pub fn prove_claim(
-        &self,
-        round: &VerifiedRound,
-        result: &PublishedResult,
-        lane: LaneIndex,
-        rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Result<Option<Item>, BookError> {
-        let prove = |bid| prepare_claim(round, result, &self.carrier, &bid, rng);
-        Ok(self.get_unclaimed_bid(lane)?.map(prove).transpose()?)
-    }
-
-    /// Returns the bid on `lane` for [`prepare_claim`], or `None` if the book has its claim.
-    pub fn get_unclaimed_bid(&self, lane: LaneIndex) -> Result<Option<PreparedBid>, BookError> {
-        let saved = self
-            .lanes
-            .get(&lane)
-            .filter(|saved| saved.may_be_counted())
-            .ok_or(BookError::NoBid(lane))?;
-        if saved
-            .claim
-            .as_ref()
-            .is_some_and(|claim| !claim.is_defective())
-        {
-            return Ok(None);
-        }
-        let item = Item {
-            lane,
-            bytes: saved.bid.bytes.clone().into(),
-        };
-        let secret = saved.secret.clone();
-        Ok(Some(PreparedBid { item, secret }))
-    }
-
-    /// Adds the output of [`Self::prove_claim`].
-    pub fn insert_claim(&mut self, claim: &Item) -> Result<(), BookError> {
-        let saved = self
-            .lanes
-            .get_mut(&claim.lane)
-            .ok_or(BookError::NoBid(claim.lane))?;
-        saved.claim = Some(SavedItem::new(claim));
-        Ok(())
     }
 
     /// Signs the items of this `kind` that have no verdict, and marks them as sent.

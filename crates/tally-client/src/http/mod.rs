@@ -1,6 +1,7 @@
 //! Drives the core with tokio and HTTP. A node's connection is shared by all requests to it.
 
 mod archive;
+mod awards;
 mod body;
 mod download;
 mod driver;

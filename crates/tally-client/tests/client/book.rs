@@ -3,7 +3,8 @@
 use std::error::Error;
 
 use tally_client::*;
-use tally_crypto::bid::verify_claim;
+use tally_protocol::archive::ArchivedSubmission;
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::*;
 
 use crate::fixture::*;
@@ -94,46 +95,60 @@ fn damaged_or_foreign_book_is_refused() -> TestResult {
 }
 
 #[test]
-fn claim_verifies_and_warns_when_the_curve_gives_the_price_away() -> TestResult {
-    let ((round, mut book), key) = (
-        create_book(&[Some(5), Some(7), Some(9)])?,
-        get_carrier_key(),
-    );
+fn every_sent_bid_on_a_cleared_lane_is_declared_once() -> TestResult {
+    let ((round, mut book), key) = (create_book(&[Some(5), None, Some(9)])?, get_carrier_key());
     let result = create_result(&round, [[5, 6, 9], [7, 7, 9], [1, 2, 9]]);
-    assert_eq!(
-        book.preview_claims(&result),
-        [],
-        "an unsent bid wins nothing"
-    );
+    let mut summaries = result.get_overview().summaries.lanes;
+    summaries[2].clearing_step = None;
+    assert!(book.list_undeclared_bids(&summaries).is_empty());
     book.release_submissions(&round, &key, ItemKind::Bid)?;
-    let previews = book.preview_claims(&result);
-    let summary: Vec<_> = previews
+    let bids = book.list_undeclared_bids(&summaries);
+    let steps: Vec<_> = bids
         .iter()
-        .map(|claim| (claim.lane.0, claim.clearing_step, claim.reveals_price()))
+        .map(|bid| (bid.secret.step(), bid.clearing_step))
         .collect();
-    assert_eq!(summary, [(0, 6, false), (1, 7, true)]);
+    assert_eq!(steps, [(Some(5), 6), (None, 7)]);
+    for bid in bids {
+        book.insert_claim(&bid.prepare_declaration(
+            &round,
+            &key.public_key(),
+            &mut create_rng(),
+        )?)?;
+    }
+    assert!(book.list_undeclared_bids(&summaries).is_empty());
+    Ok(())
+}
 
-    let lane = LaneIndex(0);
-    let claim = book
-        .prove_claim(&round, &result, lane, &mut create_rng())?
-        .ok_or("no claim")?;
-    let (bid, proof) = claim.bytes.split_at(round.layout().bid_size());
-    verify_claim(
-        round.encryption_key(),
-        &round.get_claim_context(&key.public_key(), lane),
-        bid,
-        6,
-        proof,
-    )?;
-    book.insert_claim(&claim)?;
+#[test]
+fn recovery_takes_only_signed_items_and_keeps_a_sent_bid() -> TestResult {
+    let ((round, mut lost), key) = (create_book(&[Some(5), None, Some(9)])?, get_carrier_key());
+    let submission = lost
+        .release_submissions(&round, &key, ItemKind::Bid)?
+        .remove(0);
+    let mut archived =
+        ArchivedSubmission::new(&submission, std::iter::repeat(true)).ok_or("no item")?;
+    let decode = |archived: &_| {
+        RecordedItems::decode(
+            &round,
+            &key.public_key(),
+            &encode_versioned(&vec![archived]),
+        )
+    };
+    let recorded = decode(&archived)?;
+    assert!(lost.is_confirmed_by(&recorded));
+    assert!(!BidBook::new(&round, key.public_key()).is_confirmed_by(&RecordedItems::default()));
+
+    let (_, mut book, _) = create_single_bid(7, true)?;
+    assert!(!book.is_confirmed_by(&recorded));
+    for item in book.list_recoverable_bids(&recorded) {
+        book.insert_recovered_bid(recover_bid(&round, &key, &item)?);
+    }
     assert_eq!(
-        book.prove_claim(&round, &result, lane, &mut create_rng())?,
-        None
+        list_states(&book),
+        [Some(7), None, Some(9)].map(|step| (step, "unknown"))
     );
-    assert!(
-        book.prove_claim(&round, &result, LaneIndex(2), &mut create_rng())
-            .is_err()
-    );
+    archived.items.swap(0, 1);
+    assert_eq!(decode(&archived), Err(DocumentError::Submission));
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use tally_kernel::SecretAddend;
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::one_of_many::{self, Witness};
-use super::randomness::derive_randomness;
+use super::randomness::derive_bid_secret;
 use super::{EncryptionKey, statement};
 use crate::secret::NonceRng;
 use crate::{Context, RootSecret};
@@ -97,17 +97,8 @@ pub fn encrypt_bid(
     step: Option<u16>,
     rng: &mut (impl CryptoRng + ?Sized),
 ) -> Result<(Vec<u8>, BidSecret), StepError> {
-    let step_count = key.layout().step_count();
-    let slot = step.unwrap_or(step_count);
-    // `&` keeps this to one branch, which no valid input takes.
-    if step.is_some() & (slot >= step_count) {
-        return Err(StepError {
-            step: slot,
-            step_count,
-        });
-    }
-    let randomness = derive_randomness(key, root, context, slot);
-    let secret = BidSecret::new(slot, step_count, randomness);
+    let secret = derive_bid_secret(key, root, context, step)?;
+    let slot = secret.get_slot(key.layout().step_count());
     // `r` is a hash of the whole statement and witness.
     let rng = &mut NonceRng::new(&[secret.randomness.as_bytes()], rng);
     let mut bid = encrypt_slot(key, slot, &secret.randomness);

@@ -6,8 +6,8 @@
 //!
 //! | Party | Calls |
 //! |---|---|
-//! | Carrier | [`encrypt_bid`], and [`prove_claim`] after the result |
-//! | Node, auditor | [`verify_bids`], [`LaneTotal`], [`Decoder`], [`verify_claim`] |
+//! | Carrier | [`encrypt_bid`], and [`award`] after the result |
+//! | Node, auditor | [`verify_bids`], [`LaneTotal`], [`Decoder`] |
 //!
 //! Code that touches a step or an encryption secret is constant-time. Bulk arithmetic on public
 //! points is variable-time and goes through `tally_kernel`.
@@ -26,12 +26,12 @@ mod total;
 
 mod verify;
 
-pub use claim::{ClaimError, prove_claim, verify_claim};
+pub use claim::verify_claim;
 pub use decode::{CollisionSearch, DecodeError, Decoder, LanePlaintext, Solution, Trail, Walks};
 pub use encrypt::{BidSecret, SecretError, StepError, encrypt_bid};
 pub use key::{EncryptionKey, KeyError};
 pub use layout::{BidLayout, LayoutError};
-pub use randomness::recover_bid_secret;
+pub use randomness::{derive_bid_secret, recover_bid_secret};
 pub use total::LaneTotal;
 pub use verify::{
     BidError, BidInput, VerifiedBids, WeightSize, verify_bids, verify_bids_with_weights,

@@ -4,7 +4,7 @@ use curve25519_dalek::{RistrettoPoint, Scalar};
 use subtle::{Choice, ConditionallySelectable, ConstantTimeEq, ConstantTimeGreater};
 use zeroize::Zeroizing;
 
-use super::{BidSecret, EncryptionKey};
+use super::{BidSecret, EncryptionKey, StepError};
 use crate::encoding::parse_point;
 use crate::{Context, RootSecret};
 
@@ -17,7 +17,7 @@ impl BidSecret {
 
 /// Returns the `r` of the bid that selects `slot`. The slot is an input because two ciphertexts
 /// with one `r` and different slots expose both.
-pub(super) fn derive_randomness(
+fn derive_randomness(
     key: &EncryptionKey,
     root: &RootSecret,
     context: &Context,
@@ -28,6 +28,26 @@ pub(super) fn derive_randomness(
         .append(context)
         .append(&slot.to_le_bytes())
         .derive_scalar("randomness")
+}
+
+/// Returns the secret that [`encrypt_bid`](super::encrypt_bid) returns for the same arguments.
+pub fn derive_bid_secret(
+    key: &EncryptionKey,
+    root: &RootSecret,
+    context: &Context,
+    step: Option<u16>,
+) -> Result<BidSecret, StepError> {
+    let step_count = key.layout().step_count();
+    let slot = step.unwrap_or(step_count);
+    // `&` keeps this to one branch, which no valid input takes.
+    if step.is_some() & (slot >= step_count) {
+        return Err(StepError {
+            step: slot,
+            step_count,
+        });
+    }
+    let randomness = derive_randomness(key, root, context, slot);
+    Ok(BidSecret::new(slot, step_count, randomness))
 }
 
 /// Returns the secret of a valid `bid` that [`encrypt_bid`](super::encrypt_bid) made from `root`

@@ -17,7 +17,7 @@ use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 
-fn find_carrier(round: &VerifiedRound, key: &PublicKey) -> HttpResult<CarrierIndex> {
+pub(super) fn find_carrier(round: &VerifiedRound, key: &PublicKey) -> HttpResult<CarrierIndex> {
     round.find_carrier(key).ok_or_else(|| {
         let message = format!("the key {key} is not on the roster of round {}", round.id());
         HttpError::new(ErrorCode::NotFound, message)

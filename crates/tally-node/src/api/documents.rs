@@ -9,7 +9,9 @@ use axum::response::Response;
 use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Digest, Format, LaneCurve, LaneIndex, PublishedClaims, RoundId};
+use tally_protocol::{
+    Digest, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, RoundId,
+};
 
 use super::openapi::Binary;
 use super::representation::Representations;
@@ -25,6 +27,8 @@ pub(super) enum Document {
     Result,
     Overview,
     Claims,
+    Declarations,
+    Totals,
 }
 
 type Encoder = Box<dyn FnOnce() -> Vec<u8> + Send>;
@@ -53,11 +57,29 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
         }
         Document::Claims => {
             api.check_not_cancelled(id)?;
+            if api.get_round(id).await?.0.manifest().format != Format::V1 {
+                let message = format!("round {id} has declarations in place of public claims");
+                return Err(HttpError::new(ErrorCode::NotFound, message));
+            }
             let ending = api.read_final_plan(id).await?;
             let (plan, checkpoint) =
                 ending.ok_or_else(|| create_unavailable_error("claims", id))?;
             let claims = plan.claims;
             Box::new(move || encode_versioned(&PublishedClaims { claims, checkpoint }))
+        }
+        Document::Declarations => {
+            let published = api.read_declarations(id).await?;
+            Box::new(move || encode_versioned(&published))
+        }
+        Document::Totals => {
+            let published = api.read_declarations(id).await?;
+            let round = api.get_round(id).await?;
+            Box::new(move || {
+                encode_versioned(&PublishedTotals {
+                    totals: Ranking::new(&round.0, &published.declarations).list_totals(),
+                    checkpoint: published.checkpoint,
+                })
+            })
         }
     })
 }
@@ -134,8 +156,12 @@ define_handlers! {
     get_result: "/v1/rounds/{round}/result", Result, "A `PublishedResult`";
     /// Get a round's certified clearing prices without the curves.
     get_overview: "/v1/rounds/{round}/result/overview", Overview, "A `ResultOverview`";
-    /// Get the accepted award claims of a round that has ended.
+    /// Get the public claims of a version 1 round that has ended.
     get_claims: "/v1/rounds/{round}/claims", Claims, "A `PublishedClaims`";
+    /// Get every encrypted answer of a round that has ended, and the bidders that gave none.
+    get_declarations: "/v1/rounds/{round}/declarations", Declarations, "A `PublishedDeclarations`";
+    /// Get the sum of each lane's encrypted answers, once the round has ended.
+    get_totals: "/v1/rounds/{round}/declarations/totals", Totals, "A `PublishedTotals`";
 }
 
 /// Get one lane's curve, with the proof that it belongs to the result's overview.

@@ -1,6 +1,7 @@
 //! The public HTTP API, whose types are in [`tally_protocol::api`].
 
 mod archive;
+mod awards;
 mod cache;
 mod carriers;
 mod documents;
@@ -22,10 +23,12 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::Committee;
+use tally_protocol::{Committee, RoundId};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
+use self::awards::RoundAwards;
+use self::cache::Cache;
 pub use self::openapi::get_openapi_document;
 use self::sources::Caches;
 use self::status::StatusCache;
@@ -47,6 +50,7 @@ pub(crate) struct Api {
     status: StatusCache,
     /// For the current round, and for those that have ended.
     caches: [Caches; 2],
+    awards: Cache<RoundId, RoundAwards>,
 }
 
 impl Api {
@@ -67,6 +71,7 @@ impl Api {
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             status: StatusCache::default(),
             caches: Default::default(),
+            awards: Cache::new(4),
         })
     }
 
@@ -76,6 +81,7 @@ impl Api {
             caches.archives.clear();
             caches.outcomes.clear();
         });
+        self.awards.clear();
     }
 
     pub fn create_router(self: &Arc<Self>) -> Router {
@@ -112,6 +118,27 @@ impl Api {
                 get(carriers::get_submissions),
             )
             .route("/v1/rounds/{round}/claims", get(documents::get_claims))
+            .route(
+                "/v1/rounds/{round}/declarations",
+                get(documents::get_declarations),
+            )
+            .route(
+                "/v1/rounds/{round}/declarations/totals",
+                get(documents::get_totals),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}/standing",
+                get(awards::get_standing),
+            )
+            .route(
+                "/v1/rounds/{round}/carriers/{key}/notice",
+                get(awards::get_notice),
+            )
+            .route("/v1/rounds/{round}/notices", post(awards::post_notices))
+            .route(
+                "/v1/rounds/{round}/awards",
+                get(awards::get_openings).post(awards::post_openings),
+            )
             .route("/v1/rounds/{round}/archive", get(archive::get_archive))
             .route("/v1/openapi.json", get(openapi::get_openapi))
             .fallback(refuse_unknown_route)

@@ -8,7 +8,7 @@ use tally_protocol::api::ApiError;
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa::{OpenApi, ToSchema};
 
-use super::{archive, carriers, documents, requests, status};
+use super::{archive, awards, carriers, documents, requests, status};
 
 /// Bytes in the format that the specification defines for the type named in the description.
 #[derive(ToSchema)]
@@ -37,6 +37,13 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         documents::get_overview,
         documents::get_curve,
         documents::get_claims,
+        documents::get_declarations,
+        documents::get_totals,
+        awards::get_standing,
+        awards::get_notice,
+        awards::get_openings,
+        awards::post_notices,
+        awards::post_openings,
         archive::get_archive,
     ),
     components(schemas(ApiError))

@@ -1,6 +1,7 @@
 //! The key directory and the data directory, as specified in `docs/spec/storage.md`.
 
 mod appender;
+mod awards;
 mod batches;
 mod cache;
 mod ended;
@@ -24,6 +25,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Certificate, Checkpoint, Committee, RoundId, SigningKey, Timestamp};
 use tally_replica::{ArchivePlan, StoredState, get_current_round};
 
+pub(crate) use self::awards::{AwardStore, PostError};
 pub(crate) use self::batches::BatchIndex;
 use self::batches::BatchWriter;
 pub(crate) use self::cache::Cache;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::{RoundId, Timestamp};
 
 use super::Storage;
+use super::awards::STANDINGS_FILE_NAME;
 use super::batches::SEGMENT_PREFIX;
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
 
@@ -82,7 +83,7 @@ impl Storage {
         )
     }
 
-    /// Deletes the batches and blocks of the exported rounds that ended more than `period` before
+    /// Deletes the batches, blocks and standings of the exported rounds that ended more than `period` before
     /// `now`. The archive plan stays, so the manifest, result and claims are still served.
     /// It returns whether anything was deleted.
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
@@ -92,7 +93,9 @@ impl Storage {
                 continue;
             }
             let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["commits"].into_iter().chain(super::cache::FILE_NAMES);
+            let names = ["commits", STANDINGS_FILE_NAME]
+                .into_iter()
+                .chain(super::cache::FILE_NAMES);
             for path in names
                 .map(|name| directory.join(name))
                 .chain(self.list_segments(stored.round)?)

@@ -184,14 +184,8 @@ async fn round_survives_restarts_and_is_served_until_retention_deletes_it() {
     let client = Client::new(nodes.committee.clone()).unwrap();
     let round = client.get_round(RoundId(1)).await.unwrap();
     assert_eq!(client.get_result(&round).await.unwrap(), *own_result);
-    assert!(
-        client
-            .get_claims(&round, &result)
-            .await
-            .unwrap()
-            .claims
-            .is_empty()
-    );
+    let published = client.get_declarations(&round).await.unwrap();
+    assert_eq!(published.declarations.count_declarers(), 0);
 }
 
 #[tokio::test]

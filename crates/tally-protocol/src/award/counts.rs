@@ -3,13 +3,17 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, verify_total};
 
-use super::{AwardError, DeclarationSummary, ExchangeSigned};
+use super::{AwardError, DeclarationSummary, ExchangeSigned, LaneAward};
 use crate::encoding::hash;
 use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, Statement, VerifiedRound};
 
 /// An opened total includes at least this many answers of no. With none, its count would show that
 /// every declarer said yes. With one, it would show that to the carrier that said no.
 const MIN_NO_COUNT: u32 = 2;
+
+/// An opened total leaves out at least this many bidders. Its count, subtracted from the curve,
+/// gives the sum of their answers.
+const MIN_NON_DECLARER_COUNT: u32 = 3;
 
 /// The sum of a lane's encrypted answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -29,9 +33,9 @@ impl DeclaredTotal {
     /// public numbers, so withholding an opening says nothing about the answers. If every bidder
     /// declared, the curve already gives the count.
     pub fn is_opened(&self, summary: &LaneSummary) -> bool {
-        let min_declarer_count = get_clearing_supply(summary).map(|supply| supply + MIN_NO_COUNT);
-        min_declarer_count
-            .is_some_and(|min| (min..summary.bid_count).contains(&self.declarer_count))
+        get_clearing_supply(summary)
+            .is_some_and(|supply| self.declarer_count >= supply + MIN_NO_COUNT)
+            && self.declarer_count + MIN_NON_DECLARER_COUNT <= summary.bid_count
     }
 }
 
@@ -99,6 +103,18 @@ pub struct LaneCount {
     pub shortfall: u32,
     /// The demand of which only the exchange knows whether it is met.
     pub undisclosed: u32,
+}
+
+impl From<&LaneAward> for LaneCount {
+    fn from(award: &LaneAward) -> Self {
+        Self {
+            lane: award.lane,
+            awarded: award.winners.len() as u32,
+            unsuccessful: award.unsuccessful.len() as u32,
+            shortfall: award.shortfall,
+            undisclosed: 0,
+        }
+    }
 }
 
 /// Returns the count of every cleared lane. Without `openings`, more demand is undisclosed.

@@ -89,7 +89,9 @@ impl Backlog {
         {
             let mut job_size = 0;
             let is_taken = |(id, item_count): &mut (BatchId, usize)| {
-                let is_taken = job_size < JOB_SIZE && mempool.is_synced(context, id);
+                let is_taken = job_size < JOB_SIZE
+                    && verifier.can_verify(id)
+                    && mempool.is_synced(context, id);
                 job_size += if is_taken { *item_count } else { 0 };
                 is_taken
             };
@@ -111,22 +113,23 @@ impl Backlog {
         }
     }
 
+    /// Takes a job's output, and returns the batches that it could not verify.
     pub fn handle_verdicts(
         &mut self,
-        context: &Context,
-        mempool: &mut Mempool,
         verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
-    ) {
+    ) -> Vec<BatchId> {
+        let mut unverified = Vec::new();
         self.running_job_count -= 1;
         for (id, verified) in verdicts {
             if let Some(verified) = verified {
                 self.verified.insert(id, verified);
             } else {
-                mempool.handle_unreadable(context, id);
+                unverified.push(id);
                 self.waiting.insert(0, (id, 1));
                 self.is_starved = false;
             }
         }
+        unverified
     }
 
     /// Returns the first block with its index and verdicts, once all of its batches are verified.

@@ -12,6 +12,7 @@
 //! why a receipt means that the bid is on its signers' disks.
 
 mod backlog;
+mod declarations;
 mod import;
 mod outcomes;
 mod receipts;
@@ -21,7 +22,7 @@ mod stored;
 mod totals;
 mod verify;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,7 @@ use tally_protocol::{
 };
 
 use self::backlog::Backlog;
+pub(crate) use self::declarations::ClosedBids;
 use self::import::Importer;
 use self::outcomes::Outcomes;
 use self::receipts::Receipts;
@@ -41,7 +43,7 @@ use self::scheduler::Scheduler;
 use self::stored::OutcomeRecord;
 pub use self::stored::{CertifiedOutcomes, StoredOutcomes};
 pub(crate) use self::totals::Totals;
-pub(crate) use self::verify::VerifiedBatch;
+pub(crate) use self::verify::Verdicts;
 use self::verify::Verifier;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
@@ -67,7 +69,7 @@ pub(crate) enum ExecutionOutput {
     Exported(NodeId, Vec<CertifiedOutcomes>),
     /// The valid prefix of a peer's reply.
     Imported(Vec<CertifiedOutcomes>),
-    BacklogVerdicts(Vec<(BatchId, Option<VerifiedBatch>)>),
+    BacklogVerdicts(Verdicts),
 }
 
 #[derive(Default)]
@@ -88,6 +90,9 @@ pub(crate) struct Execution {
     closed_kinds: Vec<ItemKind>,
     early_hints: VecDeque<(NodeId, BatchId, Vec<u32>)>,
     backlog: Backlog,
+    closed_bids: Option<Arc<ClosedBids>>,
+    /// The executed batches that are being fetched again.
+    missing_batches: BTreeSet<BatchId>,
     snapshotter: Snapshotter,
     /// The height of a block whose verification contradicts its imported or restored outcomes.
     pub diverged_height: Option<u64>,
@@ -123,6 +128,7 @@ impl Execution {
         id: BatchId,
         content: Option<(Arc<Batch>, NodeId)>,
     ) {
+        self.missing_batches.remove(&id);
         if self.scheduler.is_known(&id) || !mempool.availability.is_settled(&id) {
             self.scheduler.add_batch(context, id, content);
         } else {
@@ -243,11 +249,43 @@ impl Execution {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
+        verdicts: Verdicts,
     ) {
-        for id in self.scheduler.handle_verdicts(context, verdicts) {
-            mempool.handle_unreadable(context, id);
+        let unverified = self.scheduler.handle_verdicts(context, verdicts.batches);
+        self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
+    }
+
+    /// Fetches what a job needs to verify `unverified`.
+    fn retry_batches(
+        &mut self,
+        context: &Context,
+        mempool: &mut Mempool,
+        unverified: Vec<BatchId>,
+        missing_bids: Option<BatchId>,
+    ) {
+        for id in unverified {
+            match missing_bids {
+                Some(_) => self.add_batch(context, mempool, id, None),
+                None => mempool.handle_unreadable(context, id),
+            }
         }
+        if let Some(id) = missing_bids {
+            self.refetch_batch(context, mempool, id);
+        }
+    }
+
+    /// Fetches an executed batch that a job could not read. No claim is verified until it arrives.
+    pub fn refetch_batch(&mut self, context: &Context, mempool: &mut Mempool, id: BatchId) {
+        mempool.handle_unreadable(context, id);
+        mempool.require(context, id);
+        self.missing_batches.insert(id);
+    }
+
+    /// Returns the closed set and its result, if both are known and no batch is being refetched.
+    pub fn get_closed_bids(&self) -> Option<Arc<ClosedBids>> {
+        self.closed_bids
+            .clone()
+            .filter(|_| self.missing_batches.is_empty())
     }
 
     pub fn handle_output(
@@ -276,7 +314,8 @@ impl Execution {
             }
             ExecutionOutput::Imported(blocks) => self.importer.handle_checked(context, blocks),
             ExecutionOutput::BacklogVerdicts(verdicts) => {
-                self.backlog.handle_verdicts(context, mempool, verdicts)
+                let unverified = self.backlog.handle_verdicts(verdicts.batches);
+                self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
             }
         }
     }
@@ -293,11 +332,20 @@ impl Execution {
         if let Some(block_ids) = self.stored_block_ids.take() {
             restore::start_job(context, round.clone(), block_ids);
         }
-        let (Some((verifier, _)), None) = (&mut self.state, self.diverged_height) else {
+        let (Some((verifier, _)), None) = (&self.state, self.diverged_height) else {
             return;
         };
-        verifier.result = result.cloned();
-        let verifier = verifier.clone();
+        if let (None, Some(result)) = (&self.closed_bids, result)
+            && self.is_complete(ItemKind::Bid)
+        {
+            let (outcomes, batches) = (&self.outcomes.list, self.outcomes.bids.get_batches());
+            let bids = ClosedBids::new(round.clone(), result.clone(), outcomes, &batches);
+            self.closed_bids = Some(Arc::new(bids));
+        }
+        let verifier = Verifier {
+            closed_bids: self.get_closed_bids(),
+            ..verifier.clone()
+        };
         self.execute_blocks(context, &verifier.totals);
         self.confirm_blocks(context, &verifier.totals);
         self.prefetch_batches(context, mempool);

@@ -183,7 +183,7 @@ fn restore_execution(
     let verifier = Verifier {
         round,
         totals: Arc::new(totals),
-        result: None,
+        closed_bids: None,
     };
     Restored {
         verifier,

@@ -17,8 +17,6 @@ use crate::{Batch, BatchId, Message};
 
 /// A job takes no further batch once it has this many items.
 pub(super) const JOB_SIZE: usize = 256;
-/// Claims are verified one by one, so a large job gains nothing.
-const CLAIM_JOB_SIZE: usize = 32;
 /// How long a batch waits for a full job.
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
 /// How long a batch waits for its entry node's list of suspects.
@@ -202,12 +200,7 @@ impl Scheduler {
             && let Some((first_priority, first)) = self.peek()
         {
             let kind = first.input.id.kind;
-            let job_size = if kind == Some(ItemKind::Claim) {
-                CLAIM_JOB_SIZE
-            } else {
-                JOB_SIZE
-            };
-            let delay = if self.queued_item_count >= 2 * job_size {
+            let delay = if self.queued_item_count >= 2 * JOB_SIZE {
                 SUSPECTS_DELAY
             } else {
                 COALESCING_DELAY
@@ -219,7 +212,7 @@ impl Scheduler {
                 return;
             }
             let (mut inputs, mut item_count) = (Vec::new(), 0);
-            while item_count < job_size
+            while item_count < JOB_SIZE
                 && let Some((priority, queued)) = self.peek()
                 && queued.input.id.kind == kind
                 // Nobody has screened this node's own batches, so they do not share a check.

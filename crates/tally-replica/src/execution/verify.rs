@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use rand_core::CryptoRng;
 use tally_crypto::bid::{BidError, BidInput, WeightSize, verify_bids_with_weights, verify_claim};
-use tally_protocol::{
-    Item, ItemId, ItemKind, Outcome, PublicKey, PublishedResult, Reason, VerifiedRound,
-};
+use tally_protocol::{Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, VerifiedRound};
 
+use super::declarations::ClosedBids;
 use super::totals::{Location, Totals};
 use crate::{Batch, BatchId, BatchSource};
 
@@ -15,7 +14,7 @@ use crate::{Batch, BatchId, BatchSource};
 #[derive(Clone, Copy)]
 pub(super) struct VerifiedItem {
     pub outcome: Outcome,
-    /// For a claim with a valid proof, the bid that it is about.
+    /// For a version 1 claim with a valid proof, the bid that it is about.
     pub claimed_bid: Option<ItemId>,
 }
 
@@ -24,6 +23,15 @@ pub(super) struct VerifiedItem {
 pub(crate) struct VerifiedBatch {
     pub(super) id: Arc<BatchId>,
     pub(super) items: Vec<Option<VerifiedItem>>,
+}
+
+/// The output of a verification job.
+pub(crate) struct Verdicts {
+    /// The verdicts on each batch, or `None` if it could not be verified.
+    pub(super) batches: Vec<(BatchId, Option<VerifiedBatch>)>,
+    /// An unreadable batch of bids that a declaration refers to. Without one, each batch that has
+    /// no verdicts is itself unreadable.
+    pub(super) missing_bids: Option<BatchId>,
 }
 
 pub(super) struct Input {
@@ -48,13 +56,13 @@ pub(super) struct Verifier {
     pub round: Arc<VerifiedRound>,
     pub totals: Arc<Totals>,
     /// Present whenever claims are verified.
-    pub result: Option<Arc<PublishedResult>>,
+    pub closed_bids: Option<Arc<ClosedBids>>,
 }
 
 impl Verifier {
     /// Claims can be verified only once the result is known.
     pub fn can_verify(&self, id: &BatchId) -> bool {
-        id.kind == Some(ItemKind::Bid) || self.result.is_some()
+        id.kind == Some(ItemKind::Bid) || self.closed_bids.is_some()
     }
 
     /// Verifies all bids of `inputs` together, and adds the valid ones to the totals.
@@ -63,7 +71,7 @@ impl Verifier {
         mut inputs: Vec<Input>,
         source: &dyn BatchSource,
         rng: &mut dyn CryptoRng,
-    ) -> Vec<(BatchId, Option<VerifiedBatch>)> {
+    ) -> Verdicts {
         for input in &mut inputs {
             input.batch = input.batch.take().or_else(|| source.read_batch(&input.id));
         }
@@ -71,6 +79,7 @@ impl Verifier {
         let mut bids = Vec::new();
         // For each entry of `bids`, the index in `outputs` and the position in that batch.
         let mut origins = Vec::new();
+        let (mut declarations, mut declaration_origins) = (Vec::new(), Vec::new());
         for Input {
             id,
             batch,
@@ -98,6 +107,11 @@ impl Verifier {
                     let mut claimed_bid = None;
                     if self.round.manifest().get_lane(item.lane).is_none() {
                         outcome.refusal = Some(Reason::UnknownLane);
+                    } else if id.kind == Some(ItemKind::Claim)
+                        && self.round.manifest().format != Format::V1
+                    {
+                        declarations.push((outcome, &item.bytes[..]));
+                        declaration_origins.push((outputs.len(), items.len()));
                     } else if id.kind == Some(ItemKind::Claim) {
                         let verdict = self.verify_claim(key, item);
                         (claimed_bid, outcome.refusal) = (verdict.ok(), verdict.err());
@@ -146,16 +160,42 @@ impl Verifier {
                     .add_speculatively(outcome, location, &verified, index);
             }
         }
-        outputs
+        if !declarations.is_empty() {
+            let refusals =
+                match self
+                    .get_closed_bids()
+                    .verify_declarations(&declarations, source, rng)
+                {
+                    Ok(refusals) => refusals,
+                    Err(missing) => {
+                        return Verdicts {
+                            batches: inputs.iter().map(|input| (input.id, None)).collect(),
+                            missing_bids: Some(missing),
+                        };
+                    }
+                };
+            for ((output_index, position), refusal) in declaration_origins.into_iter().zip(refusals)
+            {
+                if let (_, Some(batch)) = &mut outputs[output_index]
+                    && let Some(item) = &mut batch.items[position]
+                {
+                    item.outcome.refusal = refusal;
+                }
+            }
+        }
+        Verdicts {
+            batches: outputs,
+            missing_bids: None,
+        }
     }
 
-    /// Returns the id of the bid that the claim proves to say yes at the clearing price.
+    fn get_closed_bids(&self) -> &ClosedBids {
+        (self.closed_bids.as_ref()).expect("claims are verified only after the result")
+    }
+
+    /// Returns the id of the bid that a version 1 claim proves to say yes at the clearing price.
     fn verify_claim(&self, carrier: &PublicKey, item: &Item) -> Result<ItemId, Reason> {
-        let result = self
-            .result
-            .as_ref()
-            .expect("claims are verified only after the result");
-        let step = result.lanes[item.lane.0 as usize]
+        let step = self.get_closed_bids().result.lanes[item.lane.0 as usize]
             .clearing_step
             .ok_or(Reason::LaneNotCleared)?;
         let (bid, proof) = item
@@ -175,7 +215,7 @@ impl Verifier {
     }
 }
 
-fn get_reason(error: BidError) -> Reason {
+pub(super) fn get_reason(error: BidError) -> Reason {
     match error {
         BidError::Malformed => Reason::Malformed,
         BidError::InvalidProof => Reason::InvalidProof,

@@ -157,6 +157,25 @@ pub fn parse_offer(
 
 /// Returns the round's lanes with an empty `price` column, which is the last.
 pub fn write_lane_sheet(manifest: &Manifest, format: Format) -> Result<Vec<u8>, WriteError> {
+    write_lane_rows(manifest, &manifest.lanes, Some("price"), format)
+}
+
+/// Returns a sheet of `lanes`, which have the grid and details of `manifest`, for
+/// [`read_lanes`](crate::read_lanes).
+pub fn write_lanes(
+    manifest: &Manifest,
+    lanes: &[Lane],
+    format: Format,
+) -> Result<Vec<u8>, WriteError> {
+    write_lane_rows(manifest, lanes, None, format)
+}
+
+fn write_lane_rows(
+    manifest: &Manifest,
+    lanes: &[Lane],
+    blank_column: Option<&str>,
+    format: Format,
+) -> Result<Vec<u8>, WriteError> {
     let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
     let mut header = vec![
         "lane_id",
@@ -169,7 +188,7 @@ pub fn write_lane_sheet(manifest: &Manifest, format: Format) -> Result<Vec<u8>, 
     ];
     header.extend(manifest.detail_names.iter().map(String::as_str));
     header.extend(has_currency.then_some("currency"));
-    header.push("price");
+    header.extend(blank_column);
     let create_row = |lane: &Lane| {
         let mut row: Vec<Value> = vec![
             lane.id.as_str().into(),
@@ -185,10 +204,10 @@ pub fn write_lane_sheet(manifest: &Manifest, format: Format) -> Result<Vec<u8>, 
             .iter()
             .chain(has_currency.then_some(&lane.currency));
         row.extend(texts.map(|text| text.as_str().into()));
-        row.push(Value::Blank);
+        row.extend(blank_column.map(|_| Value::Blank));
         row
     };
-    write_rows(format, &header, manifest.lanes.iter().map(create_row))
+    write_rows(format, &header, lanes.iter().map(create_row))
 }
 
 /// Reads the offers of a sheet with the columns `lane_id` and `price`, in the order of its rows.

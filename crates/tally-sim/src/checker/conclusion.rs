@@ -280,7 +280,15 @@ impl Checker<'_> {
                 is_same_set || record.model.is_cancelled,
                 "the archive of node {node} has other bids than the log"
             );
-            claims = plan.claims;
+            require!(
+                Promise::P4,
+                plan.declarations == report.declarations,
+                "node {node} serves other declarations than its archive has"
+            );
+            if archives.is_empty() {
+                record.check_awards(&report)?;
+            }
+            claims = report.claims;
             archives.push(archive);
         }
         require!(

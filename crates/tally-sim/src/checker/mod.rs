@@ -7,10 +7,12 @@
 //! | [`votes`] | Each vote and proposal of an honest node, as it happens. |
 //! | [`answers`] | Each answer to a client, as it happens. |
 //! | [`history`] | The clients' bids and the time of the close, by the rules of `tally-history`. |
+//! | [`awards`] | What the exchange derives and each carrier is told, against the plaintext bids. |
 //! | [`conclusion`] | The result, shares, archives and claims of each round, after the run. |
 //! | [`liveness`] | That a round stalls only without a quorum of share holders. |
 
 mod answers;
+mod awards;
 mod conclusion;
 mod history;
 mod liveness;

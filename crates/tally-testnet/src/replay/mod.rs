@@ -1,6 +1,7 @@
 //! Replays a workload against a local or a running committee.
 
 mod crowd;
+mod declarations;
 mod merge;
 mod options;
 mod output;
@@ -31,6 +32,7 @@ use crate::workload::Workload;
 use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
 use crowd::Crowd;
 pub use crowd::{ClientMode, CrowdOptions, CrowdRecord, PageRecord, Traffic, UplinkRange};
+pub use declarations::DeclarationOptions;
 pub use merge::merge_runs;
 pub use options::ReplayOptions;
 pub use output::{ARCHIVE_FILE_NAME, LOG_DIRECTORY_NAME};
@@ -368,11 +370,17 @@ impl Replay<'_> {
             node_usage: Vec::new(),
             crowd,
         };
+        let outcomes = lock_mutex(&sender.outcomes).clone();
+        if let Some((result, duration_ms)) =
+            result.as_ref().zip(self.options.declarations.declare_ms)
+        {
+            self.declare_bids(&round, result, &outcomes, &sender.clients, duration_ms)
+                .await?;
+        }
         if result.is_some() && !self.options.skip_archive && record.shard.number == 1 {
             let download = self.download_archive(round.id()).await;
             record.archive_error = download.err().map(|error| format!("{error:#}"));
         }
-        let outcomes = lock_mutex(&sender.outcomes).clone();
         let run = Run {
             record,
             round,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{CrowdOptions, RoundOptions, Shard};
+use super::{CrowdOptions, DeclarationOptions, RoundOptions, Shard};
 use crate::local::LocalOptions;
 
 /// The parameters of a replay.
@@ -27,6 +27,9 @@ pub struct ReplayOptions {
     /// The clients.
     #[command(flatten, next_help_heading = "Clients")]
     pub crowd: CrowdOptions,
+    /// The claim period.
+    #[command(flatten, next_help_heading = "Claim period")]
+    pub declarations: DeclarationOptions,
     /// The local committee.
     #[command(flatten, next_help_heading = "Local committee")]
     pub local: LocalOptions,

@@ -52,6 +52,7 @@ pub(super) fn clear_output_directory(directory: &Path) -> Result<()> {
         for name in names
             .map(String::from)
             .into_iter()
+            .chain(super::declarations::FILE_NAMES.map(String::from))
             .chain(logs)
             .chain(inventories)
         {

@@ -10,7 +10,7 @@ use tally_protocol::api::Phase;
 use tally_protocol::encoding::hash;
 use tally_protocol::{
     Carrier, Manifest, Motion, Proposal, RoundId, SignedProposal, SigningKey, Statement, Timestamp,
-    VerifiedRound,
+    VerifiedRound, derive_award_secret,
 };
 
 use crate::deployment::{ConfigOverride, Deployment};
@@ -135,7 +135,13 @@ impl Exchange<'_> {
     }
 
     /// Proposes `manifest` for `round`, and waits until it is approved.
-    pub async fn open_round(&self, round: RoundId, manifest: Manifest) -> Result<()> {
+    pub async fn open_round(&self, round: RoundId, mut manifest: Manifest) -> Result<()> {
+        let Deployment {
+            committee,
+            exchange_key,
+            ..
+        } = self.deployment;
+        manifest.award_key = derive_award_secret(committee, exchange_key, round).get_public_keys();
         let close_time = manifest.close_time;
         self.propose_close(round, Motion::Open(Arc::new(manifest)), close_time)
             .await

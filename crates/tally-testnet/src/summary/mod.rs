@@ -86,7 +86,7 @@ fn round_to_tenths(value: f64) -> f64 {
 }
 
 /// Returns the nearest-rank percentiles of `values` at `fractions`.
-fn compute_percentiles<const N: usize>(
+pub(crate) fn compute_percentiles<const N: usize>(
     values: impl Iterator<Item = f64>,
     fractions: [f64; N],
 ) -> [Option<f64>; N] {

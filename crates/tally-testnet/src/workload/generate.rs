@@ -55,6 +55,9 @@ pub struct GenerateOptions {
     #[arg(long = "carriers")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=Manifest::MAX_CARRIERS as i64))]
     pub carrier_count: Option<u32>,
+    /// Draw each lane's demand from 1 to this [default: 10% to 60% of its bids].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_demand: Option<u32>,
     /// The number of lanes.
     #[arg(long = "lanes", default_value_t = 3_000)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=Manifest::MAX_LANES as i64))]
@@ -130,6 +133,11 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     let mut generator = Generator::new(options)?;
     generator.add_valid_rows(carrier_count);
     generator.set_demands();
+    if let Some(max_demand) = options.max_demand {
+        for lane in &mut generator.lanes {
+            lane.demand = generator.rng.random_range(1..=max_demand);
+        }
+    }
     generator.add_invalid_rows(carrier_count);
     generator.add_repeated_and_late_rows();
 

@@ -1,6 +1,9 @@
 //! What a carrier declares, and who wins (section 2).
 
-use curve25519_dalek::Scalar;
+use std::sync::LazyLock;
+
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 
 /// What an answer tells the exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,20 @@ impl Answer {
         } else {
             Self::Yes
         }
+    }
+
+    /// Returns the answer whose plaintext, times `G`, is `point`.
+    pub(super) fn from_point(point: &RistrettoPoint) -> Option<Self> {
+        static POINTS: LazyLock<[RistrettoPoint; 3]> = LazyLock::new(|| {
+            Answer::ALL.map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext()))
+        });
+        let (mut index, mut is_found) = (0u8, Choice::from(0));
+        for (candidate, answer_point) in (0..).zip(&*POINTS) {
+            let is_match = point.ct_eq(answer_point);
+            index.conditional_assign(&candidate, is_match);
+            is_found |= is_match;
+        }
+        bool::from(is_found).then(|| Self::ALL[usize::from(index)])
     }
 
     pub(super) fn to_plaintext(self) -> Scalar {

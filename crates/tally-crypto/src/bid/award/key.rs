@@ -4,7 +4,6 @@ use std::fmt;
 
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use subtle::{Choice, ConditionallySelectable, ConstantTimeEq};
 use tally_kernel::{Backend, PointBatch};
 use zeroize::{Zeroize, ZeroizeOnDrop};
 
@@ -123,8 +122,6 @@ fn parse_public_keys(keys: &[PointBytes; 2]) -> Result<[RistrettoPoint; 2], Awar
 pub struct AwardSecret {
     pub(super) answer_secret: Scalar,
     pub(super) notice_secret: Scalar,
-    /// The plaintext of each of [`Answer::ALL`], times `G`.
-    answer_points: [RistrettoPoint; 3],
 }
 
 impl AwardSecret {
@@ -138,8 +135,6 @@ impl AwardSecret {
         Self {
             answer_secret: derive_secret("answer"),
             notice_secret: derive_secret("notice"),
-            answer_points: Answer::ALL
-                .map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext())),
         }
     }
 
@@ -151,14 +146,7 @@ impl AwardSecret {
 
     /// Decrypts the ciphertext of a valid declaration, or returns `None` if it holds no answer.
     pub fn decrypt_answer(&self, [ephemeral, masked]: &Ciphertext) -> Option<Answer> {
-        let plaintext = parse_point(masked)? - self.answer_secret * parse_point(ephemeral)?;
-        let (mut index, mut is_found) = (0u8, Choice::from(0));
-        for (candidate, point) in (0..).zip(&self.answer_points) {
-            let is_match = plaintext.ct_eq(point);
-            index.conditional_assign(&candidate, is_match);
-            is_found |= is_match;
-        }
-        bool::from(is_found).then(|| Answer::ALL[usize::from(index)])
+        Answer::from_point(&(parse_point(masked)? - self.answer_secret * parse_point(ephemeral)?))
     }
 }
 

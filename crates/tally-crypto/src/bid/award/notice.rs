@@ -135,8 +135,7 @@ impl Position<'_> {
 
     fn find_answer(&self, secret: &BidSecret) -> Option<Answer> {
         let plaintext = parse_point(&self.answer[1])? - secret.randomness * self.key.answer_key;
-        let points = Answer::ALL.map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext()));
-        Some(Answer::ALL[points.iter().position(|point| *point == plaintext)?])
+        Answer::from_point(&plaintext)
     }
 
     fn start_disclosure_transcript(&self, statement: &[u8]) -> Transcript {

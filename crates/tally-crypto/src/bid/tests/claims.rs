@@ -1,6 +1,51 @@
-//! Award claims.
+//! The verifier of version 1 claims.
 
 use super::*;
+
+impl TestRound {
+    /// Returns the proof that would be honest if the folded bid held the value at `index`.
+    pub(super) fn forge_claim(
+        &mut self,
+        bid: &[u8],
+        secret: &BidSecret,
+        clearing_step: u16,
+        index: u16,
+    ) -> Vec<u8> {
+        let claim::Statement {
+            transcript,
+            points,
+            values,
+        } = claim::Statement::new(&self.key, &CONTEXT, bid, clearing_step).unwrap();
+        let (shape, key) = (self.layout.claim_shape(), points.export_points()[2]);
+        let witness = Witness {
+            index,
+            randomness: &secret.randomness,
+        };
+        let mut proof = Vec::new();
+        one_of_many::append_proof(
+            &mut proof,
+            transcript,
+            shape,
+            &key,
+            &values,
+            witness,
+            &mut self.rng,
+        );
+        proof
+    }
+
+    /// Returns the claim of a bid that says yes at `clearing_step`.
+    pub(super) fn prove_claim(
+        &mut self,
+        bid: &[u8],
+        secret: &BidSecret,
+        clearing_step: u16,
+    ) -> Vec<u8> {
+        let k = u16::from(self.layout.steps_per_element());
+        let index = secret.step % k + k * u16::from(secret.step / k == clearing_step / k);
+        self.forge_claim(bid, secret, clearing_step, index)
+    }
+}
 
 #[test]
 fn a_claim_can_be_proved_exactly_when_the_bid_wins() {
@@ -9,39 +54,11 @@ fn a_claim_can_be_proved_exactly_when_the_bid_wins() {
         for step in (0..8).map(Some).chain([None]) {
             let (bid, secret) = round.encrypt_step(step);
             for clearing in 0..8 {
-                let result = prove_claim(
-                    &round.key,
-                    &CONTEXT,
-                    &bid,
-                    &secret,
-                    clearing,
-                    &mut round.rng,
-                );
-                if step.is_some_and(|step| step <= clearing) {
-                    let proof = result.unwrap();
-                    assert_eq!(
-                        verify_claim(&round.key, &CONTEXT, &bid, clearing, &proof),
-                        Ok(())
-                    );
-                    assert!(
-                        reference::verify_claim(&round, &CONTEXT, &bid, clearing, &proof).is_ok()
-                    );
-                    continue;
-                }
-                assert_eq!(result, Err(ClaimError::NotWinning));
-                // A loser that skips the check above fails at every index, and with none selected.
-                for index in 0..=2 * u16::from(steps_per_element) {
-                    let statement = claim::Statement::new(&round.key, &CONTEXT, &bid, clearing);
-                    let witness = Witness {
-                        index,
-                        randomness: &secret.randomness,
-                    };
-                    let proof = statement
-                        .unwrap()
-                        .prove(&round.key, witness, &mut round.rng);
-                    let verdict = verify_claim(&round.key, &CONTEXT, &bid, clearing, &proof);
-                    assert_eq!(verdict, Err(BidError::InvalidProof));
-                }
+                let is_provable = (0..=2 * u16::from(steps_per_element)).any(|index| {
+                    let proof = round.forge_claim(&bid, &secret, clearing, index);
+                    verify_claim(&round.key, &CONTEXT, &bid, clearing, &proof).is_ok()
+                });
+                assert_eq!(is_provable, step.is_some_and(|step| step <= clearing));
             }
         }
     }
@@ -52,8 +69,8 @@ fn a_claim_is_bound_to_its_statement_and_to_every_field() {
     let mut round = TestRound::new(256, 3, 40_000);
     let (bid, secret) = round.encrypt_step(Some(17));
     let (other_bid, _) = round.encrypt_step(Some(17));
+    let proof = round.prove_claim(&bid, &secret, 254);
     let key = &round.key;
-    let proof = prove_claim(key, &CONTEXT, &bid, &secret, 254, &mut round.rng).unwrap();
     assert_eq!(verify_claim(key, &CONTEXT, &bid, 254, &proof), Ok(()));
 
     let (invalid, malformed) = (Err(BidError::InvalidProof), Err(BidError::Malformed));
@@ -79,37 +96,4 @@ fn a_claim_is_bound_to_its_statement_and_to_every_field() {
             assert_eq!(verify_claim(key, &CONTEXT, &bid, 254, &changed), malformed);
         }
     }
-}
-
-#[test]
-fn the_prover_names_a_wrong_input() {
-    let mut round = TestRound::new(8, 3, 6);
-    let (bid, secret) = round.encrypt_step(Some(4));
-    let (_, other_secret) = round.encrypt_step(Some(4));
-    let wrong_step = BidSecret {
-        step: 3,
-        randomness: secret.randomness,
-    };
-    let mut get_error = |bid: &[u8], secret, clearing_step| {
-        prove_claim(
-            &round.key,
-            &CONTEXT,
-            bid,
-            secret,
-            clearing_step,
-            &mut round.rng,
-        )
-        .unwrap_err()
-    };
-    assert_eq!(get_error(&bid, &other_secret, 5), ClaimError::WrongSecret);
-    assert_eq!(get_error(&bid, &wrong_step, 5), ClaimError::WrongSecret);
-    assert_eq!(get_error(&bid[1..], &secret, 5), ClaimError::MalformedBid);
-    let step_error = StepError {
-        step: 8,
-        step_count: 8,
-    };
-    assert_eq!(
-        get_error(&bid, &secret, 8),
-        ClaimError::ClearingStep(step_error)
-    );
 }

@@ -111,17 +111,7 @@ fn list_invalid_bids(round: &mut TestRound, bid: &[u8]) -> Vec<Value> {
 }
 
 fn list_claims(round: &mut TestRound, (bid, secret): &(Vec<u8>, BidSecret)) -> Vec<Value> {
-    let mut make_proof = |clearing_step| {
-        prove_claim(
-            &round.key,
-            &CONTEXT,
-            bid,
-            secret,
-            clearing_step,
-            &mut round.rng,
-        )
-        .unwrap()
-    };
+    let mut make_proof = |clearing_step| round.prove_claim(bid, secret, clearing_step);
     let (at_step, above_step) = (make_proof(4), make_proof(7));
     let non_canonical = list_non_canonical(&at_step, 4, 4).remove(1);
     let cases = [

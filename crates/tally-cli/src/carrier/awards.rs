@@ -1,0 +1,165 @@
+//! `tally carrier awards`: the carrier's outcome on each lane, with the exchange's notice checked.
+
+use serde::Serialize;
+use tally_client::{CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
+use tally_protocol::api::Phase;
+use tally_protocol::{Format, LaneStatus, Price, PublicKey};
+
+use super::recover::read_or_recover_carrier;
+use super::session::{DefaultRound, Options, Session};
+use super::status::format_bid_price;
+use crate::exit::ExitStatus;
+use crate::output::{Output, format_table};
+
+/// Show the clearing price and the carrier's outcome on each lane that it bid on
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tally carrier awards --round 7
+
+The exchange's notice is checked against what the committee certified. If it is wrong, the evidence
+is saved for `tally carrier verify --dispute`.
+Exit codes: 0 the awards are final, 1 the exchange broke the award rule, 3 there is no result yet,
+the claim period is not over, or the exchange has not posted its notices.")]
+pub struct Arguments {
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Serialize)]
+struct OutcomeRow<'a> {
+    lane_id: &'a str,
+    bid_price: Option<Price>,
+    lane_status: LaneStatus,
+    clearing_price: Option<Price>,
+    outcome: &'static str,
+    explanation: String,
+}
+
+impl<'a> OutcomeRow<'a> {
+    fn new(session: &'a Session, outcome: &LaneOutcome) -> Self {
+        let terms = session.get_lane(outcome.lane);
+        Self {
+            lane_id: &terms.id,
+            bid_price: outcome.step.map(|step| terms.get_price(step)),
+            lane_status: outcome.summary.status(),
+            clearing_price: outcome
+                .summary
+                .clearing_step
+                .map(|step| terms.get_price(step)),
+            outcome: outcome.kind.code(),
+            explanation: outcome.explain(session.round.manifest().award_rule),
+        }
+    }
+
+    fn format_cells(&self) -> [String; 4] {
+        [
+            self.lane_id.to_owned(),
+            format_bid_price(self.bid_price),
+            (self.clearing_price).map_or(self.lane_status.code().to_owned(), |price| {
+                price.to_string()
+            }),
+            self.outcome.replace('_', " "),
+        ]
+    }
+}
+
+/// Fills in `awards` as far as the nodes have its documents.
+async fn fetch_awards(
+    session: &Session,
+    key: &PublicKey,
+    awards: &mut CarrierAwards,
+) -> Result<(), ClientError> {
+    let (client, round) = (&session.client, &session.round);
+    if round.manifest().format == Format::V1 {
+        awards.public_awards = Some(client.get_public_awards(round).await?);
+        return Ok(());
+    }
+    let standing = awards
+        .standing
+        .insert(client.get_standing(round, key).await?);
+    if !standing.standing.lanes.is_empty() {
+        awards.notice = Some(client.get_notice(round, standing).await?);
+    }
+    Ok(())
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Claiming))?;
+    let (saved, summaries) = (session.read_carrier()?, session.get_summaries()?);
+    let mut awards = CarrierAwards::default();
+    let delay = session
+        .describe_current_phase()
+        .map(|phase| format!("it {phase}"))
+        .or_else(|| {
+            let error = session
+                .runtime
+                .block_on(fetch_awards(&session, &saved.key.public_key(), &mut awards))
+                .err()?;
+            Some(match awards.is_awaiting_notice() {
+                true => "the exchange has not posted its notices".to_owned(),
+                false => error.to_string(),
+            })
+        });
+    // The standing alone gives the outcome of every declared lane.
+    let carrier = read_or_recover_carrier(&session, output).or_else(|error| {
+        if awards.standing.is_none() {
+            return Err(error);
+        }
+        output.print_message(&format!(
+            "Warning: only declared lanes are shown: {error:#}."
+        ));
+        Ok(saved)
+    })?;
+    let outcomes = awards.list_outcomes(&session.round, &summaries, &carrier.key, &carrier.book);
+    let rows: Vec<_> = outcomes
+        .iter()
+        .map(|outcome| OutcomeRow::new(&session, outcome))
+        .collect();
+    let fault_index = outcomes
+        .iter()
+        .position(|outcome| matches!(outcome.kind, OutcomeKind::InvalidNotice(_)));
+    let dispute_path = fault_index
+        .and_then(|index| {
+            awards.create_dispute(
+                &session.round,
+                &carrier.key,
+                &carrier.book,
+                outcomes[index].lane,
+            )
+        })
+        .map(|dispute| session.directory.save_dispute(&session.round, &dispute))
+        .transpose()?
+        .map(|path| path.display().to_string());
+
+    let value = serde_json::json!({
+        "round": session.round.id(),
+        "is_final": awards.is_final(),
+        "lanes": rows,
+        "dispute_file": dispute_path,
+    });
+    output.print_result(&value, || {
+        let header = ["lane", "bid", "clearing price", "outcome"];
+        let table = format_table(header, rows.iter().map(OutcomeRow::format_cells));
+        let count_outcomes = |kind| outcomes.iter().filter(|outcome| outcome.kind == kind).count();
+        let round = session.describe_round();
+        let conclusion = match (&delay, fault_index.zip(dispute_path.as_ref())) {
+            (_, Some((index, path))) => format!(
+                "Lane {:?}: {}\nAnyone can check this with `tally carrier verify --dispute {path}`. \
+                 That file shows your answer on this one lane.",
+                rows[index].lane_id, rows[index].explanation
+            ),
+            (Some(cause), _) if !awards.has_ended() => format!(
+                "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
+                carrier.book.list_undeclared_bids(&summaries).len()
+            ),
+            (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
+            (None, _) => format!("Lanes awarded in {round}: {} of {}.", count_outcomes(OutcomeKind::Awarded), rows.len()),
+        };
+        format!("{table}\n{conclusion}")
+    });
+    Ok(match (fault_index, awards.is_final()) {
+        (Some(_), _) => ExitStatus::Failed,
+        (None, true) => ExitStatus::Success,
+        (None, false) => ExitStatus::Unavailable,
+    })
+}

@@ -1,0 +1,200 @@
+//! `tally carrier verify --receipts` and `--dispute`: checks that need no carrier's key.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, anyhow, ensure};
+use serde::Serialize;
+use tally_audit::Report;
+use tally_client::{Client, Dispute, MAX_DOCUMENT_SIZE, RowEvidence, Subject, Verdict};
+use tally_protocol::api::decode_base64;
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::rows::ReceiptRow;
+use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
+use tally_sheets::read_receipts;
+
+use super::verify::audit_round;
+use crate::exit::ExitStatus;
+use crate::files::read_file;
+use crate::network::block_on;
+use crate::output::{Output, format_table};
+use crate::sheets::InputErrors;
+
+pub fn verify_dispute(
+    committee: &Committee,
+    path: &Path,
+    output: &Output,
+) -> anyhow::Result<ExitStatus> {
+    let read_dispute = || {
+        anyhow::Ok(decode_versioned::<Dispute>(&read_file(
+            path,
+            MAX_DOCUMENT_SIZE as u64,
+        )?)?)
+    };
+    let dispute =
+        read_dispute().with_context(|| format!("cannot read the dispute {}", path.display()))?;
+    let proven = (dispute.verify(committee)).map_err(|error| {
+        ExitStatus::Failed.attach(anyhow!("the dispute proves nothing: {error}"))
+    })?;
+    let (round, lane_id, carrier, fault) = (
+        proven.round,
+        &proven.lane_id,
+        proven.carrier,
+        proven.fault.to_string(),
+    );
+    let value = serde_json::json!({ "round": round, "lane_id": lane_id, "public_key": carrier, "fault": fault });
+    output.print_result(&value, || {
+        format!("The dispute is valid: the exchange broke the award rule on lane {lane_id:?} of round {round}.\nCarrier: {carrier}\nFault: {fault}.")
+    });
+    Ok(ExitStatus::Success)
+}
+
+#[derive(Serialize)]
+struct CheckedRow<'a> {
+    lane_id: &'a str,
+    status: &'a str,
+    reason: Option<Reason>,
+    bid_id: ItemId,
+    /// The carrier that the receipt names. A signed refusal names only the bid's id.
+    carrier_id: Option<&'a str>,
+    error: Option<String>,
+}
+
+struct ReceiptChecker<'a> {
+    round: &'a VerifiedRound,
+    archive: Option<&'a Report>,
+    /// The signed refusals of all rows.
+    refusals: Vec<Arc<Signed<Refusal>>>,
+}
+
+fn decode_evidence(row: &ReceiptRow) -> anyhow::Result<RowEvidence> {
+    Ok(row
+        .evidence
+        .as_deref()
+        .map(decode_base64)
+        .transpose()?
+        .unwrap_or_default())
+}
+
+impl<'a> ReceiptChecker<'a> {
+    /// Checks that the evidence proves what `row` says, and returns the carrier that it names.
+    fn check_row(&self, row: &ReceiptRow) -> anyhow::Result<Option<&'a str>> {
+        let (round, id) = (self.round.id(), row.bid_id);
+        ensure!(
+            row.round == round,
+            "it is of round {}, and the first row of round {round}",
+            row.round
+        );
+        let receipt = row.receipt.as_deref().map(decode_base64).transpose()?;
+        let subject = Subject {
+            round,
+            kind: ItemKind::Bid,
+            id,
+            submission: Digest([0; 32]),
+        };
+        let verdict = Verdict::from_row(
+            &subject,
+            row.reason,
+            [receipt, decode_evidence(row)?.first],
+            &self.refusals,
+        );
+        let is_consistent = match verdict {
+            Verdict::Accepted(_) => row.status == "accepted",
+            Verdict::Refused { .. } => row.status == "refused",
+            Verdict::Unknown => matches!(&*row.status, "unknown" | "not_sent"),
+        };
+        ensure!(
+            is_consistent,
+            "its status does not fit its reason and receipt"
+        );
+        verdict.verify(self.round.committee(), &subject)?;
+        let lanes = &self.round.manifest().lanes;
+        let Some(outcome) = verdict.receipt().map(|receipt| receipt.outcome) else {
+            return Ok(None);
+        };
+        let lane = lanes.get(outcome.lane.0 as usize);
+        ensure!(
+            lane.is_some_and(|lane| lane.id == row.lane_id),
+            "the receipt is for another lane"
+        );
+        if let Some(archive) = self.archive.filter(|archive| archive.result.is_some()) {
+            let is_counted = archive.bids.find_bid(outcome.carrier, outcome.lane) == Some(id);
+            ensure!(
+                is_counted == outcome.refusal.is_none(),
+                "the archive contradicts the receipt"
+            );
+        }
+        Ok(self
+            .round
+            .manifest()
+            .get_carrier(outcome.carrier)
+            .map(|carrier| &*carrier.id))
+    }
+}
+
+pub fn verify_receipts(
+    committee: Committee,
+    path: &Path,
+    archive: Option<&Path>,
+    output: &Output,
+) -> anyhow::Result<ExitStatus> {
+    let mut errors = InputErrors::default();
+    let rows = errors.read_sheet(path, read_receipts);
+    errors.into_result()?;
+    let id = rows
+        .first()
+        .with_context(|| format!("{} has no rows", path.display()))?
+        .round;
+    let archive = archive
+        .map(|path| audit_round(&committee, id, path, output))
+        .transpose()?;
+    let round = match &archive {
+        Some(report) => report
+            .round
+            .clone()
+            .context("the archive's round was cancelled before it took bids")?,
+        None => block_on(async { Ok(Client::new(committee)?.get_round(id).await?) })?,
+    };
+    let checker = ReceiptChecker {
+        round: &round,
+        archive: archive.as_ref(),
+        refusals: rows
+            .iter()
+            .flat_map(decode_evidence)
+            .flat_map(|evidence| evidence.refusals)
+            .collect(),
+    };
+    let items: Vec<_> = (rows.iter().map(|row| (row, checker.check_row(row))))
+        .map(|(row, result)| CheckedRow {
+            lane_id: &row.lane_id,
+            status: &row.status,
+            reason: row.reason,
+            bid_id: row.bid_id,
+            carrier_id: result.as_ref().ok().copied().flatten(),
+            error: result.err().map(|error| error.to_string()),
+        })
+        .collect();
+    let is_valid = items.iter().all(|item| item.error.is_none());
+    output.print_result(&serde_json::json!({ "round": id, "is_valid": is_valid, "items": items }), || {
+        let format_row = |item: &CheckedRow| {
+            let finding = match (&item.error, item.carrier_id, item.reason) {
+                (Some(error), ..) => format!("INVALID: {error}"),
+                (None, Some(carrier_id), _) => format!("certified for {carrier_id}"),
+                (None, None, Some(_)) => "signed for this bid_id".to_owned(),
+                (None, None, None) => "nothing to check".to_owned(),
+            };
+            let reason = item.reason.map_or("", Reason::code);
+            [item.lane_id.to_owned(), item.status.to_owned(), reason.to_owned(), finding]
+        };
+        let table = format_table(["lane", "status", "reason", "finding"], items.iter().map(format_row));
+        match is_valid {
+            true => format!("{table}\nThe committee signed every receipt and refusal of round {id} in the file."),
+            false => format!("{table}\nVerification FAILED."),
+        }
+    });
+    Ok(if is_valid {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Failed
+    })
+}

@@ -1,0 +1,279 @@
+//! `tally exchange award`: derives a round's awards, reports what is unfilled, and posts the notices.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{anyhow, ensure};
+use serde::Serialize;
+use serde_json::json;
+use tally_client::{Awards, Client};
+use tally_protocol::rows::{list_awards, list_unfilled_lanes};
+use tally_protocol::{Declarations, LaneAward, LaneSummary, Manifest, NodeSet};
+use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
+
+use super::key::KeyArgument;
+use crate::exit::ExitStatus;
+use crate::files::write_file;
+use crate::network::block_on;
+use crate::output::{Output, format_fields, format_nodes, format_table};
+use crate::round::{
+    Milestone, RoundArguments, is_cancelled, report_cancellation, summarize_awards,
+};
+
+/// The number of non-declarers that are printed as text.
+const PRINTED_CARRIER_COUNT: usize = 10;
+
+/// Derive the awards of an ended round, and post each carrier's sealed notice to the nodes
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  tally exchange award --wait 25h --output awards.xlsx
+  tally exchange award --round 12 --unfilled next-lanes.xlsx --non-declarers lanes.csv --ranking carriers.csv
+
+The files name winners and likely winners: keep them private. Running the command again is safe.
+Exit codes: 0 a quorum of nodes has the notices, 3 the round has not ended, or too few nodes have them.")]
+pub struct Arguments {
+    /// Write the table of `tally round awards`, with the carriers, to this .csv or .xlsx file.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Write the demand that no award meets, as a lane sheet for `tally exchange create`.
+    #[arg(long, value_name = "FILE")]
+    unfilled: Option<PathBuf>,
+    /// Write the bidders that did not declare on each short lane.
+    #[arg(long, value_name = "FILE")]
+    non_declarers: Option<PathBuf>,
+    /// Write those carriers, ranked by their short lanes.
+    #[arg(long, value_name = "FILE")]
+    ranking: Option<PathBuf>,
+    /// Derive the awards and write the files, but post nothing.
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    key: KeyArgument,
+    #[command(flatten)]
+    round: RoundArguments,
+}
+
+#[derive(Serialize)]
+struct ShortLane<'a> {
+    lane_id: &'a str,
+    shortfall: u32,
+    /// How many of `non_declarers` bid at or below the clearing price.
+    undeclared_supply: u32,
+    non_declarers: Vec<&'a str>,
+}
+
+#[derive(Serialize)]
+struct RankedCarrier<'a> {
+    carrier_id: &'a str,
+    short_lane_count: u32,
+    proven_lane_count: u32,
+}
+
+/// Who left the short lanes short.
+struct Shortfalls<'a> {
+    lanes: Vec<ShortLane<'a>>,
+    ranking: Vec<RankedCarrier<'a>>,
+}
+
+impl<'a> Shortfalls<'a> {
+    const RANKING_COLUMNS: [&'static str; 3] =
+        ["carrier_id", "short_lane_count", "proven_lane_count"];
+
+    fn new(
+        manifest: &'a Manifest,
+        declarations: &Declarations,
+        awards: &Awards,
+        lane_awards: &[LaneAward],
+    ) -> Self {
+        let get_id =
+            |carrier: &tally_protocol::CarrierIndex| &*manifest.carriers[carrier.0 as usize].id;
+        let lanes = lane_awards
+            .iter()
+            .filter(|award| award.shortfall > 0)
+            .map(|award| ShortLane {
+                lane_id: &manifest.lanes[award.lane.0 as usize].id,
+                shortfall: award.shortfall,
+                undeclared_supply: awards.count_undeclared_supply(award.lane),
+                non_declarers: declarations.lanes[award.lane.0 as usize]
+                    .non_declarers
+                    .iter()
+                    .map(get_id)
+                    .collect(),
+            });
+        let ranking = awards
+            .rank_non_declarers()
+            .into_iter()
+            .map(|entry| RankedCarrier {
+                carrier_id: get_id(&entry.carrier),
+                short_lane_count: entry.short_lanes.len() as u32,
+                proven_lane_count: entry.proven_lane_count as u32,
+            });
+        Self {
+            lanes: lanes.collect(),
+            ranking: ranking.collect(),
+        }
+    }
+
+    fn write_non_declarers(&self, format: Format) -> Result<Vec<u8>, WriteError> {
+        let rows = self.lanes.iter().flat_map(|lane| {
+            (lane.non_declarers.iter()).map(|id| {
+                [
+                    lane.lane_id.into(),
+                    lane.shortfall.into(),
+                    lane.undeclared_supply.into(),
+                    (*id).into(),
+                ]
+            })
+        });
+        write_table(
+            format,
+            ["lane_id", "shortfall", "undeclared_supply", "carrier_id"],
+            rows,
+        )
+    }
+
+    fn write_ranking(&self, format: Format) -> Result<Vec<u8>, WriteError> {
+        let rows = (self.ranking.iter()).map(|entry| {
+            [
+                entry.carrier_id.into(),
+                entry.short_lane_count.into(),
+                entry.proven_lane_count.into(),
+            ]
+        });
+        write_table(format, Self::RANKING_COLUMNS, rows)
+    }
+
+    fn format_ranking(&self) -> String {
+        let rows = self
+            .ranking
+            .iter()
+            .take(PRINTED_CARRIER_COUNT)
+            .map(|entry| {
+                [
+                    entry.carrier_id.to_owned(),
+                    entry.short_lane_count.to_string(),
+                    entry.proven_lane_count.to_string(),
+                ]
+            });
+        match self.ranking.len() {
+            0 => String::new(),
+            count => format!(
+                "\nCarriers that did not declare on a short lane: {count}. On a proven lane, every such bid qualified.\n{}",
+                format_table(Self::RANKING_COLUMNS, rows)
+            ),
+        }
+    }
+}
+
+fn export_sheet(
+    path: Option<&Path>,
+    write: impl FnOnce(Format) -> Result<Vec<u8>, WriteError>,
+) -> anyhow::Result<()> {
+    path.map_or(Ok(()), |path| {
+        let bytes = write(Format::from_path(path)?)?;
+        write_file(path, |file| file.write_all(&bytes))
+    })
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let Arguments {
+        output: awards_path,
+        unfilled,
+        non_declarers,
+        ranking,
+        ..
+    } = &arguments;
+    let paths = [awards_path, unfilled, non_declarers, ranking].map(Option::as_deref);
+    paths
+        .iter()
+        .flatten()
+        .try_for_each(|path| Format::from_path(path).map(drop))?;
+    let committee = arguments.round.committee.load()?;
+    let key = arguments.key.load(&committee)?;
+    block_on(async {
+        let client = Client::new(committee)?;
+        let id = arguments
+            .round
+            .wait_for_round(&client, Milestone::End, output)
+            .await?;
+        let fetch_documents = async {
+            let round = client.get_round(id).await?;
+            ensure!(
+                round.manifest().format != tally_protocol::Format::V1,
+                "round {id} has format version 1, whose awards are public; see `tally round awards`"
+            );
+            let (summaries, published) = tokio::try_join!(
+                client.get_lane_summaries(&round),
+                client.get_declarations(&round)
+            )?;
+            Ok((round, summaries, published))
+        };
+        let (round, summaries, published): (_, Vec<LaneSummary>, _) = match fetch_documents.await {
+            Err(_) if is_cancelled(&client, id).await => return Err(report_cancellation(id)),
+            result => result?,
+        };
+        let (manifest, progress) = (
+            round.manifest(),
+            output.start_progress("Deriving the awards"),
+        );
+        let awards = Awards::derive(&round, &key, &summaries, &published.declarations)?;
+        let lane_awards = awards.list_lane_awards();
+        let rows = list_awards(manifest, &summaries, &lane_awards);
+        let unfilled_lanes = list_unfilled_lanes(manifest, &lane_awards);
+        let shortfalls = Shortfalls::new(manifest, &published.declarations, &awards, &lane_awards);
+        export_sheet(paths[0], |format| write_awards(format, rows.clone()))?;
+        export_sheet(paths[1], |format| {
+            write_lanes(manifest, &unfilled_lanes, format)
+        })?;
+        export_sheet(paths[2], |format| shortfalls.write_non_declarers(format))?;
+        export_sheet(paths[3], |format| shortfalls.write_ranking(format))?;
+
+        let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
+        if !arguments.dry_run {
+            let publication = awards.create_publication(&published.checkpoint.statement);
+            progress.set_text("posting the notices");
+            let errors;
+            (nodes, errors) = client.publish_awards(id, &publication).await;
+            let (count, threshold) = (nodes.len(), client.committee().threshold());
+            if count < threshold {
+                let example = errors
+                    .first()
+                    .map_or(String::new(), |error| format!(" ({error})"));
+                return Err(ExitStatus::Unavailable.attach(anyhow!(
+                    "{count} nodes have the notices of round {id}, and {threshold} are needed{example}; run the command again"
+                )));
+            }
+            notice_count = publication.notices.len();
+        }
+        drop(progress);
+        let value = json!({
+            "round": id,
+            "award_rule": manifest.award_rule,
+            "awarded_count": lane_awards.iter().map(|award| award.winners.len()).sum::<usize>(),
+            "shortfall": lane_awards.iter().map(|award| u64::from(award.shortfall)).sum::<u64>(),
+            "unfilled_lane_count": unfilled_lanes.len(),
+            "notice_count": notice_count,
+            "nodes": nodes.iter().collect::<Vec<_>>(),
+            "short_lanes": shortfalls.lanes,
+            "ranking": shortfalls.ranking,
+        });
+        output.print_result(&value, || {
+            let notices = match arguments.dry_run {
+                true => "not posted, since this is a dry run".to_owned(),
+                false => format!("{notice_count}, on {} nodes", nodes.len()),
+            };
+            let missing_nodes = client.committee().nodes().difference(nodes);
+            let fields = format_fields([
+                ("Round", Some(format!("{id} ({})", manifest.title))),
+                ("Awards", Some(summarize_awards(&rows))),
+                ("Unfilled lanes", Some(unfilled_lanes.len().to_string())),
+                ("Notices", Some(notices)),
+                (
+                    "Not on nodes",
+                    format_nodes(missing_nodes.iter()).filter(|_| !arguments.dry_run),
+                ),
+            ]);
+            fields + &shortfalls.format_ranking()
+        });
+        Ok(ExitStatus::Success)
+    })
+}

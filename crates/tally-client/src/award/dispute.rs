@@ -1,0 +1,81 @@
+//! A carrier's proof that the exchange signed a wrong notice (awards.md section 8).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_crypto::bid::award::{DISCLOSURE_SIZE, NoticeFault};
+use tally_protocol::{
+    AwardError, CertifiedRound, Committee, ExchangeSigned, LaneIndex, Notice, PublicKey,
+    PublishedStanding, RoundError, RoundId, VerifiedRound,
+};
+
+use super::get_lane_notice;
+
+/// Evidence that anyone can check with the committee file. It reveals the carrier's answer on one
+/// lane, and no price.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Dispute {
+    /// The round's terms.
+    pub round: CertifiedRound,
+    /// The carrier's standing.
+    pub standing: PublishedStanding,
+    /// The exchange's notice to the carrier.
+    pub notice: ExchangeSigned<Notice>,
+    /// The disputed lane.
+    pub lane: LaneIndex,
+    /// What opens the notice of that lane.
+    pub disclosure: [u8; DISCLOSURE_SIZE],
+}
+
+/// What a valid [`Dispute`] proves.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenFault {
+    /// The round.
+    pub round: RoundId,
+    /// The lane's identifier.
+    pub lane_id: String,
+    /// The carrier's key.
+    pub carrier: PublicKey,
+    /// What is wrong with the notice.
+    pub fault: NoticeFault,
+}
+
+/// Why a [`Dispute`] proves nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DisputeError {
+    /// The round is not this committee's.
+    #[error(transparent)]
+    Round(#[from] RoundError),
+    /// The standing is not certified, or the notice is not signed.
+    #[error(transparent)]
+    Document(#[from] AwardError),
+    /// The disclosure does not open a declaration.
+    #[error("the disclosure does not open the carrier's declaration on the disputed lane")]
+    Disclosure,
+    /// The exchange is not at fault.
+    #[error("the notice of the disputed lane is correct")]
+    NoFault,
+}
+
+impl Dispute {
+    /// Checks the dispute offline.
+    pub fn verify(&self, committee: &Committee) -> Result<ProvenFault, DisputeError> {
+        let round = VerifiedRound::new(committee, self.round.clone())?;
+        self.standing.verify(&round)?;
+        self.standing.verify_notice(&round, &self.notice)?;
+        let standing = &self.standing.standing;
+        let index = standing
+            .lanes
+            .iter()
+            .position(|entry| entry.lane == self.lane);
+        let index = index.ok_or(DisputeError::Disclosure)?;
+        let notice = get_lane_notice(&round, &self.standing, &self.notice, index);
+        let verdict = (standing.lanes[index].to_position(&round, &standing.public_key))
+            .verify_disclosure(&self.disclosure, notice)
+            .ok_or(DisputeError::Disclosure)?;
+        Ok(ProvenFault {
+            round: round.id(),
+            lane_id: round.manifest().lanes[self.lane.0 as usize].id.clone(),
+            carrier: standing.public_key,
+            fault: verdict.err().ok_or(DisputeError::NoFault)?,
+        })
+    }
+}

@@ -1,0 +1,200 @@
+//! The exchange's side: decrypts the answers, applies the award rule and seals the notices.
+
+use std::cmp::Reverse;
+
+use rayon::prelude::*;
+use tally_crypto::bid::award::{AnswerCounts, AwardSecret, Decision, decide_lane, open_total};
+use tally_protocol::{
+    CarrierIndex, Checkpoint, Declarations, ExchangeSigned, LaneAward, LaneIndex, LaneOpenings,
+    LaneSummary, Notice, Ranking, SigningKey, Statement, VerifiedRound, derive_award_secret,
+};
+
+/// The key cannot open the round's declarations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the round's award_key was not derived from this exchange key")]
+pub struct AwardKeyMismatch;
+
+/// The decision on every declaration of a round. It names the winners, so keep it private.
+#[derive(Debug)]
+pub struct Awards<'a> {
+    round: &'a VerifiedRound,
+    exchange_key: &'a SigningKey,
+    secret: AwardSecret,
+    summaries: &'a [LaneSummary],
+    declarations: &'a Declarations,
+    counts: Vec<AnswerCounts>,
+    /// For each lane of the manifest, the decision on each declarer, in the order of the draw.
+    pub decisions: Vec<Vec<Decision>>,
+}
+
+/// What the exchange posts. Deriving it again gives the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Publication {
+    /// One notice per carrier that declared, in the order of the roster.
+    pub notices: Vec<ExchangeSigned<Notice>>,
+    /// The proofs of the public counts.
+    pub openings: ExchangeSigned<LaneOpenings>,
+}
+
+/// A carrier that bid on a short lane and did not declare there.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NonDeclarer {
+    /// The carrier.
+    pub carrier: CarrierIndex,
+    /// The short lanes on which it did not declare.
+    pub short_lanes: Vec<LaneIndex>,
+    /// The number of those on which the counts prove that its bid was a winning one.
+    pub proven_lane_count: usize,
+}
+
+impl<'a> Awards<'a> {
+    /// Decides the certified `declarations` of `round`, which must have its roster, on all cores.
+    pub fn derive(
+        round: &'a VerifiedRound,
+        exchange_key: &'a SigningKey,
+        summaries: &'a [LaneSummary],
+        declarations: &'a Declarations,
+    ) -> Result<Self, AwardKeyMismatch> {
+        let secret = derive_award_secret(round.committee(), exchange_key, round.id());
+        if secret.get_public_keys() != round.manifest().award_key {
+            return Err(AwardKeyMismatch);
+        }
+        let lanes = declarations.lanes.par_iter().zip(&round.manifest().lanes);
+        let lanes = lanes.map(|(lane, terms)| {
+            let answers =
+                (lane.declarers.par_iter()).map(|(_, answer)| secret.decrypt_answer(answer));
+            let answers = answers.collect::<Option<Vec<_>>>()?;
+            let decisions = decide_lane(round.award_key().scheme(), terms.demand, &answers);
+            Some((AnswerCounts::from_answers(&answers), decisions))
+        });
+        let (counts, decisions) = lanes.collect::<Option<_>>().ok_or(AwardKeyMismatch)?;
+        Ok(Self {
+            round,
+            exchange_key,
+            secret,
+            summaries,
+            declarations,
+            counts,
+            decisions,
+        })
+    }
+
+    /// Returns the awards of every cleared lane.
+    pub fn list_lane_awards(&self) -> Vec<LaneAward> {
+        let get_award = |index: usize| {
+            let (mut winners, mut unsuccessful) = (Vec::new(), Vec::new());
+            let declarers = &self.declarations.lanes[index].declarers;
+            for (&(carrier, _), decision) in declarers.iter().zip(&self.decisions[index]) {
+                match decision {
+                    Decision::Awarded => winners.push(carrier),
+                    Decision::Outranked { .. } => unsuccessful.push(carrier),
+                    Decision::AbovePrice => {}
+                }
+            }
+            let demand = self.round.manifest().lanes[index].demand;
+            LaneAward {
+                lane: LaneIndex(index as u32),
+                shortfall: demand.saturating_sub(winners.len() as u32),
+                winners,
+                unsuccessful,
+            }
+        };
+        let is_cleared = |index: &usize| self.summaries[*index].clearing_step.is_some();
+        (0..self.decisions.len())
+            .filter(is_cleared)
+            .map(get_award)
+            .collect()
+    }
+
+    /// Returns how many of the bidders that did not declare on the cleared `lane` had said yes.
+    pub fn count_undeclared_supply(&self, lane: LaneIndex) -> u32 {
+        let supply = self.summaries[lane.0 as usize].supply.unwrap_or(0);
+        supply.saturating_sub(self.counts[lane.0 as usize].supply())
+    }
+
+    /// Returns the non-declarers of the short lanes, those with the most proven lanes first, then
+    /// those with the most short lanes.
+    pub fn rank_non_declarers(&self) -> Vec<NonDeclarer> {
+        let create_entry = |carrier| NonDeclarer {
+            carrier,
+            short_lanes: Vec::new(),
+            proven_lane_count: 0,
+        };
+        let carriers = (0..self.round.manifest().carriers.len() as u32).map(CarrierIndex);
+        let mut ranking: Vec<_> = carriers.map(create_entry).collect();
+        for award in self
+            .list_lane_awards()
+            .iter()
+            .filter(|award| award.shortfall > 0)
+        {
+            let carriers = &self.declarations.lanes[award.lane.0 as usize].non_declarers;
+            let is_proven = self.count_undeclared_supply(award.lane) as usize == carriers.len();
+            for carrier in carriers {
+                let entry = &mut ranking[carrier.0 as usize];
+                entry.short_lanes.push(award.lane);
+                entry.proven_lane_count += usize::from(is_proven);
+            }
+        }
+        ranking.retain(|entry| !entry.short_lanes.is_empty());
+        ranking.sort_by_key(|entry| Reverse((entry.proven_lane_count, entry.short_lanes.len())));
+        ranking
+    }
+
+    /// Seals and signs the notices and the openings of the round that `checkpoint` ended.
+    pub fn create_publication(&self, checkpoint: &Checkpoint) -> Publication {
+        let (round, committee) = (self.round, self.round.committee());
+        let (checkpoint, ranking) = (
+            checkpoint.get_digest(committee),
+            Ranking::new(round, self.declarations),
+        );
+        let carriers = round.manifest().carriers.listed();
+        let sign_notice = |carrier: CarrierIndex| {
+            let key = &carriers[carrier.0 as usize].public_key;
+            let seal_lane = |&(lane, rank): &(LaneIndex, u32)| {
+                let position = ranking
+                    .get_lane_standing(lane, rank)
+                    .to_position(round, key);
+                let decision = self.decisions[lane.0 as usize][rank as usize];
+                (position.seal_notice(&self.secret, decision)).expect("the answers were decrypted")
+            };
+            let sealed = ranking
+                .get_ranks(carrier)
+                .iter()
+                .flat_map(seal_lane)
+                .collect();
+            ExchangeSigned::new(
+                committee,
+                self.exchange_key,
+                Notice {
+                    checkpoint,
+                    carrier,
+                    sealed,
+                },
+            )
+        };
+        let notices = ((0..carriers.len() as u32).into_par_iter().map(CarrierIndex))
+            .filter(|carrier| !ranking.get_ranks(*carrier).is_empty())
+            .map(sign_notice);
+        let openings = (ranking.list_totals().into_par_iter().enumerate())
+            .filter(|(index, total)| total.is_opened(&self.summaries[*index]))
+            .map(|(index, total)| {
+                let context = round.get_lane_context(LaneIndex(index as u32));
+                open_total(
+                    round.award_key(),
+                    &self.secret,
+                    &context,
+                    &total.sum,
+                    self.counts[index],
+                )
+                .expect("a sum is canonical")
+            });
+        let openings = LaneOpenings {
+            checkpoint,
+            openings: openings.collect(),
+        };
+        Publication {
+            notices: notices.collect(),
+            openings: ExchangeSigned::new(committee, self.exchange_key, openings),
+        }
+    }
+}

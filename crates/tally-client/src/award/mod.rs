@@ -1,0 +1,88 @@
+//! The awards of a round: how the exchange derives them, and what a carrier learns of them.
+
+mod dispute;
+mod exchange;
+mod outcome;
+
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::{
+    AwardError, ExchangeSigned, LaneOpenings, Notice, PublicKey, PublishedDeclarations,
+    PublishedStanding, PublishedTotals, VerifiedRound,
+};
+
+pub use self::dispute::{Dispute, DisputeError, ProvenFault};
+pub use self::exchange::{AwardKeyMismatch, Awards, NonDeclarer, Publication};
+pub use self::outcome::{CarrierAwards, LaneOutcome, OutcomeKind};
+use crate::DocumentError;
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/declarations`.
+pub fn decode_declarations(
+    round: &VerifiedRound,
+    bytes: &[u8],
+) -> Result<PublishedDeclarations, DocumentError> {
+    let declarations: PublishedDeclarations = decode_versioned(bytes)?;
+    declarations.verify(round)?;
+    Ok(declarations)
+}
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/declarations/totals`.
+pub fn decode_totals(
+    round: &VerifiedRound,
+    bytes: &[u8],
+) -> Result<PublishedTotals, DocumentError> {
+    let totals: PublishedTotals = decode_versioned(bytes)?;
+    totals.verify(round)?;
+    Ok(totals)
+}
+
+/// Decodes the body of `GET /v1/rounds/{round}/awards`, and verifies its signature.
+pub fn decode_openings(
+    round: &VerifiedRound,
+    totals: &PublishedTotals,
+    bytes: &[u8],
+) -> Result<LaneOpenings, DocumentError> {
+    let openings: ExchangeSigned<LaneOpenings> = decode_versioned(bytes)?;
+    totals.verify_openings(round, &openings)?;
+    Ok(openings.statement)
+}
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/carriers/{key}/standing`.
+pub fn decode_standing(
+    round: &VerifiedRound,
+    key: &PublicKey,
+    bytes: &[u8],
+) -> Result<PublishedStanding, DocumentError> {
+    let published: PublishedStanding = decode_versioned(bytes)?;
+    published.verify(round)?;
+    if published.standing.public_key != *key {
+        return Err(AwardError::Mismatch("carrier").into());
+    }
+    Ok(published)
+}
+
+/// Decodes the body of `GET /v1/rounds/{round}/carriers/{key}/notice`, and verifies its signature.
+pub fn decode_notice(
+    round: &VerifiedRound,
+    standing: &PublishedStanding,
+    bytes: &[u8],
+) -> Result<ExchangeSigned<Notice>, DocumentError> {
+    let notice = decode_versioned(bytes)?;
+    standing.verify_notice(round, &notice)?;
+    Ok(notice)
+}
+
+/// Returns the part of `notice` for element `index` of `standing`. A notice of the wrong length
+/// gives an empty part, which is malformed.
+fn get_lane_notice<'a>(
+    round: &VerifiedRound,
+    standing: &PublishedStanding,
+    notice: &'a ExchangeSigned<Notice>,
+    index: usize,
+) -> &'a [u8] {
+    let (size, sealed) = (round.award_key().notice_size(), &notice.statement.sealed);
+    if sealed.len() == size * standing.standing.lanes.len() {
+        &sealed[index * size..][..size]
+    } else {
+        &[]
+    }
+}

@@ -1,0 +1,276 @@
+//! A carrier's outcome on each of its lanes. The command and the page both show these.
+
+use std::collections::BTreeMap;
+
+use tally_crypto::bid::award::{Decision, NoticeFault};
+use tally_crypto::bid::{BidSecret, recover_bid_secret};
+use tally_protocol::{
+    AwardRule, ExchangeSigned, ItemKind, LaneAward, LaneIndex, LaneStanding, LaneStatus,
+    LaneSummary, Notice, PublishedStanding, Reason, SigningKey, VerifiedRound,
+};
+
+use super::{Dispute, get_lane_notice};
+use crate::{BidBook, SavedLane, Verdict};
+
+/// How a bid has fared so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OutcomeKind {
+    /// The carrier hauls at the clearing price.
+    Awarded,
+    /// The bid qualified, but others fill the demand first.
+    LostDraw,
+    /// The bid was refused or never sent.
+    BidNotCounted,
+    /// The lane has no awards.
+    NoClearingPrice,
+    /// The bid says no at the clearing price.
+    AboveClearingPrice,
+    /// The bid qualified, but the claim period ended without its declaration.
+    NotClaimed,
+    /// The bid qualifies and is declared. The exchange's notice has not arrived.
+    Claimed,
+    /// The bid qualifies, and is not declared yet.
+    CanClaim,
+    /// The exchange signed a wrong notice.
+    InvalidNotice(NoticeFault),
+}
+
+impl OutcomeKind {
+    /// The code in JSON and CSV.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::Awarded => "awarded",
+            Self::LostDraw => "lost_draw",
+            Self::BidNotCounted => "bid_not_counted",
+            Self::NoClearingPrice => "no_clearing_price",
+            Self::AboveClearingPrice => "above_clearing_price",
+            Self::NotClaimed => "not_claimed",
+            Self::Claimed => "claimed",
+            Self::CanClaim => "can_claim",
+            Self::InvalidNotice(_) => "invalid_notice",
+        }
+    }
+}
+
+/// A carrier's outcome on one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneOutcome {
+    /// The lane.
+    pub lane: LaneIndex,
+    /// The lowest step at which the bid says yes, or `None` for no at every step.
+    pub step: Option<u16>,
+    /// The lane's result.
+    pub summary: LaneSummary,
+    /// How the bid has fared.
+    pub kind: OutcomeKind,
+}
+
+impl LaneOutcome {
+    /// Returns one sentence for the carrier on why the outcome is what it is.
+    pub fn explain(&self, rule: AwardRule) -> String {
+        let text = match self.kind {
+            OutcomeKind::Awarded => "You haul this lane at the clearing price.",
+            OutcomeKind::LostDraw if rule == AwardRule::CheapestFirst => {
+                "Your bid qualified, but cheaper bids and bids drawn before yours fill the demand."
+            }
+            OutcomeKind::LostDraw => {
+                "Your bid qualified, but bids drawn before yours fill the demand."
+            }
+            OutcomeKind::BidNotCounted => "Your bid was refused or never sent.",
+            OutcomeKind::NoClearingPrice if self.summary.status() == LaneStatus::Uncleared => {
+                "The bids do not meet the demand at any price, so nobody is awarded."
+            }
+            OutcomeKind::NoClearingPrice => "Too few carriers bid, so nobody is awarded.",
+            OutcomeKind::AboveClearingPrice if self.step.is_none() => {
+                "Your bid says no at every price."
+            }
+            OutcomeKind::AboveClearingPrice => "Your price is above the clearing price.",
+            OutcomeKind::NotClaimed => "Your bid qualified, but was not claimed in time.",
+            OutcomeKind::Claimed => {
+                "Your claim was received. It is not an award until the exchange sends its notice."
+            }
+            OutcomeKind::CanClaim => "Your bid qualifies. Claim it to take part in the awards.",
+            OutcomeKind::InvalidNotice(fault) => {
+                return format!("The exchange broke the award rule: {fault}.");
+            }
+        };
+        text.to_owned()
+    }
+}
+
+/// What a carrier has of the end of a round. Every document in it must be verified.
+#[derive(Clone, Debug, Default)]
+pub struct CarrierAwards {
+    /// The carrier's standing, once the round has ended.
+    pub standing: Option<PublishedStanding>,
+    /// The exchange's reply to that standing.
+    pub notice: Option<ExchangeSigned<Notice>>,
+    /// The public awards, if the round has ended and is of version 1.
+    pub public_awards: Option<Vec<LaneAward>>,
+}
+
+impl CarrierAwards {
+    /// Returns whether the carrier has declared, and lacks the notice. This is the same for winners
+    /// and losers, so asking nodes for the notice tells them nothing.
+    pub fn is_awaiting_notice(&self) -> bool {
+        let has_declared = |published: &PublishedStanding| !published.standing.lanes.is_empty();
+        self.notice.is_none() && self.standing.as_ref().is_some_and(has_declared)
+    }
+
+    /// Returns whether the claim period is over.
+    pub fn has_ended(&self) -> bool {
+        self.standing.is_some() || self.public_awards.is_some()
+    }
+
+    /// Returns whether no outcome will change.
+    pub fn is_final(&self) -> bool {
+        self.has_ended() && !self.is_awaiting_notice()
+    }
+
+    /// Returns the outcome on each lane of `book` or of the standing, in order.
+    pub fn list_outcomes(
+        &self,
+        round: &VerifiedRound,
+        summaries: &[LaneSummary],
+        key: &SigningKey,
+        book: &BidBook,
+    ) -> Vec<LaneOutcome> {
+        let mut outcomes = BTreeMap::new();
+        let mut insert_outcome = |lane: LaneIndex, step, kind| {
+            let summary = summaries[lane.0 as usize];
+            let kind = match (kind, summary.clearing_step) {
+                (OutcomeKind::BidNotCounted | OutcomeKind::InvalidNotice(_), _) => kind,
+                (_, None) => OutcomeKind::NoClearingPrice,
+                (_, Some(clearing_step))
+                    if Option::is_none_or(step, |step| step > clearing_step) =>
+                {
+                    OutcomeKind::AboveClearingPrice
+                }
+                _ => kind,
+            };
+            outcomes.insert(
+                lane,
+                LaneOutcome {
+                    lane,
+                    step,
+                    summary,
+                    kind,
+                },
+            );
+        };
+        for (&lane, saved) in book.lanes() {
+            insert_outcome(
+                lane,
+                saved.step(),
+                self.get_claim_state(round, key, lane, saved),
+            );
+        }
+        for (index, entry) in self.list_declared().iter().enumerate() {
+            let Some(secret) = find_secret(round, key, book, entry) else {
+                continue;
+            };
+            let kind = match self.open_notice(round, index, &secret) {
+                None => OutcomeKind::Claimed,
+                Some(Ok(Decision::Awarded)) => OutcomeKind::Awarded,
+                Some(Ok(Decision::Outranked { .. })) => OutcomeKind::LostDraw,
+                Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
+                Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
+            };
+            insert_outcome(entry.lane, secret.step(), kind);
+        }
+        outcomes.into_values().collect()
+    }
+
+    /// Returns the evidence about the notice of `lane`, if there is one. It proves something only
+    /// if the lane's outcome is [`OutcomeKind::InvalidNotice`].
+    pub fn create_dispute(
+        &self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        book: &BidBook,
+        lane: LaneIndex,
+    ) -> Option<Dispute> {
+        let entry = self
+            .list_declared()
+            .iter()
+            .find(|entry| entry.lane == lane)?;
+        let position = entry.to_position(round, &key.public_key());
+        Some(Dispute {
+            round: round.certified().get_terms(),
+            standing: self.standing.clone()?,
+            notice: self.notice.clone()?,
+            lane,
+            disclosure: position.disclose_notice(&find_secret(round, key, book, entry)?)?,
+        })
+    }
+
+    fn list_declared(&self) -> &[LaneStanding] {
+        (self.standing.as_ref()).map_or(&[], |published| &published.standing.lanes)
+    }
+
+    fn open_notice(
+        &self,
+        round: &VerifiedRound,
+        index: usize,
+        secret: &BidSecret,
+    ) -> Option<Result<Decision, NoticeFault>> {
+        let published = self.standing.as_ref()?;
+        let notice = get_lane_notice(round, published, self.notice.as_ref()?, index);
+        let standing = &published.standing;
+        (standing.lanes[index].to_position(round, &standing.public_key)).open_notice(secret, notice)
+    }
+
+    /// Returns the outcome of a bid that is not in the standing, if it says yes at a clearing price.
+    fn get_claim_state(
+        &self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        lane: LaneIndex,
+        saved: &SavedLane,
+    ) -> OutcomeKind {
+        let awards = self.public_awards.as_deref().unwrap_or_default();
+        let index = awards.binary_search_by_key(&lane, |award| award.lane).ok();
+        let award =
+            index.and_then(|index| Some((&awards[index], round.find_carrier(&key.public_key())?)));
+        let is_claimed = saved.get_item(ItemKind::Claim).is_some_and(|claim| {
+            matches!(
+                claim.verdict(),
+                Verdict::Accepted(_)
+                    | Verdict::Refused {
+                        reason: Reason::Duplicate,
+                        ..
+                    }
+            )
+        });
+        match award {
+            Some((award, carrier)) if award.winners.contains(&carrier) => OutcomeKind::Awarded,
+            Some((award, carrier)) if award.unsuccessful.contains(&carrier) => {
+                OutcomeKind::LostDraw
+            }
+            _ if !saved.may_be_counted() => OutcomeKind::BidNotCounted,
+            _ if self.has_ended() => OutcomeKind::NotClaimed,
+            _ if is_claimed => OutcomeKind::Claimed,
+            _ => OutcomeKind::CanClaim,
+        }
+    }
+}
+
+/// Returns the secret of the declared bid: from `book`, or else from the key alone.
+fn find_secret(
+    round: &VerifiedRound,
+    key: &SigningKey,
+    book: &BidBook,
+    entry: &LaneStanding,
+) -> Option<BidSecret> {
+    let ephemeral = &entry.answer[0];
+    let saved = (book.lanes().get(&entry.lane)).and_then(|saved| saved.find_secret(ephemeral));
+    saved.cloned().or_else(|| {
+        let context = round.get_bid_context(&key.public_key(), entry.lane);
+        recover_bid_secret(
+            round.encryption_key(),
+            &key.derive_root_secret(),
+            &context,
+            ephemeral,
+        )
+    })
+}

@@ -1,0 +1,194 @@
+//! The requests about declarations and awards.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tally_protocol::encoding::encode_versioned;
+use tally_protocol::{
+    ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeSet, Notice, PublicKey,
+    PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, VerifiedRound, draw_awards,
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::driver::Driver;
+use super::{Client, ClientError, check_response};
+use crate::{
+    Document, Download, Publication, RecordedItems, decode_declarations, decode_notice,
+    decode_openings, decode_standing, decode_totals,
+};
+
+/// A request takes no further notice once it has this many bytes. The largest notice still fits.
+const UPLOAD_SIZE: usize = 512 << 10;
+/// A node builds every standing before it answers the first request.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+/// Once a quorum has the awards, the other nodes get as long again, and at least this long.
+const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn encode_uploads(notices: &[ExchangeSigned<Notice>]) -> Vec<Bytes> {
+    let mut size = 0;
+    let groups = notices.chunk_by(|notice, _| {
+        size += borsh::object_length(notice).unwrap_or(UPLOAD_SIZE);
+        let has_room = size < UPLOAD_SIZE;
+        size *= usize::from(has_room);
+        has_room
+    });
+    groups
+        .map(|group| encode_versioned(&group).into())
+        .collect()
+}
+
+impl Client {
+    /// Returns the certified result of every lane, for a round of any version.
+    pub async fn get_lane_summaries(
+        &self,
+        round: &VerifiedRound,
+    ) -> Result<Vec<LaneSummary>, ClientError> {
+        Ok(match round.manifest().format {
+            Format::V1 => self.get_result(round).await?.get_overview(),
+            Format::V2 => self.get_result_overview(round).await?,
+        }
+        .summaries
+        .lanes)
+    }
+
+    /// Returns the awards of an ended version 1 round.
+    pub async fn get_public_awards(
+        &self,
+        round: &VerifiedRound,
+    ) -> Result<Vec<LaneAward>, ClientError> {
+        let result = self.get_result(round).await?;
+        let claims = self.get_claims(round, &result).await?.claims;
+        Ok(draw_awards(round.manifest(), &result, &claims))
+    }
+
+    /// Returns the certified declarations of an ended round.
+    pub async fn get_declarations(
+        &self,
+        round: &VerifiedRound,
+    ) -> Result<PublishedDeclarations, ClientError> {
+        let decode = |bytes: &[u8]| decode_declarations(round, bytes);
+        self.get_document(round.id(), "declarations", None, decode)
+            .await
+    }
+
+    /// Returns the certified totals of an ended round, and the exchange's openings if a node has them.
+    pub async fn get_totals(
+        &self,
+        round: &VerifiedRound,
+    ) -> Result<(PublishedTotals, Option<LaneOpenings>), ClientError> {
+        let decode = |bytes: &[u8]| decode_totals(round, bytes);
+        let totals = self
+            .get_document(round.id(), "declarations/totals", None, decode)
+            .await?;
+        let decode = |bytes: &[u8]| decode_openings(round, &totals, bytes);
+        let openings = self.get_document(round.id(), "awards", None, decode).await;
+        Ok((totals, openings.ok()))
+    }
+
+    /// Returns the certified standing of the carrier with `key` in an ended round.
+    pub async fn get_standing(
+        &self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+    ) -> Result<PublishedStanding, ClientError> {
+        let decode = |bytes: &[u8]| decode_standing(round, key, bytes);
+        self.get_document(
+            round.id(),
+            &format!("carriers/{key}/standing"),
+            None,
+            decode,
+        )
+        .await
+    }
+
+    /// Returns the exchange's signed reply to `standing`.
+    pub async fn get_notice(
+        &self,
+        round: &VerifiedRound,
+        standing: &PublishedStanding,
+    ) -> Result<ExchangeSigned<Notice>, ClientError> {
+        let resource = format!("carriers/{}/notice", standing.standing.public_key);
+        let decode = |bytes: &[u8]| decode_notice(round, standing, bytes);
+        self.get_document(round.id(), &resource, None, decode).await
+    }
+
+    /// Asks `node_count` nodes for the accepted items of `key`, and returns their distinct answers.
+    pub async fn get_recorded_items(
+        &self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+        node_count: usize,
+    ) -> Result<Vec<RecordedItems>, ClientError> {
+        let document = Document::new(
+            self.committee(),
+            round.id(),
+            &format!("carriers/{key}/submissions"),
+        );
+        let mut driver = Driver::new(self, Download::new(document, self.now(), None));
+        let (mut answers, mut answer_count) = (Vec::new(), 0);
+        while answer_count < node_count {
+            driver.run_until(|_| false).await;
+            let download = &mut driver.operation;
+            match download
+                .body()
+                .map(|body| RecordedItems::decode(round, key, body))
+            {
+                Some(Ok(items)) => {
+                    answers.extend(Some(items).filter(|items| !answers.contains(items)));
+                    answer_count += 1;
+                    download.request_next_copy(self.now());
+                }
+                Some(Err(error)) => {
+                    download.reject_body(self.now(), &self.0.health, error.to_string())
+                }
+                None => {
+                    let subject = format!("the recorded bids of round {}", round.id());
+                    return Err(ClientError::from_failures(subject, download.failures()));
+                }
+            }
+        }
+        Ok(answers)
+    }
+
+    /// Posts `publication` to every node. Returns the nodes that have stored all of it, and the
+    /// errors of the others. Posting it again is safe.
+    pub async fn publish_awards(
+        &self,
+        round: RoundId,
+        publication: &Publication,
+    ) -> (NodeSet, Vec<ClientError>) {
+        let notices = encode_uploads(&publication.notices)
+            .into_iter()
+            .map(|body| ("notices", body));
+        let openings = ("awards", encode_versioned(&publication.openings).into());
+        let requests: &Vec<_> = &notices.chain([openings]).collect();
+        let post_all = async |node| {
+            for (resource, body) in requests {
+                let path = format!("/v1/rounds/{round}/{resource}");
+                let target = (&*path, Some(("application/octet-stream", body.clone())));
+                let response =
+                    self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
+                let result = check_response(response.await).await;
+                result.map_err(|failure| ClientError::from_failure(node, failure))?;
+            }
+            Ok(node)
+        };
+        let mut uploads: FuturesUnordered<_> =
+            self.committee().nodes().iter().map(post_all).collect();
+        let (start, mut nodes, mut errors) = (Instant::now(), NodeSet::default(), Vec::new());
+        let mut deadline = start + UPLOAD_TIMEOUT * requests.len() as u32;
+        while let Ok(Some(result)) = timeout_at(deadline, uploads.next()).await {
+            match result {
+                Ok(node) => _ = nodes.insert(node),
+                Err(error) => errors.push(error),
+            }
+            if nodes.len() >= self.committee().threshold() {
+                deadline =
+                    deadline.min(Instant::now() + start.elapsed().max(MIN_STRAGGLER_TIMEOUT));
+            }
+        }
+        (nodes, errors)
+    }
+}

@@ -1,0 +1,221 @@
+//! Carriers' standings, and the notices and openings that the exchange posts after a round.
+//!
+//! None of this passes through the log, and the exchange signs all that is posted, so anyone may
+//! relay it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use tally_protocol::api::ErrorCode;
+use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned, encode, encode_versioned};
+use tally_protocol::{
+    Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneOpenings, Notice, PublicKey,
+    PublishedDeclarations, RoundId, Statement,
+};
+
+use super::carriers::find_carrier;
+use super::openapi::Binary;
+use super::sources::create_unavailable_error;
+use super::{Api, ApiPath};
+use crate::http::{Connection, HttpError, HttpResult};
+use crate::network::run_blocking;
+use crate::storage::{AwardStore, PostError};
+
+type StoreBody = fn(&Committee, &RoundAwards, &[u8]) -> HttpResult<Result<(), PostError>>;
+
+/// What a node has of an ended round's awards.
+pub(super) struct RoundAwards {
+    store: AwardStore,
+    checkpoint: Certificate<Checkpoint>,
+    checkpoint_digest: Digest,
+}
+
+impl RoundAwards {
+    /// Checks that the exchange signed `signed`, which names `checkpoint`, for this round.
+    fn authenticate<T: Statement>(
+        &self,
+        committee: &Committee,
+        signed: &ExchangeSigned<T>,
+        checkpoint: Digest,
+    ) -> HttpResult<()> {
+        if checkpoint == self.checkpoint_digest && signed.verify_signature(committee).is_ok() {
+            return Ok(());
+        }
+        let message = "the body is not signed for this round by this committee's exchange_key";
+        Err(HttpError::new(ErrorCode::BadSignature, message))
+    }
+}
+
+impl Api {
+    /// Returns the certified declarations of an ended round.
+    pub(super) async fn read_declarations(
+        &self,
+        round: RoundId,
+    ) -> HttpResult<PublishedDeclarations> {
+        self.check_not_cancelled(round)?;
+        let ending = self.read_final_plan(round).await?;
+        let (plan, checkpoint) =
+            ending.ok_or_else(|| create_unavailable_error("declarations", round))?;
+        let (_, declarations) = plan.declarations.ok_or_else(|| {
+            let message = format!("round {round} has format version 1, whose claims are public");
+            HttpError::new(ErrorCode::NotFound, message)
+        })?;
+        Ok(PublishedDeclarations {
+            declarations,
+            checkpoint,
+        })
+    }
+
+    async fn get_awards(self: &Arc<Self>, id: RoundId) -> HttpResult<Arc<RoundAwards>> {
+        let unavailable = move || create_unavailable_error("standings", id);
+        let (api, checkpoint) = (
+            self.clone(),
+            self.storage.get_checkpoint(id).ok_or_else(unavailable)?,
+        );
+        let load = async move {
+            let round = api.get_round(id).await?.0.clone();
+            let open_store = || {
+                let (storage, round) = (api.storage.clone(), round.clone());
+                run_blocking(move || storage.open_award_store(&round))
+            };
+            let mut store = open_store().await?;
+            if store.is_none() {
+                let declarations = api.read_declarations(id).await?.declarations;
+                let (storage, round) = (api.storage.clone(), round.clone());
+                run_blocking(move || storage.write_standings(&round, &declarations)).await?;
+                store = open_store().await?;
+            }
+            Ok(RoundAwards {
+                store: store.ok_or_else(unavailable)?,
+                checkpoint_digest: checkpoint.statement.get_digest(&api.committee),
+                checkpoint,
+            })
+        };
+        self.awards.get_or_load(id, load).await
+    }
+
+    /// Reads a body of the exchange, and passes it to `store` off the network threads.
+    async fn handle_post(
+        self: Arc<Self>,
+        connection: Arc<Connection>,
+        round: RoundId,
+        body: Body,
+        store: StoreBody,
+    ) -> HttpResult<()> {
+        let (bytes, reservation) = connection.read_body(body, Notice::MAX_UPLOAD_SIZE).await?;
+        let awards = self.get_awards(round).await?;
+        let result = run_blocking(move || {
+            let (start, _reservation) = (Instant::now(), reservation);
+            let result = store(&self.committee, &awards, &bytes);
+            connection.charge_work(start.elapsed());
+            result
+        });
+        result.await?.map_err(HttpError::malformed)
+    }
+}
+
+/// Get a carrier's declarations and its ranks in the draw, once the round has ended.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/carriers/{key}/standing",
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key")),
+    responses((status = 200, description = "A `PublishedStanding`", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_standing(
+    State(api): State<Arc<Api>>,
+    ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
+) -> HttpResult<Vec<u8>> {
+    let awards = api.get_awards(round).await?;
+    let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
+    let checkpoint = encode(&awards.checkpoint);
+    let standing = api.read_disk(move || awards.store.read_standing(carrier));
+    Ok([vec![PROTOCOL_VERSION], standing.await?, checkpoint].concat())
+}
+
+/// Get the exchange's sealed notice to a carrier that declared, once the awards are published.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/carriers/{key}/notice",
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key")),
+    responses((status = 200, description = "An `ExchangeSigned<Notice>`", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_notice(
+    State(api): State<Arc<Api>>,
+    ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
+) -> HttpResult<Vec<u8>> {
+    let awards = api.get_awards(round).await?;
+    let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
+    let checkpoint = awards.checkpoint_digest;
+    let notice = api.read_disk(move || awards.store.read_notice(carrier));
+    let (sealed, signature) =
+        (notice.await?).ok_or_else(|| create_unavailable_error("notice", round))?;
+    let statement = Notice {
+        checkpoint,
+        carrier,
+        sealed,
+    };
+    Ok(encode_versioned(&ExchangeSigned {
+        statement,
+        signature,
+    }))
+}
+
+/// Get the exchange's proofs of each lane's number of awards, once it has published them.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/awards", params(("round" = u64, Path, description = "The round")),
+    responses((status = 200, description = "An `ExchangeSigned<LaneOpenings>`", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_openings(
+    State(api): State<Arc<Api>>,
+    ApiPath(round): ApiPath<RoundId>,
+) -> HttpResult<Vec<u8>> {
+    api.check_not_cancelled(round)?;
+    let storage = api.storage.clone();
+    let openings = api.read_disk(move || storage.read_openings(round)).await?;
+    openings.ok_or_else(|| create_unavailable_error("awards", round))
+}
+
+/// Store some of the exchange's notices for an ended round. They are served once it is published.
+#[utoipa::path(
+    post, path = "/v1/rounds/{round}/notices", params(("round" = u64, Path, description = "The round")),
+    request_body(content = Binary, content_type = "application/octet-stream", description = "A list of `ExchangeSigned<Notice>`"),
+    responses((status = 200, description = "The notices are stored")),
+)]
+pub(super) async fn post_notices(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    ApiPath(round): ApiPath<RoundId>,
+    body: Body,
+) -> HttpResult<()> {
+    api.handle_post(connection, round, body, |committee, awards, bytes| {
+        let notices: Vec<ExchangeSigned<Notice>> =
+            decode_versioned(bytes).map_err(HttpError::malformed)?;
+        for notice in &notices {
+            awards.authenticate(committee, notice, notice.statement.checkpoint)?;
+        }
+        Ok(awards.store.write_notices(&notices)?)
+    })
+    .await
+}
+
+/// Publish the awards of an ended round. The node must have the notice of every declarer.
+#[utoipa::path(
+    post, path = "/v1/rounds/{round}/awards", params(("round" = u64, Path, description = "The round")),
+    request_body(content = Binary, content_type = "application/octet-stream", description = "An `ExchangeSigned<LaneOpenings>`"),
+    responses((status = 200, description = "The notices and openings are on disk, and are served")),
+)]
+pub(super) async fn post_openings(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    ApiPath(round): ApiPath<RoundId>,
+    body: Body,
+) -> HttpResult<()> {
+    api.handle_post(connection, round, body, |committee, awards, bytes| {
+        let openings: ExchangeSigned<LaneOpenings> =
+            decode_versioned(bytes).map_err(HttpError::malformed)?;
+        awards.authenticate(committee, &openings, openings.statement.checkpoint)?;
+        Ok(awards.store.publish_openings(bytes)?)
+    })
+    .await
+}

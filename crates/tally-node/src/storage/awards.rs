@@ -1,0 +1,218 @@
+//! An ended round's standings, and what the exchange has posted about its awards.
+//!
+//! The file `standings` has a table of offsets, then two sections per carrier: its standing with
+//! the Merkle path, and room for its notice. A notice's size follows from the standing, so posting
+//! cannot grow the file. Clients verify both, so the sections have no checksums.
+
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use parking_lot::RwLock;
+use tally_protocol::encoding::encode;
+use tally_protocol::{
+    CarrierIndex, Declarations, ExchangeSigned, Notice, Ranking, RoundId, Signature, VerifiedRound,
+};
+
+use super::Storage;
+use super::files::{PathContext, allow_missing, open_or_create, replace_file, sync_parent};
+
+pub(super) const STANDINGS_FILE_NAME: &str = "standings";
+const OPENINGS_FILE_NAME: &str = "lane-openings";
+const OFFSET_SIZE: usize = size_of::<u64>();
+const SIGNATURE_SIZE: usize = size_of::<Signature>();
+
+/// Why a signed statement of the exchange is not stored.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum PostError {
+    #[error("the notice for the carrier with index {0} does not cover exactly its declarations")]
+    NoticeSize(CarrierIndex),
+    #[error("the carrier with index {0} declared, but has no notice on this node")]
+    MissingNotice(CarrierIndex),
+    #[error("other awards of this round are already published")]
+    Conflict,
+}
+
+/// The award files of one round. A process must have at most one for a round.
+pub(crate) struct AwardStore {
+    file: File,
+    path: PathBuf,
+    carrier_count: u32,
+    /// Whether the openings are stored. From then on the notices are served, and never change.
+    is_published: RwLock<bool>,
+}
+
+impl Storage {
+    /// Opens the store of `round`, if [`Self::write_standings`] has made it.
+    pub(crate) fn open_award_store(&self, round: &VerifiedRound) -> Result<Option<AwardStore>> {
+        let path = self
+            .data_rounds
+            .get_path(round.id().0)
+            .join(STANDINGS_FILE_NAME);
+        if !path.exists() {
+            return Ok(None);
+        }
+        Ok(Some(AwardStore {
+            file: open_or_create(&path)?,
+            carrier_count: round.manifest().carriers.len() as u32,
+            is_published: RwLock::new(path.with_file_name(OPENINGS_FILE_NAME).exists()),
+            path,
+        }))
+    }
+
+    /// Writes every carrier's standing, with no notices, unless the round's bids have expired.
+    pub(crate) fn write_standings(
+        &self,
+        round: &VerifiedRound,
+        declarations: &Declarations,
+    ) -> Result<()> {
+        if !self.has_batches(round.id()) {
+            return Ok(());
+        }
+        let path = self
+            .data_rounds
+            .get_path(round.id().0)
+            .join(STANDINGS_FILE_NAME);
+        // Openings vouch for notices that went with an earlier file.
+        let openings_path = path.with_file_name(OPENINGS_FILE_NAME);
+        allow_missing(fs::remove_file(&openings_path)).with_path("delete", &openings_path)?;
+        let temporary_path = path.with_extension("tmp");
+        write_sections(&open_or_create(&temporary_path)?, round, declarations)
+            .with_path("write", &temporary_path)?;
+        fs::rename(&temporary_path, &path).with_path("replace", &path)?;
+        sync_parent(&path)
+    }
+
+    /// Returns the body that [`AwardStore::publish_openings`] has stored for `round`.
+    pub(crate) fn read_openings(&self, round: RoundId) -> Result<Option<Vec<u8>>> {
+        let path = self.data_rounds.get_path(round.0).join(OPENINGS_FILE_NAME);
+        allow_missing(fs::read(&path)).with_path("read", &path)
+    }
+}
+
+fn write_sections(
+    file: &File,
+    round: &VerifiedRound,
+    declarations: &Declarations,
+) -> io::Result<()> {
+    let ranking = Ranking::new(round, declarations);
+    let tree = ranking.build_tree();
+    let mut end = ((2 * round.manifest().carriers.len() + 1) * OFFSET_SIZE) as u64;
+    let (mut offsets, mut writer) = (
+        vec![end.to_le_bytes()],
+        BufWriter::with_capacity(1 << 20, file),
+    );
+    file.set_len(0)?;
+    writer.seek(SeekFrom::Start(end))?;
+    for standing in ranking.list_standings() {
+        let notice_size = match standing.lanes.len() {
+            0 => 0,
+            lane_count => lane_count * round.award_key().notice_size() + SIGNATURE_SIZE,
+        };
+        let path = tree.get_path(standing.carrier.0);
+        for section in [encode(&(standing, path)), vec![0; notice_size]] {
+            writer.write_all(&section)?;
+            end += section.len() as u64;
+            offsets.push(end.to_le_bytes());
+        }
+    }
+    writer.flush()?;
+    file.write_all_at(offsets.as_flattened(), 0)?;
+    file.sync_data()
+}
+
+impl AwardStore {
+    /// Returns the ranges of the standing and of the notice of `carrier`, who is on the roster.
+    fn locate_sections(&self, carrier: CarrierIndex) -> Result<[Range<u64>; 2]> {
+        let mut offsets = [[0; OFFSET_SIZE]; 3];
+        let table_offset = 2 * OFFSET_SIZE as u64 * u64::from(carrier.0);
+        let metadata = (self
+            .file
+            .read_exact_at(offsets.as_flattened_mut(), table_offset))
+        .and_then(|()| self.file.metadata())
+        .with_path("read", &self.path)?;
+        let [start, middle, end] = offsets.map(u64::from_le_bytes);
+        anyhow::ensure!(
+            [start, middle, end, metadata.len()].is_sorted(),
+            "{} is corrupt: delete it, and ask the exchange to post the awards again",
+            self.path.display()
+        );
+        Ok([start..middle, middle..end])
+    }
+
+    fn read_range(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        (self.file.read_exact_at(&mut bytes, range.start)).with_path("read", &self.path)?;
+        Ok(bytes)
+    }
+
+    /// Returns the encoded standing of `carrier`, followed by its Merkle path.
+    pub fn read_standing(&self, carrier: CarrierIndex) -> Result<Vec<u8>> {
+        let [range, _] = self.locate_sections(carrier)?;
+        self.read_range(range)
+    }
+
+    /// Returns the sealed bytes and the signature of the notice to `carrier`, once it is published.
+    pub fn read_notice(&self, carrier: CarrierIndex) -> Result<Option<(Vec<u8>, Signature)>> {
+        if !*self.is_published.read() {
+            return Ok(None);
+        }
+        let [_, range] = self.locate_sections(carrier)?;
+        let section = self.read_range(range)?;
+        let parts = section.split_last_chunk();
+        Ok(parts.map(|(sealed, signature)| (sealed.to_vec(), Signature(*signature))))
+    }
+
+    /// Stores `notices`, whose signatures are verified. They are synced when they are published.
+    pub fn write_notices(
+        &self,
+        notices: &[ExchangeSigned<Notice>],
+    ) -> Result<Result<(), PostError>> {
+        let is_published = self.is_published.upgradable_read();
+        for ExchangeSigned {
+            statement,
+            signature,
+        } in notices
+        {
+            let (carrier, section) = (
+                statement.carrier,
+                [&statement.sealed[..], &signature.0].concat(),
+            );
+            if carrier.0 >= self.carrier_count {
+                return Ok(Err(PostError::NoticeSize(carrier)));
+            }
+            let [_, range] = self.locate_sections(carrier)?;
+            if range.end - range.start != section.len() as u64 {
+                return Ok(Err(PostError::NoticeSize(carrier)));
+            } else if !*is_published {
+                (self.file.write_all_at(&section, range.start)).with_path("write", &self.path)?;
+            } else if self.read_range(range)? != section {
+                return Ok(Err(PostError::Conflict));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Durably stores `body`, the exchange's signed openings, if every declarer has its notice.
+    pub fn publish_openings(&self, body: &[u8]) -> Result<Result<(), PostError>> {
+        let mut is_published = self.is_published.upgradable_read();
+        let path = self.path.with_file_name(OPENINGS_FILE_NAME);
+        if *is_published {
+            let is_same = fs::read(&path).with_path("read", &path)? == body;
+            return Ok(is_same.then_some(()).ok_or(PostError::Conflict));
+        }
+        for carrier in (0..self.carrier_count).map(CarrierIndex) {
+            let [_, range] = self.locate_sections(carrier)?;
+            if self.read_range(range)?.ends_with(&[0; SIGNATURE_SIZE]) {
+                return Ok(Err(PostError::MissingNotice(carrier)));
+            }
+        }
+        self.file.sync_data().with_path("sync", &self.path)?;
+        replace_file(&path, &[body])?;
+        is_published.with_upgraded(|is_published| *is_published = true);
+        Ok(Ok(()))
+    }
+}

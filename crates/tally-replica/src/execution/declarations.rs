@@ -1,0 +1,128 @@
+//! Verifies declarations against the accepted bids, which are read from the batch store.
+//!
+//! A declaration does not repeat its bid, which is eight times its size.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+
+use rand_core::CryptoRng;
+use tally_crypto::bid::award::{DeclarationInput, fold_bids, verify_declarations};
+use tally_protocol::{CarrierIndex, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound};
+
+use super::verify::get_reason;
+use crate::{AcceptedItems, BatchId, BatchSource};
+
+/// Where the accepted bid of a carrier on a lane is stored.
+struct BidLocation {
+    slot: (CarrierIndex, LaneIndex),
+    batch_index: u32,
+    position: u32,
+}
+
+type SortLocations = Box<dyn FnOnce() -> Vec<BidLocation> + Send>;
+
+/// The bids of a closed set, with their result.
+pub(crate) struct ClosedBids {
+    pub round: Arc<VerifiedRound>,
+    pub result: Arc<PublishedResult>,
+    batches: Vec<BatchId>,
+    /// In ascending order of slot. The first job that needs them sorts them.
+    locations: LazyLock<Vec<BidLocation>, SortLocations>,
+}
+
+impl ClosedBids {
+    /// `outcomes` start with those of every bid, in the order of `batches`.
+    pub(super) fn new(
+        round: Arc<VerifiedRound>,
+        result: Arc<PublishedResult>,
+        outcomes: &[Outcome],
+        batches: &[AcceptedItems],
+    ) -> Self {
+        let mut accepted = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
+        let mut locations = Vec::with_capacity(outcomes.len());
+        for (batch_index, (_, flags)) in (0..).zip(batches) {
+            let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
+            locations.extend(
+                positions
+                    .zip(&mut accepted)
+                    .map(|((position, _), outcome)| BidLocation {
+                        slot: (outcome.carrier, outcome.lane),
+                        batch_index,
+                        position,
+                    }),
+            );
+        }
+        Self {
+            round,
+            result,
+            batches: batches.iter().map(|(id, _)| *id).collect(),
+            locations: LazyLock::new(Box::new(move || {
+                locations.sort_unstable_by_key(|location| location.slot);
+                locations
+            })),
+        }
+    }
+
+    /// Returns the lane and carrier of every bid.
+    pub fn list_bids(&self) -> impl Iterator<Item = (LaneIndex, CarrierIndex)> {
+        (self.locations.iter()).map(|location| (location.slot.1, location.slot.0))
+    }
+
+    /// Returns the bid that a declaration is about, and its lane's clearing step.
+    fn find_bid(&self, declaration: &Outcome) -> Result<(&BidLocation, u16), Reason> {
+        let step = self.result.lanes[declaration.lane.0 as usize].clearing_step;
+        let step = step.ok_or(Reason::LaneNotCleared)?;
+        let slot = (declaration.carrier, declaration.lane);
+        let index = (self.locations).binary_search_by_key(&slot, |location| location.slot);
+        Ok((
+            &self.locations[index.map_err(|_| Reason::UnknownBid)?],
+            step,
+        ))
+    }
+
+    /// Returns why each of `declarations`, whose lanes exist, is refused. It fails with the id of
+    /// a batch of bids that is missing or unreadable.
+    pub(super) fn verify_declarations(
+        &self,
+        declarations: &[(Outcome, &[u8])],
+        source: &dyn BatchSource,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<Vec<Option<Reason>>, BatchId> {
+        let mut refusals = vec![None; declarations.len()];
+        let mut indices_by_batch = BTreeMap::<_, Vec<_>>::new();
+        for (index, (outcome, _)) in declarations.iter().enumerate() {
+            match self.find_bid(outcome) {
+                Ok((location, step)) => (indices_by_batch.entry(location.batch_index).or_default())
+                    .push((index, location.position as usize, step)),
+                Err(reason) => refusals[index] = Some(reason),
+            }
+        }
+        let (mut indices, mut inputs) = (Vec::new(), Vec::new());
+        for (batch_index, entries) in indices_by_batch {
+            let id = self.batches[batch_index as usize];
+            let batch = source.read_batch(&id).ok_or(id)?;
+            let items: Vec<_> = batch.items().map(|(_, item)| &item.bytes[..]).collect();
+            let bids: Vec<_> = (entries.iter())
+                .map(|&(_, position, step)| (items[position], step))
+                .collect();
+            let folded_bids = fold_bids(self.round.encryption_key(), &bids)
+                .expect("an accepted bid is well-formed");
+            for ((index, _, clearing_step), folded_bid) in entries.into_iter().zip(folded_bids) {
+                let (Outcome { carrier, lane, .. }, bytes) = declarations[index];
+                let key = &self.round.manifest().carriers[carrier.0 as usize].public_key;
+                indices.push(index);
+                inputs.push(DeclarationInput {
+                    context: self.round.get_claim_context(key, lane),
+                    clearing_step,
+                    folded_bid,
+                    bytes,
+                });
+            }
+        }
+        let verdicts = verify_declarations(self.round.award_key(), &inputs, rng);
+        for (index, verdict) in indices.into_iter().zip(verdicts) {
+            refusals[index] = verdict.err().map(get_reason);
+        }
+        Ok(refusals)
+    }
+}

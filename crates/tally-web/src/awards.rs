@@ -1,0 +1,228 @@
+//! The carrier's declarations and awards, and the recovery of its bids from its key.
+
+use tally_client::{CarrierAwards, OutcomeKind, RecordedItems, decode_notice, decode_standing};
+use tally_protocol::encoding::{decode, encode_versioned};
+use tally_protocol::{Item, Price};
+use tsify::Ts;
+use wasm_bindgen::prelude::*;
+
+use crate::book::{Book, split_jobs};
+use crate::convert_views;
+use crate::identity::Identity;
+use crate::job::{Job, JobOutput};
+use crate::round::Round;
+
+define_views! {
+    /// See [`tally_client::LaneOutcome`].
+    pub struct OutcomeView {
+        lane: u32,
+        /// The price of the bid's step. A decoy has none.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        price: Option<Price>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        clearing_price: Option<Price>,
+        #[tsify(type = "OutcomeCode")]
+        code: &'static str,
+        explanation: String,
+    }
+}
+
+#[wasm_bindgen(typescript_custom_section)]
+const OUTCOME_CODES: &str = r#"
+export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "no_clearing_price"
+  | "above_clearing_price" | "not_claimed" | "claimed" | "can_claim" | "invalid_notice";
+"#;
+
+/// See [`CarrierAwards`].
+#[wasm_bindgen]
+#[derive(Default)]
+pub struct Awards(CarrierAwards);
+
+#[wasm_bindgen]
+impl Awards {
+    /// Starts without documents.
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Verifies and keeps the standing of `identity`.
+    #[wasm_bindgen(js_name = addStanding)]
+    pub fn add_standing(
+        &mut self,
+        round: &Round,
+        identity: &Identity,
+        bytes: &[u8],
+    ) -> Result<(), JsError> {
+        self.0.standing = Some(decode_standing(
+            &round.verified,
+            &identity.0.public_key(),
+            bytes,
+        )?);
+        Ok(())
+    }
+
+    /// Verifies and keeps the exchange's notice.
+    #[wasm_bindgen(js_name = addNotice)]
+    pub fn add_notice(&mut self, round: &Round, bytes: &[u8]) -> Result<(), JsError> {
+        let standing = self
+            .0
+            .standing
+            .as_ref()
+            .ok_or_else(|| JsError::new("the standing is not loaded"))?;
+        self.0.notice = Some(decode_notice(&round.verified, standing, bytes)?);
+        Ok(())
+    }
+
+    /// See [`CarrierAwards::is_awaiting_notice`].
+    #[wasm_bindgen(getter, js_name = isAwaitingNotice)]
+    pub fn is_awaiting_notice(&self) -> bool {
+        self.0.is_awaiting_notice()
+    }
+
+    /// Whether the last [`Self::list_outcomes`] is final.
+    #[wasm_bindgen(getter, js_name = isFinal)]
+    pub fn is_final(&self) -> bool {
+        self.0.is_final()
+    }
+
+    /// Returns the outcome on each of the carrier's lanes, or none before the result.
+    #[wasm_bindgen(js_name = listOutcomes)]
+    pub fn list_outcomes(
+        &mut self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Result<Vec<Ts<OutcomeView>>, JsError> {
+        let (Ok(summaries), manifest) = (round.get_summaries(), round.verified.manifest()) else {
+            return Ok(Vec::new());
+        };
+        self.0.public_awards.clone_from(&round.awards);
+        let outcomes = self
+            .0
+            .list_outcomes(&round.verified, summaries, &identity.0, &book.book);
+        convert_views(outcomes.iter().map(|outcome| {
+            let get_price = |step| manifest.lanes[outcome.lane.0 as usize].get_price(step);
+            OutcomeView {
+                lane: outcome.lane.0,
+                price: outcome.step.map(get_price),
+                clearing_price: outcome.summary.clearing_step.map(get_price),
+                code: outcome.kind.code(),
+                explanation: outcome.explain(manifest.award_rule),
+            }
+        }))
+    }
+
+    /// Returns the file for `tally carrier verify --dispute`, about the first wrong notice.
+    #[wasm_bindgen(js_name = exportDispute)]
+    pub fn export_dispute(
+        &self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Result<Vec<u8>, JsError> {
+        let (verified, key, book) = (&round.verified, &identity.0, &book.book);
+        (self
+            .0
+            .list_outcomes(verified, round.get_summaries()?, key, book)
+            .iter())
+        .find(|outcome| matches!(outcome.kind, OutcomeKind::InvalidNotice(_)))
+        .and_then(|outcome| self.0.create_dispute(verified, key, book, outcome.lane))
+        .map(|dispute| encode_versioned(&dispute))
+        .ok_or_else(|| JsError::new("no notice is wrong"))
+    }
+}
+
+/// See [`RecordedItems`].
+#[wasm_bindgen]
+pub struct Recorded(RecordedItems);
+
+#[wasm_bindgen]
+impl Recorded {
+    /// See [`RecordedItems::decode`].
+    #[wasm_bindgen(constructor)]
+    pub fn new(round: &Round, identity: &Identity, bytes: &[u8]) -> Result<Self, JsError> {
+        Ok(Self(RecordedItems::decode(
+            &round.verified,
+            &identity.0.public_key(),
+            bytes,
+        )?))
+    }
+
+    /// Whether the node reports no item.
+    #[wasm_bindgen(getter, js_name = isEmpty)]
+    pub fn is_empty(&self) -> bool {
+        self.0 == RecordedItems::default()
+    }
+}
+
+#[wasm_bindgen]
+impl Book {
+    /// Returns the number of bids that [`Self::create_claim_jobs`] would declare.
+    #[wasm_bindgen(js_name = countUndeclaredBids)]
+    pub fn count_undeclared_bids(&self, round: &Round) -> usize {
+        self.book
+            .list_undeclared_bids(round.get_summaries().unwrap_or_default())
+            .len()
+    }
+
+    /// Returns the jobs that declare every bid on a cleared lane.
+    #[wasm_bindgen(js_name = createClaimJobs, unchecked_return_type = "Uint8Array[]")]
+    pub fn create_claim_jobs(
+        &self,
+        round: &Round,
+        identity: &Identity,
+    ) -> Result<Vec<JsValue>, JsError> {
+        let bids = self.book.list_undeclared_bids(round.get_summaries()?);
+        Ok(split_jobs(&bids, |bids| {
+            Job::Declare(identity.0.public_key(), bids)
+        }))
+    }
+
+    /// See [`tally_client::BidBook::is_confirmed_by`].
+    #[wasm_bindgen(js_name = isConfirmedBy)]
+    pub fn is_confirmed_by(&self, recorded: &Recorded) -> bool {
+        self.book.is_confirmed_by(&recorded.0)
+    }
+
+    /// Returns the jobs that find the prices of the bids of `recorded` that the book lacks.
+    #[wasm_bindgen(js_name = createRecoveryJobs, unchecked_return_type = "Uint8Array[]")]
+    pub fn create_recovery_jobs(&self, identity: &Identity, recorded: &Recorded) -> Vec<JsValue> {
+        split_jobs(&self.book.list_recoverable_bids(&recorded.0), |bids| {
+            Job::RecoverBids {
+                seed: *identity.0.as_seed(),
+                bids: bids
+                    .into_iter()
+                    .map(|bid| (bid.lane, bid.bytes.into()))
+                    .collect(),
+            }
+        })
+    }
+
+    /// See [`tally_client::BidBook::insert_recorded_claims`].
+    #[wasm_bindgen(js_name = addRecordedClaims)]
+    pub fn add_recorded_claims(&mut self, recorded: &Recorded) -> usize {
+        self.book.insert_recorded_claims(&recorded.0)
+    }
+
+    /// Adds the output of a job of [`Self::create_claim_jobs`] or [`Self::create_recovery_jobs`].
+    #[wasm_bindgen(js_name = addJobOutput)]
+    pub fn add_job_output(&mut self, output: &[u8]) -> Result<(), JsError> {
+        match decode(output)? {
+            JobOutput::Bids(bids) => {
+                for bid in bids {
+                    self.book.insert_recovered_bid(bid.decode()?);
+                }
+            }
+            JobOutput::Claims(claims) => {
+                for (lane, bytes) in claims {
+                    self.book.insert_claim(&Item {
+                        lane,
+                        bytes: bytes.into(),
+                    })?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,93 @@
+"""Declarations (archive.md 6) and their summary (awards.md 6)."""
+
+import itertools
+from collections import defaultdict
+
+from ..borsh import U32, encode
+from ..crypto.awards import AwardKeys, verify_declaration
+from ..crypto.bids import Ciphertext
+from ..crypto.ristretto import IDENTITY
+from ..digests import compute_award_rank, compute_hash, compute_merkle_root
+from ..errors import attribute_errors, require
+from ..messages import Claim, DeclarationSummary, ManifestV2, PublishedResult
+from ..round import VerifiedRound
+from .bids import CountedBids
+from .claims import list_claimed_bids
+from .structure import Archive
+
+
+def check_clearing_steps(round_: VerifiedRound, archive: Archive, result: PublishedResult) -> None:
+    """archive.md 6.5."""
+    is_version_2 = isinstance(round_.manifest, ManifestV2)
+    with attribute_errors("6.5", "clearing steps"):
+        if archive.clearing_steps is None:
+            require(not (is_version_2 and archive.claims), "the entry is missing")
+        else:
+            require(is_version_2, "a version 1 round has no such entry")
+            expected = [lane.clearing_step for lane in result.lanes]
+            require(archive.clearing_steps.steps == expected, "they are not those of the result")
+
+
+def check_declarations(
+    round_: VerifiedRound,
+    manifest: ManifestV2,
+    counted: CountedBids,
+    archive: Archive,
+    result: PublishedResult,
+) -> dict[Claim, Ciphertext]:
+    """Return the declared ciphertext of each declaration."""
+    keys = AwardKeys(round_.bid_keys, manifest.award_rule, manifest.award_key)
+    answers = {}
+    for item, bid, clearing_step in list_claimed_bids(round_, counted, result, archive.claims):
+        with attribute_errors("6.3", item.description):
+            answer = verify_declaration(keys, item.context, bid, clearing_step, item.data)
+        answers[Claim(item.lane, item.carrier)] = answer
+    return answers
+
+
+def summarize_declarations(
+    manifest: ManifestV2,
+    counted: CountedBids,
+    result: PublishedResult,
+    answers: dict[Claim, Ciphertext],
+) -> DeclarationSummary:
+    """awards.md 6.2 to 6.4."""
+    bidders: dict[int, list[Claim]] = defaultdict(list)
+    for lane, carrier in sorted(counted.bids):
+        if result.lanes[lane].clearing_step is not None:
+            bidders[lane].append(Claim(lane, carrier))
+    seed = result.certificate.statement.seed
+    lane_digests, totals = [], []
+    standings: dict[int, list[bytes]] = defaultdict(list)
+    for lane in range(len(manifest.lanes)):
+        declarers = [each for each in bidders[lane] if each in answers]
+        declarers.sort(key=lambda each: compute_award_rank(seed, each))
+        ciphertexts = [Ciphertext(IDENTITY, [IDENTITY]), *(answers[each] for each in declarers)]
+        sums = [each.encode() for each in itertools.accumulate(ciphertexts)]
+        count = encode(len(declarers), U32)
+        totals.append(count + sums[-1])
+        entries = []
+        for rank, declarer in enumerate(declarers):
+            answer = answers[declarer].encode()
+            entries.append(encode(declarer.carrier, U32) + answer)
+            position = encode(lane, U32) + encode(rank, U32) + count
+            standings[declarer.carrier].append(position + answer + sums[rank] + sums[-1])
+        non_declarers = [each.carrier for each in bidders[lane] if each not in answers]
+        encoding = _encode_list(entries) + encode(non_declarers, list[U32])
+        lane_digests.append(compute_hash("tally v2 lane declarations", encoding))
+    leaves = [
+        compute_hash(
+            "tally v2 standing", encode(index, U32), each.public_key, _encode_list(standings[index])
+        )
+        for index, each in enumerate(manifest.carriers)
+    ]
+    return DeclarationSummary(
+        compute_hash("tally v2 declarations", _encode_list(lane_digests)),
+        compute_hash("tally v2 declared totals", _encode_list(totals)),
+        compute_merkle_root(leaves),
+    )
+
+
+def _encode_list(elements: list[bytes]) -> bytes:
+    """Return the `list<T>` whose elements have these encodings."""
+    return encode(len(elements), U32) + b"".join(elements)

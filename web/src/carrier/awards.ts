@@ -1,0 +1,168 @@
+// Claiming, and the outcome on each lane. The Rust client decides both.
+
+import type { LaneView, OutcomeCode, OutcomeView } from "tally-web";
+
+import type { Monitor } from "../monitor";
+import { Actions, saveFile } from "../ui/actions";
+import {
+  type Child,
+  type Tone,
+  createBadge,
+  createCard,
+  createChangeGuard,
+  createElement,
+  createHint,
+  createNotice,
+  createRow,
+  setChildren,
+} from "../ui/dom";
+import { formatCount, formatPrice } from "../ui/format";
+import { LaneTable, renderLane } from "../ui/table";
+import { formatBidPrice, renderItem } from "./items";
+import { type Session, isUndecided, isUnsent } from "./session";
+
+interface Row {
+  lane: LaneView;
+  outcome: OutcomeView;
+  /** Why the lane's declaration has no receipt, if it was sent and has none. */
+  claimProblem: Child[];
+}
+
+/** Only an award is shown as a success. */
+const BADGES: Record<OutcomeCode, [Tone, string]> = {
+  awarded: ["good", "Awarded"],
+  lost_draw: ["neutral", "Lost the draw"],
+  bid_not_counted: ["neutral", "Not counted"],
+  no_clearing_price: ["neutral", "No clearing price"],
+  above_clearing_price: ["neutral", "Above the clearing price"],
+  not_claimed: ["neutral", "Not claimed"],
+  claimed: ["neutral", "Not decided yet"],
+  can_claim: ["warning", "Not claimed yet"],
+  invalid_notice: ["error", "Wrong notice"],
+};
+
+function listRows({ outcomes, lanes, round }: Session): Row[] {
+  const claims = new Map(lanes.map((saved) => [saved.lane, saved.claim]));
+  return outcomes.flatMap((outcome) => {
+    const [lane, claim] = [round.lanes[outcome.lane], claims.get(outcome.lane)];
+    const claimProblem =
+      claim?.isSent && claim.status !== "accepted" ? [" Claim: ", ...renderItem(claim)] : [];
+    return lane ? [{ lane, outcome, claimProblem }] : [];
+  });
+}
+
+function renderClaimStep(session: Session, actions: Actions): Child[] {
+  const count =
+    session.undeclaredCount + session.lanes.filter(({ claim }) => isUnsent(claim)).length;
+  const claimButton = actions.createButton(
+    `Claim ${formatCount(count, "lane")}`,
+    () => void session.submitClaims(),
+    "primary",
+  );
+  claimButton.disabled = session.task !== undefined;
+  const canRetry =
+    session.deliveryCount === 0 && session.lanes.some(({ claim }) => isUndecided(claim));
+  const receivedCount = session.lanes.filter(({ claim }) => claim?.status === "accepted").length;
+  return [
+    count > 0 &&
+      createNotice(
+        "warning",
+        "Claim before the deadline, even if every bid has lost. A claim covers all your bids on cleared lanes, so nobody but the exchange can tell which of them qualify.",
+        createRow(claimButton),
+      ),
+    receivedCount > 0 &&
+      createElement(
+        "p",
+        {},
+        `The committee has received your claim on ${formatCount(receivedCount, "lane")}. That is not an award: the exchange sends those after the claim period.`,
+      ),
+    canRetry &&
+      createRow(actions.createButton("Ask again", () => void session.resendUndecided("claim"))),
+    createHint(session.round.terms.awardRule),
+  ];
+}
+
+function renderEnding(session: Session, actions: Actions): Child[] {
+  const countLanes = (code: OutcomeCode) =>
+    session.outcomes.filter((outcome) => outcome.code === code).length;
+  if (!session.awards.isFinal)
+    return [
+      createElement(
+        "p",
+        {},
+        session.awards.isAwaitingNotice
+          ? "The claim period is over. The exchange has not sent its notices yet."
+          : "The claim period is over. The awards are not loaded yet.",
+      ),
+      createRow(actions.createButton("Check now", () => session.checkAwardsNow())),
+    ];
+  const saveDispute = () =>
+    saveFile(`round-${session.round.terms.id}.dispute`, session.exportDispute());
+  return [
+    createElement("p", {}, `You were awarded ${formatCount(countLanes("awarded"), "lane")}.`),
+    countLanes("invalid_notice") > 0 &&
+      createNotice(
+        "error",
+        "The exchange has signed a wrong notice. Anyone can check the evidence with `tally carrier verify --dispute`. It shows your answer on one lane.",
+        createRow(actions.createButton("Download the evidence", saveDispute)),
+      ),
+  ];
+}
+
+export function createAwardsCard(session: Session, monitor: Monitor): HTMLElement {
+  const table = new LaneTable<Row>({
+    label: "awards",
+    getLane: (row) => row.lane,
+    filters: {
+      Awarded: (row) => row.outcome.code === "awarded",
+      "Not awarded": (row) => row.outcome.code !== "awarded",
+    },
+    columns: [
+      { title: "Lane", className: "wide", render: (row) => renderLane(row.lane) },
+      {
+        title: "Your bid",
+        className: "number",
+        render: (row) => formatBidPrice(row.outcome.price),
+      },
+      {
+        title: "Clearing price",
+        className: "number",
+        render: ({ outcome }) => outcome.clearingPrice && formatPrice(outcome.clearingPrice),
+      },
+      {
+        title: "Outcome",
+        className: "wide",
+        render: ({ outcome, claimProblem }) => [
+          createBadge(...BADGES[outcome.code]),
+          createHint(outcome.explanation),
+          ...claimProblem,
+        ],
+      },
+    ],
+  });
+  const [actions, summary] = [new Actions(), createElement("div")];
+  const card = createCard("Your awards", summary, actions.errors, table.element);
+  const guard = createChangeGuard();
+  const render = () => {
+    const { lanes, outcomes, task, deliveryCount, recoveryError } = session;
+    const isClaiming = monitor.phase === "claiming";
+    guard([lanes, isClaiming, task === undefined, deliveryCount === 0, recoveryError], () => {
+      table.element.hidden = outcomes.length === 0;
+      card.hidden = !session.round.results || (outcomes.length === 0 && !recoveryError);
+      if (card.hidden) return;
+      setChildren(
+        summary,
+        recoveryError &&
+          createNotice(
+            "warning",
+            `Bids that were sent from another device may be missing. ${recoveryError}`,
+          ),
+        ...(isClaiming ? renderClaimStep : renderEnding)(session, actions),
+      );
+      table.setRows(listRows(session));
+    });
+  };
+  session.subscribe(render);
+  monitor.subscribe(render);
+  return card;
+}
