@@ -76,7 +76,7 @@ groups:
           summary: This node's clock is {{ $value }} s from the median peer's.
 
       - alert: TallyDiskSpaceLow
-        expr: tally_data_available_bytes < 10e9 or tally_key_available_bytes < 100e6
+        expr: tally_data_available_bytes < 10e9 or tally_key_available_bytes < 20e6
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -127,3 +127,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Most TLS handshakes with clients fail. Check the API's certificate.
+
+      - alert: TallyCertificateExpiring
+        expr: tally_alarms{kind="certificate_expiring"} > 0
+        labels: { severity: warning }
+        annotations:
+          summary: Renew the API's certificate, and run `systemctl reload tally-node`.
+
+      - alert: TallyAlarm
+        expr: tally_alarms{kind!="certificate_expiring"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: This node reports {{ $labels.kind }}. `tally node check` gives the cause.

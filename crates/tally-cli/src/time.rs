@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use jiff::civil::DateTime;
-use jiff::tz::TimeZone;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, SpanRelativeTo, Unit};
 use tally_protocol::Timestamp;
 
@@ -70,8 +70,10 @@ pub fn parse_time(text: &str) -> Result<Timestamp, String> {
                     "{zone:?} is not UTC or the name of a time zone; {FORMS}"
                 ));
             }
-            let time_zone =
-                TimeZone::get(zone).map_err(|_| format!("unknown time zone {zone:?}"))?;
+            // The system's zone files can be out of date, and differ between machines.
+            let time_zone = TimeZoneDatabase::bundled()
+                .get(zone)
+                .map_err(|_| format!("unknown time zone {zone:?}"))?;
             let local = local.trim();
             let civil = local
                 .parse::<DateTime>()

@@ -56,6 +56,7 @@ pub struct Download {
     /// The nodes that are not asked again, and those that are only after all others.
     excluded: NodeSet,
     asked: NodeSet,
+    last_invalid_source: Option<NodeId>,
     retry_until: Option<Duration>,
     next_request_at: Duration,
     next_wakeup: Option<Duration>,
@@ -73,6 +74,7 @@ impl Download {
             failures: BTreeMap::new(),
             excluded: NodeSet::default(),
             asked: NodeSet::default(),
+            last_invalid_source: None,
             retry_until,
             next_request_at: now,
             next_wakeup: Some(now),
@@ -88,6 +90,7 @@ impl Download {
     pub fn reject_body(&mut self, now: Duration, health: &NodeHealth, message: String) {
         if let Some((node, _)) = self.body {
             health.lock().penalize_node(now, node);
+            self.last_invalid_source = Some(node);
             self.failures.insert(node, Failure::Other(message));
             self.request_next_copy(now);
         }
@@ -100,6 +103,11 @@ impl Download {
             self.excluded.insert(node);
             (self.next_request_at, self.next_wakeup) = (now, Some(now));
         }
+    }
+
+    /// The node whose body was rejected last.
+    pub fn last_invalid_source(&self) -> Option<NodeId> {
+        self.last_invalid_source
     }
 
     /// The last failure of each node.

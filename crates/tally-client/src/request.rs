@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::api::{AnswersResponse, ApiError, NodeStatus, OutcomesRequest};
+use tally_protocol::api::{AnswersResponse, ApiError, ErrorCode, NodeStatus, OutcomesRequest};
 use tally_protocol::{Answers, Committee, NodeId, RoundId, Submission};
 
 use crate::{Document, MAX_DOCUMENT_SIZE};
@@ -100,11 +100,17 @@ impl Response {
     pub(crate) fn into_status(self, committee: &Committee) -> Result<Box<NodeStatus>, Failure> {
         match self {
             Self::Status(status) if status.committee == *committee.id() => Ok(status),
-            Self::Status(status) => Err(Failure::Other(format!(
-                "it runs committee {:.16}, but the committee file is {:.16}",
-                status.committee,
-                committee.id()
-            ))),
+            Self::Status(status) => {
+                let (actual, expected) = (status.committee, committee.id());
+                let message = format!(
+                    "it runs committee {actual:.16}, but the committee file is {expected:.16}; \
+                     get the current committee file from the exchange"
+                );
+                Err(Failure::Api(ApiError::new(
+                    ErrorCode::OtherCommittee,
+                    message,
+                )))
+            }
             response => Err(response.into_failure()),
         }
     }
@@ -205,9 +211,17 @@ impl Request {
 
 /// Parses the body of a response whose status is not 200.
 pub(crate) fn parse_error(http_status: u16, body: &[u8]) -> Result<ApiError, String> {
-    serde_json::from_slice(body)
-        .map(|error: ApiError| ApiError::new(error.code, sanitize_text(&error.message)))
-        .map_err(|_| format!("HTTP status {http_status} without an API error in the body"))
+    const PROXY_LIMIT: &str = "a proxy in front of the node refuses the size of the request (HTTP \
+        status 413); its operator must raise the limit, in nginx client_max_body_size";
+    match serde_json::from_slice::<ApiError>(body) {
+        Ok(error) => Ok(ApiError::new(error.code, sanitize_text(&error.message))),
+        Err(_) if http_status == ErrorCode::TooLarge.http_status() => {
+            Ok(ApiError::new(ErrorCode::TooLarge, PROXY_LIMIT))
+        }
+        Err(_) => Err(format!(
+            "HTTP status {http_status} without an API error in the body"
+        )),
+    }
 }
 
 /// Bounds text from a node and removes control characters, since it ends up on a terminal.

@@ -10,6 +10,7 @@
 //! | `network` | Serve the public API and the admin API. |
 
 pub mod admin;
+mod alarms;
 mod api;
 mod backfill;
 #[cfg(test)]
@@ -33,7 +34,7 @@ mod workers;
 pub use api::get_openapi_document;
 pub use clock::get_wall_time;
 pub use config::{ApiConfig, IDENTITY_FILE_NAME, NodeConfig, RetentionConfig, SAMPLE_CONFIG};
-pub use network::get_crypto_provider;
+pub use network::{connect_to_host, get_crypto_provider};
 pub use node::{Node, NodeSetup};
 pub use storage::{StoredRound, get_available_bytes};
 

@@ -11,10 +11,11 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use tally_protocol::NodeId;
-use tally_protocol::api::{NodeStatus, PeerStatus};
+use tally_protocol::api::{AlarmKind, NodeStatus, PeerStatus};
 use tally_replica::Directory;
 
 use crate::admin::DiskStatus;
+use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
 
 type Labels = Vec<(&'static str, String)>;
@@ -30,6 +31,7 @@ pub(crate) struct LinkMetrics {
 /// What the node counts as it runs. Clones share the values.
 #[derive(Clone)]
 pub(crate) struct Metrics {
+    pub alarms: Alarms,
     pub http: HttpMetrics,
     pub step_seconds: Histogram,
     pub failed_handshakes: Counter,
@@ -68,6 +70,7 @@ impl Metrics {
             };
         }
         Self {
+            alarms: Alarms::default(),
             http: HttpMetrics::register(&mut registry),
             step_seconds: add!(
                 "replica_step_seconds",
@@ -144,6 +147,14 @@ impl Metrics {
             .expect("writing to a string succeeds");
         text
     }
+}
+
+/// Returns the name that the JSON API gives to a variant.
+fn format_label(variant: impl serde::Serialize) -> String {
+    serde_json::json!(variant)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
 }
 
 /// Returns the gauges that are derived from the node's status at each scrape.
@@ -252,15 +263,31 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
         registry.register(name, help, ConstGauge::new(value as f64));
     }
 
-    let phase = serde_json::json!(status.phase)
-        .as_str()
-        .unwrap_or_default()
-        .to_owned();
-    let labels = vec![("phase", phase), ("version", crate::VERSION.to_owned())];
+    let labels = vec![
+        ("phase", format_label(status.phase)),
+        ("version", crate::VERSION.to_owned()),
+    ];
     let state = Family::<Labels, Gauge>::default();
     register(&mut registry, "state", "Always 1", state)
         .get_or_create(&labels)
         .set(1);
+
+    let alarms = register(
+        &mut registry,
+        "alarms",
+        "Active alarms",
+        Family::<Labels, Gauge>::default(),
+    );
+    for kind in AlarmKind::ALL {
+        let count = status
+            .alarms
+            .iter()
+            .filter(|alarm| alarm.kind == kind)
+            .count();
+        alarms
+            .get_or_create(&vec![("kind", format_label(kind))])
+            .set(count as i64);
+    }
 
     let mut add_peer_gauge = |name, help, get_value: fn(&PeerStatus) -> Option<f64>| {
         let family = register(

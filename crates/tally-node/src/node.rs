@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tally_protocol::api::Alarm;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{Committee, NodeId, SigningKey};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio_rustls::TlsAcceptor;
 
 use crate::admin::Admin;
+use crate::alarms::{monitor_certificate, monitor_key_generation};
 use crate::api::Api;
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_wall_time;
 use crate::config::{ApiConfig, NodeConfig};
 use crate::host::Host;
-use crate::http::{HttpMetrics, Server, load_tls_acceptor};
+use crate::http::{ApiCertificate, HttpMetrics, Server};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
@@ -41,7 +42,7 @@ pub struct NodeSetup {
     pub identity: SigningKey,
     /// This node's number in the committee.
     pub node: NodeId,
-    api_tls: Option<TlsAcceptor>,
+    api_tls: Option<Arc<ApiCertificate>>,
 }
 
 impl NodeSetup {
@@ -69,7 +70,7 @@ impl NodeSetup {
             .as_ref()
             .zip(config.api.tls_key.as_ref());
         let api_tls = tls_paths
-            .map(|(certificate, key)| load_tls_acceptor(certificate, key))
+            .map(|(certificate, key)| ApiCertificate::load(certificate, key))
             .transpose()?;
         Ok(Self {
             config,
@@ -79,12 +80,19 @@ impl NodeSetup {
             api_tls,
         })
     }
+
+    /// Returns why clients refuse the API's certificate, or soon will.
+    pub fn find_certificate_alarm(&self) -> Option<Alarm> {
+        let member = self.committee.get_member(self.node)?;
+        self.api_tls.as_ref()?.find_alarm(member, get_wall_time())
+    }
 }
 
 /// A running node. Dropping it stops it.
 pub struct Node {
     inbox: Arc<Inbox>,
     replica_thread: Option<JoinHandle<Result<()>>>,
+    api_tls: Option<Arc<ApiCertificate>>,
     _peer_thread: PeerThread,
     runtime: Runtime,
 }
@@ -139,6 +147,22 @@ impl Node {
             inventory.clone(),
             metrics.clone(),
         );
+        let acceptor = api_tls
+            .as_ref()
+            .map(ApiCertificate::create_acceptor)
+            .transpose()?;
+        if let Some(certificate) = api_tls.clone() {
+            tokio::spawn(monitor_certificate(
+                certificate,
+                config.clone(),
+                node,
+                metrics.alarms.clone(),
+            ));
+        }
+        tokio::spawn(monitor_key_generation(
+            api.clone(),
+            config.limits.key_generation_timeout_ms,
+        ));
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         let api_listener = bind_listener("api_listen", config.api_listen)?;
         if let Some(address) = config.admin_listen {
@@ -162,7 +186,7 @@ impl Node {
         tokio::spawn(
             Server::new(
                 api.create_router(),
-                api_tls,
+                acceptor,
                 config.api,
                 metrics.http.clone(),
             )
@@ -220,12 +244,14 @@ impl Node {
         Ok(Self {
             inbox,
             replica_thread,
+            api_tls,
             _peer_thread: peer_thread,
             runtime,
         })
     }
 
-    /// Runs the node as its process's only job, until SIGTERM, SIGINT or a failure. From now on, a
+    /// Runs the node as its process's only job, until SIGTERM, SIGINT or a failure. SIGHUP
+    /// reloads the API's certificate. From now on, a
     /// panic in any thread aborts the process: the network runtime would otherwise catch it, and
     /// leave a node that runs without one of its parts.
     pub fn run_until_stopped(mut self) -> Result<()> {
@@ -250,6 +276,21 @@ impl Node {
                 inbox.stop_node(Ok(()));
             });
         }
+        let (runtime_guard, certificate) = (self.runtime.enter(), self.api_tls.clone());
+        let mut hangups = signal(SignalKind::hangup())?;
+        tokio::spawn(async move {
+            while hangups.recv().await.is_some() {
+                match certificate.as_deref().map(ApiCertificate::reload) {
+                    None => tracing::info!("the API has no certificate to reload"),
+                    Some(Ok(())) => tracing::info!("reloaded the API's certificate"),
+                    Some(Err(error)) => tracing::error!(
+                        error = format!("{error:#}"),
+                        "kept the API's previous certificate"
+                    ),
+                }
+            }
+        });
+        drop(runtime_guard);
         self.join_replica_thread()
     }
 

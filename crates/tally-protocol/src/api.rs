@@ -42,6 +42,9 @@ define_json! {
         NotFound,
         /// The round has ended; its archive says what was accepted. Final.
         RoundEnded,
+        /// The node's status names another committee than the client's committee file. Only clients
+        /// create this code. Final.
+        OtherCommittee,
         /// The round does not take these items yet. Retryable.
         NotOpen,
         /// The deadline has passed on this node's clock, but the set is not closed yet. Retryable.
@@ -144,6 +147,32 @@ define_json! {
         pub is_cancelled: bool,
     }
 
+    /// A kind of condition that needs an operator.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum AlarmKind {
+        /// Key generation has lasted longer than it can with a quorum.
+        KeyGenerationStalled,
+        /// The API's certificate expires soon.
+        CertificateExpiring,
+        /// Clients refuse the API's certificate.
+        CertificateInvalid,
+        /// Two machines have a peer's identity.
+        DuplicateIdentity,
+        /// A peer has another committee file, key or protocol version.
+        IncompatiblePeer,
+    }
+
+    /// A condition that needs an operator.
+    #[derive(PartialOrd, Ord)]
+    pub struct Alarm {
+        /// The stable code.
+        pub kind: AlarmKind,
+        /// The other node that it concerns, if any.
+        pub peer: Option<NodeId>,
+        /// The cause, for people.
+        pub detail: String,
+    }
+
     /// One node's unsigned view of itself and of the current round.
     pub struct NodeStatus {
         /// The node.
@@ -193,7 +222,11 @@ define_json! {
         pub confirmation_count: u32,
         /// Present while too few live nodes hold key shares to decrypt the round.
         pub key_share_alarm: Option<String>,
-        /// The nodes caught with an invalid dealing, complaint, repair or decryption share.
+        /// The other conditions that need an operator.
+        #[serde(default)]
+        pub alarms: Vec<Alarm>,
+        /// The nodes caught voting twice, or with an invalid dealing, complaint, repair or
+        /// decryption share.
         pub faulty_nodes: Vec<NodeId>,
         /// The other nodes.
         pub peers: Vec<PeerStatus>,
@@ -274,6 +307,17 @@ impl NodeStatus {
     }
 }
 
+impl AlarmKind {
+    /// Every kind.
+    pub const ALL: [Self; 5] = [
+        Self::KeyGenerationStalled,
+        Self::CertificateExpiring,
+        Self::CertificateInvalid,
+        Self::DuplicateIdentity,
+        Self::IncompatiblePeer,
+    ];
+}
+
 impl Objection {
     /// The reason for declining an extension that no operator can overrule.
     pub const PAST_CLOSE: &'static str =
@@ -292,6 +336,7 @@ impl ErrorCode {
             Self::Malformed | Self::InvalidProposal => 400,
             Self::BadSignature => 403,
             Self::NotFound => 404,
+            Self::OtherCommittee => 409,
             Self::RoundEnded => 410,
             Self::TooLarge => 413,
             Self::NotOpen

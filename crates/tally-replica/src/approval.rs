@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tally_protocol::api::Objection;
-use tally_protocol::{Digest, Motion, RecordBody};
+use tally_protocol::{Digest, Format, Motion, RecordBody};
 
 use crate::close::{Close, Hold};
 use crate::context::Context;
@@ -109,6 +109,11 @@ fn start_review(context: &mut Context, digest: Digest, motion: &Motion) -> Revie
     let Motion::Open(manifest) = motion else {
         return Review::Checked(None);
     };
+    if manifest.format != Format::CURRENT {
+        let defect =
+            "the manifest has format version 1, whose awards reveal prices; upgrade `tally`";
+        return Review::Checked(Some(defect.to_owned()));
+    }
     let manifest = manifest.clone();
     context.run_job("check_manifest", move |_, _| {
         Output::ManifestCheck(

@@ -37,6 +37,8 @@ pub struct Policy {
     pub min_grace_ms: u32,
     /// The highest `grace_ms` of a manifest.
     pub max_grace_ms: u32,
+    /// The shortest time from a new round's approval to its close, and the shortest claim period.
+    pub min_period_ms: u64,
     /// The furthest that a close may be from now, and the longest claim period.
     pub max_period_days: u32,
     /// The largest number of lanes.
@@ -56,6 +58,7 @@ impl Default for Policy {
             min_bids: Manifest::DEFAULT_MIN_BIDS,
             min_grace_ms: 1_000,
             max_grace_ms: 10_000,
+            min_period_ms: 600_000,
             max_period_days: 14,
             max_lanes: Manifest::MAX_LANES,
             max_carriers: Manifest::MAX_CARRIERS,
@@ -66,6 +69,14 @@ impl Default for Policy {
 }
 
 impl Policy {
+    /// Returns the default rules without a minimum period, for test committees.
+    pub fn for_tests() -> Self {
+        Self {
+            min_period_ms: 0,
+            ..Self::default()
+        }
+    }
+
     /// Returns whether only the operator can approve `motion`. Voiding discards receipted bids, so no
     /// policy approves it.
     pub fn requires_operator(&self, motion: &Motion) -> bool {
@@ -89,6 +100,11 @@ impl Policy {
             let day_count = self.max_period_days;
             (period_ms > max_period_ms)
                 .then(|| format!("{name} exceeds the policy's {day_count} days"))
+        };
+        let check_minimum = |name: &str, period_ms: u64| {
+            let minimum = self.min_period_ms;
+            (period_ms < minimum)
+                .then(|| format!("{name} is shorter than the policy's min_period_ms, {minimum}"))
         };
         let check_close = |close_time: Timestamp| match close_time.0.checked_sub(now.0) {
             Some(ahead_ms) => check_period("the time until the close", ahead_ms),
@@ -123,6 +139,11 @@ impl Policy {
                     self.max_carriers as u64,
                 ),
                 check_close(manifest.close_time),
+                check_minimum(
+                    "the time until the close",
+                    manifest.close_time.0.saturating_sub(now.0),
+                ),
+                check_minimum("the claim period", manifest.claim_period_ms),
             ]
             .into_iter()
             .find_map(|objection| objection),

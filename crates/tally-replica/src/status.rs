@@ -8,6 +8,8 @@ use crate::close::Hold;
 use crate::ledger::Stage;
 
 const MAX_ENDED_ROUNDS: usize = 100;
+const HOLD_REASON: &str =
+    "an outage at the close holds the result; the exchange can extend, cancel or release";
 
 impl Replica {
     /// Returns this node's view of itself and of the round.
@@ -29,6 +31,7 @@ impl Replica {
             ledger.key_generation.faulty_nodes,
             self.repair.culprits,
             self.decryption.faulty_nodes,
+            self.consensus.double_voters(),
         ];
         let faulty_nodes: NodeSet = faulty_sets.into_iter().flat_map(NodeSet::iter).collect();
         let checkpoints =
@@ -71,6 +74,7 @@ impl Replica {
             key_share_alarm: self.share_monitor.get_alarm(context),
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
+            alarms: Vec::new(),
             faulty_nodes: faulty_nodes.iter().collect(),
             peers: self.peers.get_statuses(context),
             proposals: ledger
@@ -137,8 +141,10 @@ impl Replica {
                     self.ledger.key_endorsements.signers().len(),
                 ),
             },
-            Phase::Closing if matches!(self.close.hold(), Hold::Held { .. }) => Some("an outage at the close holds the result; the exchange can extend, cancel or release".to_owned()),
-Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
+            Phase::Closing if matches!(self.close.hold(), Hold::Held { .. }) => {
+                Some(HOLD_REASON.to_owned())
+            }
+            Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
                 describe("seals", self.ledger.get_sealers().len())
             }
             Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(

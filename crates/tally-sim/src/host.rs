@@ -137,7 +137,7 @@ impl Simulation<'_> {
             identity: get_node_key(node).clone(),
             policy: Policy {
                 min_bids: MIN_BIDS,
-                ..Policy::default()
+                ..Policy::for_tests()
             },
             limits,
             worker_count: self.scenario.worker_count,

@@ -202,6 +202,7 @@ fn create_config(
 ) -> Result<NodeConfig> {
     let committee_path = Path::new("..").join(COMMITTEE_FILE_NAME);
     let mut config = NodeConfig::new(committee_path, node.peer_listen, node.api_listen);
+    config.policy.min_period_ms = 0;
     config.admin_listen = Some(node.admin_listen);
     config.peer_addresses = node.peer_overrides.clone();
     config.api.tls_certificate = uses_tls.then(|| TLS_CERTIFICATE_FILE_NAME.into());

@@ -1,12 +1,12 @@
 //! Surveys a committee through its public APIs, and judges whether it can finish a round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tally_client::Client;
+use tally_client::{Client, ClientError};
 use tally_node::get_wall_time;
-use tally_protocol::api::{NodeStatus, Phase};
+use tally_protocol::api::{Alarm, AlarmKind, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, Manifest, NodeId};
 
 use crate::exit::ExitStatus;
@@ -54,6 +54,20 @@ impl Check {
         }
     }
 
+    /// Reports an alarm that `nodes` have raised.
+    pub fn from_alarm(
+        name: &'static str,
+        alarm: &Alarm,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Self {
+        let severity = match alarm.kind {
+            AlarmKind::CertificateInvalid => Severity::Failure,
+            _ => Severity::Warning,
+        };
+        let nodes = format_nodes(nodes).unwrap_or_default();
+        Self::new(name, severity, format!("{nodes}: {}", alarm.detail))
+    }
+
     /// Judges `count` against the committee's threshold.
     pub fn judge_margin(name: &'static str, count: usize, committee: &Committee) -> Self {
         let (node_count, threshold) = (committee.node_count(), committee.threshold());
@@ -84,6 +98,20 @@ impl Check {
             format!("{available} free; {expected} recommended"),
         )
     }
+}
+
+/// Returns one check for each distinct alarm in `statuses`.
+pub fn list_alarms<'a>(statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Vec<Check> {
+    let mut reporters = BTreeMap::<&Alarm, Vec<NodeId>>::new();
+    for status in statuses {
+        for alarm in &status.alarms {
+            reporters.entry(alarm).or_default().push(status.node);
+        }
+    }
+    let reporters = reporters.into_iter();
+    reporters
+        .map(|(alarm, nodes)| Check::from_alarm("alarm", alarm, nodes))
+        .collect()
 }
 
 pub fn format_checks(checks: &[Check]) -> String {
@@ -118,6 +146,7 @@ pub struct NodeReport {
     pub name: String,
     pub status: Option<NodeStatus>,
     pub error: Option<String>,
+    pub error_code: Option<ErrorCode>,
     /// The node's clock minus this machine's.
     pub clock_offset_ms: Option<i64>,
 }
@@ -142,16 +171,18 @@ impl Survey {
                     .time
                     .0
                     .wrapping_sub(start.0.midpoint(get_wall_time().0));
-                anyhow::Ok((status, offset.cast_signed()))
+                Ok::<_, ClientError>((status, offset.cast_signed()))
             };
             let result = result.await;
             let error = result.as_ref().err().map(ToString::to_string);
+            let error_code = result.as_ref().err().and_then(ClientError::code);
             let (status, clock_offset_ms) = result.ok().unzip();
             NodeReport {
                 node,
                 name: member.name.clone(),
                 status,
                 error,
+                error_code,
                 clock_offset_ms,
             }
         });
@@ -277,13 +308,18 @@ impl Survey {
             severity,
             Vec::from_iter(versions).join(", "),
         ));
-        let faulty = median.faulty_nodes.iter().copied();
+        // Only the nodes that received both of two conflicting votes know of them.
+        let faulty = BTreeSet::from_iter(
+            self.statuses()
+                .flat_map(|status| status.faulty_nodes.clone()),
+        );
         checks.push(Check::warn_about(
             "misbehaviour",
             faulty,
-            "caught in this round",
+            "reported in this round",
             "none in this round",
         ));
+        checks.extend(list_alarms(self.statuses()));
         checks
     }
 }

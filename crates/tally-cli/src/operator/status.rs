@@ -1,7 +1,7 @@
 //! `tally status`: the state of every node, and the committee's margin.
 
 use serde::Serialize;
-use tally_protocol::api::NodeStatus;
+use tally_protocol::api::{ErrorCode, NodeStatus};
 
 use super::checks::{Check, NodeReport, Survey, format_checks, get_exit_status};
 use crate::exit::ExitStatus;
@@ -53,8 +53,11 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             .unwrap_or_default();
         format!("{round}{nodes}\n{}", format_checks(checks))
     });
+    let is_outdated =
+        (survey.nodes.iter()).any(|node| node.error_code == Some(ErrorCode::OtherCommittee));
     Ok(match survey.get_median_status() {
         Some(_) => get_exit_status(checks, arguments.strict),
+        None if is_outdated => ExitStatus::Failed,
         None => ExitStatus::Unavailable,
     })
 }

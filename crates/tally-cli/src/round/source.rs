@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow};
 use tally_audit::AuditError;
 use tally_client::{Client, RoundStatus};
-use tally_protocol::api::Phase;
+use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
     Claim, Committee, Declarations, LaneSummary, PublishedResult, RoundId, VerifiedRound,
 };
@@ -75,6 +75,9 @@ impl RoundArguments {
                         Ok(()) => return Ok(round),
                         Err(error) => error,
                     }
+                }
+                Err(error) if error.code() == Some(ErrorCode::OtherCommittee) => {
+                    return Err(error.into());
                 }
                 // Documents are certified, so one reachable node is enough for a round given by number.
                 Err(_)

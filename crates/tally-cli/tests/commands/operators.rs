@@ -24,6 +24,17 @@ impl Drop for Process {
 }
 
 impl Process {
+    fn send_signal(&self, name: &str) {
+        let command = format!("kill -{name} {}", self.0.id());
+        assert!(
+            Command::new("sh")
+                .args(["-c", &command])
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+
     fn wait_for_exit(&mut self) -> Option<i32> {
         wait_until(|| self.0.try_wait().unwrap()).code()
     }
@@ -148,10 +159,9 @@ impl Firms {
         for name in names {
             let digest = wait_until(|| {
                 let proposals = self.run_json(&format!("node proposals --config {name}.toml"), 0);
-                let pending = proposals
-                    .as_array()?
-                    .iter()
-                    .find(|proposal| proposal["is_adopted"] == false)?;
+                let pending = proposals.as_array()?.iter().find(|proposal| {
+                    proposal["is_adopted"] == false && proposal["objections"][0].is_null()
+                })?;
                 Some(pending["digest"].as_str()?.to_owned())
             });
             terms = self.run_json(&format!("node inspect {digest} --config {name}.toml"), 0);
@@ -198,6 +208,10 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         format!("carrier_id,public_key\n{carriers}"),
     )
     .unwrap();
+    for periods in ["--close +5m", "--close +1h --claim-period 1ms"] {
+        let command = format!("exchange create --lanes lanes.csv {periods}");
+        firms.assert_output(&command, 1, "shorter than the policy's min_period_ms");
+    }
     let create_round = "exchange create --lanes lanes.csv --close +1h --step-count 16";
     let terms = firms.approve_proposal(create_round, &["a", "b", "c"]);
     assert_eq!(
@@ -208,6 +222,30 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         let checks = firms.poll_command("node check --config d.toml").1["checks"].to_string();
         (checks.contains("with usable key shares") && checks.contains("margin 1")).then_some(())
     });
+
+    // A node survives the signal that reloads certificates, and its later exit code shows it.
+    nodes[0].send_signal("HUP");
+    wait_until(|| {
+        firms
+            .read_text("a.log")
+            .contains("no certificate to reload")
+            .then_some(())
+    });
+    firms.assemble_committee(
+        &["a", "b", "c", "d"],
+        "--threshold 4 --output outdated.toml",
+    );
+    for command in [
+        "status",
+        "round status",
+        "round result --wait 1h",
+        "carrier lanes x.csv",
+        "carrier lanes --round 1 x.csv",
+        create_round,
+    ] {
+        let command = format!("{command} --committee outdated.toml");
+        firms.assert_output(&command, 1, "get the current committee file");
+    }
 
     let export = "node export --round 1 --archive 1.archive --config a.toml";
     firms.assert_output(export, 3, "has not ended");
@@ -244,14 +282,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         assert!(!firms.get_path(name).exists(), "{name}");
     }
 
-    assert!(
-        Command::new("sh")
-            .arg("-c")
-            .arg(format!("kill {}", nodes[0].0.id()))
-            .status()
-            .unwrap()
-            .success()
-    );
+    nodes[0].send_signal("TERM");
     assert_eq!(nodes[0].wait_for_exit(), Some(0));
     firms.run_json("status", 0);
     nodes.truncate(3);
@@ -279,6 +310,15 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         "node export --round 1 --archive b.archive --round-committee old.toml --config b.toml",
         0,
     );
+}
+
+#[test]
+fn busy_port_has_the_exit_code_that_the_unit_retries() {
+    let firms = Firms::new(&["a", "b"]);
+    firms.assemble_committee(&["a", "b"], "--first-round 1");
+    let config = tally_node::NodeConfig::load(&firms.get_path("a.toml")).unwrap();
+    let _listener = std::net::TcpListener::bind(config.api_listen).unwrap();
+    firms.assert_output("node --config a.toml", 3, "cannot listen on");
 }
 
 #[test]

@@ -106,6 +106,7 @@ impl Workspace {
         for node in 1..=4 {
             let [peer, api, admin] = self.reserve_addresses();
             let mut config = NodeConfig::new("committee.toml".into(), peer, api);
+            config.policy.min_period_ms = 0;
             config.key_directory = format!("keys-{node}").into();
             config.data_directory = format!("data-{node}").into();
             (config.admin_listen, config.worker_count) = (Some(admin), Some(1));

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Digest, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultOverview,
@@ -53,6 +54,13 @@ impl Client {
                     });
                 }
                 None => {
+                    // With an outdated committee file every copy is invalid, and only a status says why.
+                    if let Some(node) = download.last_invalid_source()
+                        && let Err(error) = self.get_status(node).await
+                        && error.code() == Some(ErrorCode::OtherCommittee)
+                    {
+                        return Err(error);
+                    }
                     return Err(ClientError::from_failures(
                         document.subject,
                         download.failures(),

@@ -18,7 +18,7 @@ pub(crate) use self::body::attach_guard;
 pub(crate) use self::connection::{Connection, Reservation};
 pub(crate) use self::metrics::HttpMetrics;
 pub(crate) use self::server::Server;
-pub(crate) use self::tls::load_tls_acceptor;
+pub(crate) use self::tls::ApiCertificate;
 
 /// An [`ApiError`] as a response.
 pub(crate) struct HttpError(pub ApiError);

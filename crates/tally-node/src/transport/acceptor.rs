@@ -63,6 +63,7 @@ impl Acceptor {
             .zip(self.tls.get_channel(connection))
             .and_then(|(peer, channel)| self.transport.get_link(peer, channel))
             .ok_or_else(|| io::Error::other("the client named no channel"))?;
+        link.record_inbound_handshake();
         if link.is_dialler() {
             link.peer_is_up.notify_one();
             return Ok(());

@@ -4,21 +4,26 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use tally_protocol::NodeId;
-use tokio::net::TcpStream;
+use tally_protocol::api::{Alarm, AlarmKind};
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::duplicates::RedundantDials;
 use super::frames::read_opening_frame;
 use super::queue::SendQueue;
 use super::socket::{Stream, wrap_socket};
 use super::tls::PeerTls;
 use super::{Channel, HANDSHAKE_TIMEOUT};
+use crate::alarms::Alarms;
 use crate::inbox::Inbox;
 use crate::metrics::LinkMetrics;
+use crate::network::connect_to_host;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The longest time between the starts of two attempts. They overlap, so that one that was lost in
@@ -45,12 +50,45 @@ pub(super) struct Link {
     /// Signalled after a message is added to `inbox`.
     pub has_messages: Arc<Notify>,
     pub metrics: LinkMetrics,
+    pub alarms: Alarms,
+    pub redundant_dials: Mutex<RedundantDials>,
 }
 
 impl Link {
     /// Returns whether the pair's connection is the one that this node dials.
     pub fn is_dialler(&self) -> bool {
         self.tls.node < Some(self.peer)
+    }
+
+    /// Notes a completed handshake that the peer's identity dialled.
+    pub fn record_inbound_handshake(&self) {
+        if self.metrics.is_connected.get() == 1
+            && self.redundant_dials.lock().record(Instant::now())
+        {
+            let problem =
+                "keeps connecting although it is connected, so two machines have its identity";
+            self.raise_alarm(AlarmKind::DuplicateIdentity, problem);
+        }
+    }
+
+    /// Raises an alarm if `error` shows that a node answers at the peer's address, but not the
+    /// expected one.
+    fn diagnose_handshake(&self, error: &io::Error) {
+        let problem = match error.get_ref().and_then(|source| source.downcast_ref()) {
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                "has another committee file or protocol version; compare `tally committee show` and `tally --version`"
+            }
+            Some(rustls::Error::InvalidCertificate(_)) => {
+                "answers with another key than the committee file's"
+            }
+            _ => return,
+        };
+        self.raise_alarm(AlarmKind::IncompatiblePeer, problem);
+    }
+
+    fn raise_alarm(&self, kind: AlarmKind, problem: &str) {
+        let (peer, detail) = (Some(self.peer), format!("node {} {problem}", self.peer));
+        self.alarms.raise(Alarm { kind, peer, detail });
     }
 
     /// Keeps the link connected for ever. `accepted` is the other end of [`Link::accepted`].
@@ -145,11 +183,12 @@ impl Link {
     }
 
     async fn dial(self: Arc<Self>) -> io::Result<Stream> {
-        let socket = TcpStream::connect(&self.address).await?;
+        let socket = connect_to_host(&self.address).await?;
         socket.set_nodelay(true)?;
         // The verifier checks the pinned key and ignores the name.
         let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.connector.connect(name, wrap_socket(socket)).await?;
+        let stream = self.connector.connect(name, wrap_socket(socket)).await;
+        let stream = stream.inspect_err(|error| self.diagnose_handshake(error))?;
         self.tls
             .get_channel(stream.get_ref().1)
             .ok_or_else(|| io::Error::other("the server named no channel"))?;

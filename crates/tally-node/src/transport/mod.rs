@@ -4,6 +4,7 @@
 //! retransmitted here: the replica repairs losses.
 
 mod acceptor;
+mod duplicates;
 mod frames;
 mod link;
 mod queue;
@@ -126,6 +127,8 @@ impl Transport {
                     inbox: inbox.clone(),
                     has_messages: has_messages.clone(),
                     metrics: metrics.get_link_metrics(peer, channel.name()),
+                    alarms: metrics.alarms.clone(),
+                    redundant_dials: Default::default(),
                 });
                 tokio::spawn(link.clone().run(accepted_receiver));
                 links.insert((peer, channel), link);

@@ -413,3 +413,55 @@ async fn connection_from_the_higher_number_is_closed() {
     assert!(node.connect_as(3, &committee, 2).await.is_err());
     assert!(node.connect_as(1, &committee, 2).await.is_ok());
 }
+
+async fn wait_for_alarm(endpoint: &Endpoint, peer: u8, kind: tally_protocol::api::AlarmKind) {
+    let link = endpoint
+        .transport
+        .get_link(NodeId(peer), Channel::Control)
+        .unwrap();
+    let expected = (kind, Some(NodeId(peer)));
+    wait_until(|| {
+        link.alarms
+            .list_active()
+            .iter()
+            .any(|alarm| (alarm.kind, alarm.peer) == expected)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn second_machine_with_one_identity_raises_an_alarm_whichever_side_dials() {
+    let kind = tally_protocol::api::AlarmKind::DuplicateIdentity;
+    let ((acceptor, _first), (_second, dialler)) = (start_pair().await, start_pair().await);
+    let _twins = [
+        Endpoint::start(1, bind_loopback().await, &[(2, acceptor.address)]),
+        Endpoint::start(2, bind_loopback().await, &[(1, dialler.address)]),
+    ];
+    wait_for_alarm(&acceptor, 1, kind).await;
+    wait_for_alarm(&dialler, 2, kind).await;
+}
+
+#[tokio::test]
+async fn peer_with_another_committee_file_raises_an_alarm() {
+    let listener = bind_loopback().await;
+    let node = Endpoint::start(
+        1,
+        bind_loopback().await,
+        &[(2, listener.local_addr().unwrap())],
+    );
+    let tls = PeerTls::new(&create_committee(&KEY_NUMBERS, 2), &create_key(2)).unwrap();
+    let acceptor = TlsAcceptor::from(Arc::new(
+        tls.create_server_config(NodeId(1).into()).unwrap(),
+    ));
+    let refuse_all = async {
+        while acceptor
+            .accept(listener.accept().await.unwrap().0)
+            .await
+            .is_err()
+        {}
+    };
+    tokio::select! {
+        () = wait_for_alarm(&node, 2, tally_protocol::api::AlarmKind::IncompatiblePeer) => {}
+        () = refuse_all => panic!("a handshake between two committees succeeded"),
+    }
+}

@@ -52,6 +52,7 @@ impl TestCommittee {
         let ports = reserve_ports(12).unwrap();
         for (number, [peer, api, admin]) in (1..).zip(ports.as_chunks().0) {
             let mut config = NodeConfig::new(get_path("committee.toml"), peer.address, api.address);
+            config.policy.min_period_ms = 0;
             config.admin_listen = Some(admin.address);
             config.key_directory = get_path(&format!("keys-{number}"));
             config.data_directory = get_path(&format!("data-{number}"));

@@ -107,6 +107,10 @@ impl Consensus {
         self.chain.height()
     }
 
+    pub fn double_voters(&self) -> tally_protocol::NodeSet {
+        self.log.double_voters
+    }
+
     pub fn is_recovering(&self) -> bool {
         !self.recovery.is_complete()
     }

@@ -60,6 +60,9 @@ pub(super) struct Wal {
     file_size: usize,
     /// The last commit that the previous file may repeat.
     rotation_ticket: WriteTicket,
+    /// The nodes that voted for two blocks in one step. A nil vote conflicts with none, since a node
+    /// that lost its WAL casts one where it may have voted before.
+    pub double_voters: NodeSet,
 }
 
 impl Wal {
@@ -91,10 +94,27 @@ impl Wal {
         }
         records.push(record.clone());
         let mut add_vote = |vote: Signed<Vote>| {
-            self.votes
-                .entry((vote.statement.height, vote.statement.view))
-                .or_default()
-                .push(vote);
+            let Vote {
+                height,
+                view,
+                kind,
+                block,
+                ..
+            } = vote.statement;
+            let votes = self.votes.entry((height, view)).or_default();
+            let conflicting = votes.iter().find(|other| {
+                (other.signer, other.statement.kind) == (vote.signer, kind)
+                    && block
+                        .zip(other.statement.block)
+                        .is_some_and(|(new, old)| new != old)
+            });
+            if let Some(first) = conflicting
+                && self.double_voters.insert(vote.signer)
+            {
+                let evidence = tally_protocol::api::encode_base64(&(first, &vote));
+                tracing::warn!(node = %vote.signer, height, view, evidence, "a node voted for two blocks");
+            }
+            votes.push(vote);
         };
         match record {
             Record::Message(ConsensusMessage::Vote(vote)) => add_vote(vote.clone()),

@@ -58,7 +58,7 @@ impl Harness {
         let config = Config {
             committee: committee.clone(),
             identity: derive_key(1),
-            policy: Default::default(),
+            policy: tally_replica::Policy::for_tests(),
             limits,
             worker_count: 1,
             backend: tally_replica::Backend::detect(),

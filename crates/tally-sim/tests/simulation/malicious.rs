@@ -41,7 +41,7 @@ macro_rules! define_tests {
 
 define_tests! {
     equivocating_leaders_do_not_fork_the_log: EquivocatingLeader, is_attributed = false;
-    equivocating_voters_do_not_fork_the_log: EquivocatingVoter, is_attributed = false;
+    equivocating_voters_do_not_fork_the_log: EquivocatingVoter, is_attributed = true;
     equivocating_origins_get_no_bid_counted_twice: EquivocatingOrigin, is_attributed = false;
     censoring_leaders_exclude_no_bid: CensoringLeader, is_attributed = false;
     withheld_batches_do_not_stall_the_log: WithheldBatch, is_attributed = false;

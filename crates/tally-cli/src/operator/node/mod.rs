@@ -5,8 +5,9 @@ mod capacity;
 mod export;
 mod preflight;
 mod proposals;
+mod roster_changes;
 
-use std::io::IsTerminal;
+use std::io::{ErrorKind, IsTerminal};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -31,7 +32,8 @@ Examples:
   tally node check --config node.toml
   tally node --config node.toml
 
-Exit codes: 0 stopped by a signal, 1 a write or sync failed, 2 the node cannot start."
+Exit codes: 0 stopped by a signal, 1 a write or sync failed, 2 the node cannot start, 3 a port \
+or address is not available yet."
 )]
 pub struct Arguments {
     /// The node's configuration file.
@@ -97,6 +99,16 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     }
 }
 
+/// A port that is busy, or an address that is not up yet, can become available without an operator.
+fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().map(std::io::Error::kind) {
+        Some(ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable) => {
+            ExitStatus::Unavailable.attach(error)
+        }
+        _ => error,
+    }
+}
+
 fn run_node(setup: NodeSetup, filter: Targets, output: &Output) -> anyhow::Result<ExitStatus> {
     let format = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
     let registry = tracing_subscriber::registry().with(filter);
@@ -109,7 +121,8 @@ fn run_node(setup: NodeSetup, filter: Targets, output: &Output) -> anyhow::Resul
             .with(format.with_ansi(std::io::stderr().is_terminal()))
             .try_init()?;
     }
-    let result = Node::start(setup)?
+    let result = Node::start(setup)
+        .map_err(classify_start_error)?
         .run_until_stopped()
         .context("the node has stopped");
     result.map_err(|error| ExitStatus::Failed.attach(error))?;

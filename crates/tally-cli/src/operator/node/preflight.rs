@@ -6,20 +6,22 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tally_client::Client;
 use tally_node::admin::AdminStatus;
-use tally_node::{NodeSetup, get_available_bytes};
+use tally_node::{NodeSetup, connect_to_host, get_available_bytes};
 use tally_protocol::api::Phase;
-use tokio::net::TcpStream;
 
 use super::admin_client::AdminClient;
 use super::capacity::check_capacity;
 use crate::exit::ExitStatus;
-use crate::operator::checks::{Check, Severity, Survey, format_checks, get_exit_status};
+use crate::operator::checks::{
+    Check, Severity, Survey, format_checks, get_exit_status, list_alarms,
+};
 use crate::operator::format_gigabytes;
 use crate::output::Output;
 
 /// Room for three rounds of 800,000 bids.
 const RECOMMENDED_DATA_BYTES: u64 = 10_000_000_000;
-const RECOMMENDED_KEY_BYTES: u64 = 100_000_000;
+/// A fifth of the documented key disk, which is never entirely free.
+const RECOMMENDED_KEY_BYTES: u64 = 20_000_000;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Check the configuration, disks, clock, speed, peers and key shares, even if the node is stopped
@@ -76,9 +78,19 @@ pub async fn run(
         peer_ports,
         check_capacity(setup, round.as_deref())?,
     ];
+    let certificate_alarm = setup.find_certificate_alarm();
+    checks.extend(
+        certificate_alarm.map(|alarm| Check::from_alarm("certificate file", &alarm, [setup.node])),
+    );
     let mut committee_checks = survey.run_checks(committee);
     match status {
-        Ok(status) => checks.extend(check_running_node(&status, setup)),
+        Ok(status) => {
+            checks.extend(check_running_node(&status, setup));
+            // The survey has this node's alarms, unless they keep its API from answering.
+            if survey.statuses().all(|other| other.node != setup.node) {
+                checks.extend(list_alarms([&status.node]));
+            }
+        }
         Err(error) => {
             checks.push(Check::new(
                 "this node",
@@ -124,8 +136,7 @@ async fn check_peer_ports(setup: &NodeSetup) -> Check {
                     .peer_addresses
                     .get(&node.0)
                     .unwrap_or(&member.peer_address);
-                let result =
-                    tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
+                let result = tokio::time::timeout(CONNECT_TIMEOUT, connect_to_host(address)).await;
                 (!matches!(result, Ok(Ok(_)))).then_some(node)
             });
     let unreachable = join_all(attempts).await.into_iter().flatten();

@@ -9,6 +9,7 @@ use tally_protocol::api::ProposalStatus;
 use tally_protocol::{Digest, Manifest, Motion};
 
 use super::admin_client::AdminClient;
+use super::roster_changes::RosterChanges;
 use crate::exit::ExitStatus;
 use crate::files::write_file;
 use crate::output::{Output, escape_text};
@@ -123,6 +124,14 @@ pub async fn inspect_proposal(
             vec![Term::new("motion", "cancel"), Term::new("reason", reason)]
         }
     });
+    if let Motion::Open(manifest) = &proposal.motion {
+        let changes = RosterChanges::download(&setup.committee, proposal.round, manifest).await?;
+        let text = changes.as_ref().map_or(
+            "no node serves an earlier roster".to_owned(),
+            ToString::to_string,
+        );
+        terms.push(Term("roster_changes", serde_json::json!(changes), text));
+    }
     let objection = setup
         .config
         .policy
