@@ -45,11 +45,10 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     let (round, (parameters, dealings, key_set)) = (&SAMPLE.round, &*KEYS);
     let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let context = round.get_bid_context(&round.manifest().carriers[0].public_key, LaneIndex(0));
-    let inputs = [false, false, true].map(|is_suspect| BidInput {
+    let inputs = [(); 3].map(|()| BidInput {
         context,
         bytes: data,
         hints: &[],
-        is_suspect,
     });
     let verified = verify_bids(round.encryption_key(), &inputs, rng);
     assert_eq!(verified.get_verdict(0), verified.get_verdict(2));

@@ -160,7 +160,6 @@ fn verify_batch(
         context: round.get_bid_context(item.carrier_key, item.lane),
         bytes: item.bytes,
         hints: &[],
-        is_suspect: false,
     });
     let verified = verify_bids(
         round.encryption_key(),

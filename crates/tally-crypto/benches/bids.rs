@@ -72,8 +72,6 @@ mod verify {
     enum Fault {
         /// A flipped bit in the last response.
         Corrupted,
-        /// The same, with `is_suspect` set.
-        Suspected,
         /// A proof that fails only the element equation, which is the most expensive to isolate.
         Forged,
     }
@@ -125,7 +123,6 @@ mod verify {
                 context: CONTEXT,
                 bytes,
                 hints: &[],
-                is_suspect: is_invalid && fault == Fault::Suspected,
             });
         }
         let weight_size = match std::env::var_os("TALLY_BENCH_FULL_WEIGHTS") {
@@ -195,17 +192,6 @@ mod verify {
             Fault::Corrupted,
         );
     }
-
-    #[divan::bench(args = [10, 100], sample_count = 5)]
-    fn by_suspected_percent(bencher: Bencher, invalid_percent: u32) {
-        time_batch(
-            bencher,
-            &create_key(4),
-            BATCH_SIZE,
-            invalid_percent,
-            Fault::Suspected,
-        );
-    }
 }
 
 #[divan::bench]
@@ -216,7 +202,6 @@ fn add_verified_bid(bencher: Bencher) {
         context: CONTEXT,
         bytes,
         hints: &[],
-        is_suspect: false,
     };
     let verified = bid::verify_bids(&key, &[input], &mut create_rng());
     let mut total = LaneTotal::with_backend(key.layout(), get_backend());

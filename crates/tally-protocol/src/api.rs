@@ -390,6 +390,7 @@ impl From<&Answers> for AnswersResponse {
                     (receipt.outcome.refusal, Some(receipt), first.as_ref())
                 }
                 Answer::Refused(reason) => (Some(*reason), None, None),
+                Answer::Duplicate { first } => (Some(Reason::Duplicate), None, Some(first)),
                 Answer::Unknown => (None, None, None),
             };
             let status = match (reason, receipt) {
@@ -420,17 +421,15 @@ impl TryFrom<AnswersResponse> for Answers {
     fn try_from(response: AnswersResponse) -> Result<Self, DecodeError> {
         let mut items = Vec::with_capacity(response.items.len());
         for item in response.items {
-            let answer = match (item.receipt, item.reason) {
-                (Some(receipt), _) => Answer::Decided {
+            let first = item.first_receipt.as_deref().map(decode_base64);
+            let answer = match (item.receipt, item.reason, first.transpose()?) {
+                (Some(receipt), _, first) => Answer::Decided {
                     receipt: decode_base64(&receipt)?,
-                    first: item
-                        .first_receipt
-                        .as_deref()
-                        .map(decode_base64)
-                        .transpose()?,
+                    first,
                 },
-                (None, Some(reason)) => Answer::Refused(reason),
-                (None, None) => Answer::Unknown,
+                (None, Some(Reason::Duplicate), Some(first)) => Answer::Duplicate { first },
+                (None, Some(reason), _) => Answer::Refused(reason),
+                (None, None, _) => Answer::Unknown,
             };
             items.push((item.id, answer));
         }

@@ -50,13 +50,12 @@ pub struct ArchivedSubmission {
 
 impl ArchivedSubmission {
     /// Keeps the items for which `is_accepted` yields `true`, or returns `None` if there is none.
-    /// It consumes one value of `is_accepted` per item.
+    /// It consumes one value of `is_accepted` per item that is not omitted.
     pub fn new(submission: &Submission, is_accepted: impl Iterator<Item = bool>) -> Option<Self> {
-        let items: Vec<_> = submission
-            .items()
-            .zip(is_accepted)
-            .map(|((_, item), is_accepted)| is_accepted.then(|| (item.lane, item.bytes.to_vec())))
-            .collect();
+        let mut items = vec![None; submission.header().item_ids.len()];
+        for ((index, item), is_accepted) in submission.indexed_items().iter().zip(is_accepted) {
+            items[*index] = is_accepted.then(|| (item.lane, item.bytes.to_vec()));
+        }
         items.iter().any(Option::is_some).then(|| Self {
             header: submission.header().clone(),
             signature: *submission.signature(),

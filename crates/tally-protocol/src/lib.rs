@@ -6,6 +6,7 @@
 pub mod api;
 pub mod archive;
 mod award;
+mod bid_check;
 mod certificate;
 mod checkpoint;
 mod committee;

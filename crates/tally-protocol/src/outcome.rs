@@ -73,6 +73,17 @@ define_reasons! {
         "None: the lane has no award.";
 }
 
+impl Reason {
+    /// Returns whether a node gives this reason for an item without an outcome only after it has
+    /// checked the item's bytes.
+    pub fn is_screening_result(self) -> bool {
+        matches!(
+            self,
+            Self::Duplicate | Self::InvalidProof | Self::UnknownLane | Self::Malformed
+        )
+    }
+}
+
 impl std::fmt::Display for Reason {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.pad(self.code())
@@ -161,7 +172,8 @@ impl Receipt {
 pub enum RefusalScope {
     /// The submission with this id, as a whole. Its items may be accepted in another submission.
     Submission(Digest, Reason),
-    /// These items, in any submission: they are not in the closed set, or the round is cancelled.
+    /// These items, in any submission: they are not in the closed set, the round is cancelled, or the
+    /// signer has [screened](Reason::is_screening_result) their bytes.
     /// A node cannot tell the kind from an id, so it signs the kind whose set it searched.
     Items(ItemKind, Vec<(ItemId, Reason)>),
 }
@@ -192,6 +204,11 @@ pub enum Answer {
     },
     /// This node refuses the item in [`Answers::refusal`].
     Refused(Reason),
+    /// This node refuses the bid as a duplicate in [`Answers::refusal`], without the log.
+    Duplicate {
+        /// The receipt of the bid that was accepted before it.
+        first: Receipt,
+    },
     /// Not yet known.
     Unknown,
 }
@@ -201,6 +218,6 @@ pub enum Answer {
 pub struct Answers {
     /// One answer per item, in the order of the request.
     pub items: Vec<(ItemId, Answer)>,
-    /// The signed form of every [`Answer::Refused`].
+    /// The signed form of every [`Answer::Refused`] and [`Answer::Duplicate`].
     pub refusal: Option<Signed<Refusal>>,
 }

@@ -2,7 +2,8 @@
 //!
 //! The encoding is the Borsh encoding of `(version: u8, kind, round, carrier, items: Vec<(lane,
 //! Vec<u8>)>, signature)`. It is parsed without copying the items, which are most of a node's
-//! traffic. The signature covers the items' ids, so an archive can omit a refused item's bytes.
+//! traffic. The signature covers the items' ids, so an archive or an entry node can omit a refused
+//! item's bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -127,12 +128,18 @@ impl SubmissionError {
     }
 }
 
+/// The lane and length that stand for an omitted item, whose id follows them.
+const OMITTED: (LaneIndex, u32) = (LaneIndex(u32::MAX), u32::MAX);
+
 /// A submission whose structure is valid. Its signature and proofs are unchecked.
+///
+/// One that comes from another node can be partial: it has only the ids of some of its items.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Submission {
     id: Digest,
     header: SubmissionHeader,
-    items: Vec<Item>,
+    /// The items that are not omitted, each with its index in the header.
+    items: Vec<(usize, Item)>,
     signature: Signature,
     bytes: Bytes,
 }
@@ -170,8 +177,17 @@ impl Submission {
         )
     }
 
-    /// Parses `bytes` and hashes the items.
+    /// Parses a complete submission, and hashes its items.
     pub fn parse(bytes: Bytes) -> Result<Self, SubmissionError> {
+        let submission = Self::parse_partial(bytes)?;
+        if !submission.is_complete() {
+            return Err(SubmissionError::Malformed("it omits items".to_owned()));
+        }
+        Ok(submission)
+    }
+
+    /// Like [`Self::parse`], but also accepts the output of [`Self::retain_items`].
+    pub fn parse_partial(bytes: Bytes) -> Result<Self, SubmissionError> {
         fn read<T: BorshDeserialize>(input: &mut &[u8], field: &str) -> Result<T, SubmissionError> {
             T::deserialize(input)
                 .map_err(|_| SubmissionError::Malformed(format!("{field} is truncated or invalid")))
@@ -190,12 +206,15 @@ impl Submission {
         if item_count as usize > Self::MAX_ITEMS {
             return Err(SubmissionError::TooLarge);
         }
-        if item_count == 0 {
-            return fail("it has no items".to_owned());
-        }
         let mut items = Vec::with_capacity(item_count as usize);
-        for index in 0..item_count {
+        let (mut indices, mut omitted) = (Vec::with_capacity(items.capacity()), Vec::new());
+        for index in 0..item_count as usize {
             let (lane, length): (_, u32) = read(input, "an item")?;
+            if (lane, length) == OMITTED {
+                omitted.push((index, read(input, "an omitted item")?));
+                continue;
+            }
+            indices.push(index);
             let Some(content) = input.split_off(..length as usize) else {
                 return fail(format!("item {index} is truncated"));
             };
@@ -204,22 +223,89 @@ impl Submission {
                 bytes: bytes.slice_ref(content),
             });
         }
+        if items.is_empty() {
+            return fail("it has no items".to_owned());
+        }
         let signature = read(input, "the signature")?;
         if !input.is_empty() {
             return fail(format!("{} bytes follow the signature", input.len()));
         }
-        let header = SubmissionHeader::new(kind, round, carrier, &items);
-        let id = hash("tally v1 submission id", &(&header, signature));
-        Ok(Self {
+        let mut header = SubmissionHeader::new(kind, round, carrier, &items);
+        for (index, id) in omitted {
+            header.item_ids.insert(index, id);
+        }
+        let items = indices.into_iter().zip(items).collect();
+        Ok(Self::new(header, items, signature, bytes))
+    }
+
+    fn new(
+        header: SubmissionHeader,
+        items: Vec<(usize, Item)>,
+        signature: Signature,
+        bytes: Bytes,
+    ) -> Self {
+        let mut id = hash("tally v1 submission id", &(&header, signature));
+        if items.len() < header.item_ids.len() {
+            let indices: Vec<_> = items.iter().map(|(index, _)| *index as u32).collect();
+            id = hash("tally v2 partial submission id", &(id, indices));
+        }
+        Self {
             id,
             header,
             items,
             signature,
             bytes,
-        })
+        }
     }
 
-    /// A hash that determines every byte of the submission.
+    /// Omits the bytes of those [`Self::items`] for which `kept_flags` yields `false`, or returns `None`
+    /// if that leaves no item. The signature stays valid.
+    pub fn retain_items(&self, kept_flags: impl IntoIterator<Item = bool>) -> Option<Self> {
+        let flagged = self.items.iter().zip(kept_flags);
+        let items: Vec<_> = (flagged.filter(|(_, is_kept)| *is_kept))
+            .map(|(entry, _)| entry.clone())
+            .collect();
+        if items.len() == self.items.len() {
+            return Some(self.clone());
+        }
+        if items.is_empty() {
+            return None;
+        }
+        let SubmissionHeader {
+            kind,
+            round,
+            carrier,
+            item_ids,
+        } = &self.header;
+        let mut bytes = encode(&(
+            PROTOCOL_VERSION,
+            kind,
+            round,
+            carrier,
+            item_ids.len() as u32,
+        ));
+        let mut kept = items.iter().peekable();
+        for (index, id) in item_ids.iter().enumerate() {
+            bytes.extend(match kept.next_if(|(kept_index, _)| *kept_index == index) {
+                Some((_, item)) => encode(&(item.lane, &item.bytes[..])),
+                None => encode(&(OMITTED, id)),
+            });
+        }
+        bytes.extend(encode(&self.signature));
+        Some(Self::new(
+            self.header.clone(),
+            items,
+            self.signature,
+            bytes.into(),
+        ))
+    }
+
+    /// Returns whether no item is omitted.
+    pub fn is_complete(&self) -> bool {
+        self.items.len() == self.header.item_ids.len()
+    }
+
+    /// A hash that determines every byte of the submission, and so also which items it omits.
     pub fn id(&self) -> Digest {
         self.id
     }
@@ -234,9 +320,14 @@ impl Submission {
         &self.signature
     }
 
-    /// The items with their ids, in order.
+    /// The items that are not omitted, with their ids, in order.
     pub fn items(&self) -> impl ExactSizeIterator<Item = (ItemId, &Item)> {
-        self.header.item_ids.iter().copied().zip(&self.items)
+        (self.items.iter()).map(|(index, item)| (self.header.item_ids[*index], item))
+    }
+
+    /// The items that are not omitted, with their indices in the header.
+    pub(crate) fn indexed_items(&self) -> &[(usize, Item)] {
+        &self.items
     }
 
     /// The encoding.

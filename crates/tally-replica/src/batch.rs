@@ -2,6 +2,9 @@
 //!
 //! A batch is addressed by its content and names no origin, so an origin cannot equivocate, and one
 //! that lost its disk cannot reuse a sequence number.
+//!
+//! Decompression hints can follow the submissions. They are outside the id: any hints, or none, give
+//! the same verdicts.
 
 use std::sync::Arc;
 
@@ -35,13 +38,15 @@ pub struct Batch {
     id: BatchId,
     content: BatchContent,
     bytes: Bytes,
+    /// The number of bytes of hints at the end of `bytes`.
+    hints_size: usize,
 }
 
 impl Batch {
     /// The longest encoding of any batch.
     pub const MAX_SIZE: usize = SignedProposal::MAX_SIZE + 1024;
     /// The longest encoding of a batch of submissions.
-    pub const MAX_ITEMS_SIZE: usize = Submission::MAX_SIZE + (1 << 20);
+    pub const MAX_ITEMS_SIZE: usize = Submission::MAX_SIZE + (2 << 20);
     /// The largest number of items.
     pub const MAX_ITEMS: usize = 1024;
     /// The guess for the number of items of a batch that has not been read.
@@ -55,12 +60,26 @@ impl Batch {
 
     /// Concatenates `submissions`, which must all be of `kind` and within a batch's limits.
     pub fn from_submissions(kind: ItemKind, submissions: Vec<Submission>) -> Self {
+        Self::from_screened_submissions(kind, submissions, &[])
+    }
+
+    /// Like [`Self::from_submissions`], with the concatenated `hints` of all items.
+    pub fn from_screened_submissions(
+        kind: ItemKind,
+        submissions: Vec<Submission>,
+        hints: &[u8],
+    ) -> Self {
         let encodings: Vec<_> = submissions
             .iter()
             .map(|submission| &submission.bytes()[..])
             .collect();
-        let bytes = encode_versioned(&(Some(kind), encodings)).into();
-        Self::new(Some(kind), BatchContent::Items(submissions), bytes)
+        let mut bytes = encode_versioned(&(Some(kind), encodings));
+        bytes.reserve_exact(hints.len());
+        bytes.extend_from_slice(hints);
+        Self {
+            hints_size: hints.len(),
+            ..Self::new(Some(kind), BatchContent::Items(submissions), bytes.into())
+        }
     }
 
     fn new(kind: Option<ItemKind>, content: BatchContent, bytes: Bytes) -> Self {
@@ -75,6 +94,7 @@ impl Batch {
             id: BatchId { kind, digest },
             content,
             bytes,
+            hints_size: 0,
         }
     }
 
@@ -105,7 +125,7 @@ impl Batch {
             let encoding = input
                 .split_off(..length as usize)
                 .ok_or_else(|| fail("truncated"))?;
-            let submission = Submission::parse(bytes.slice_ref(encoding))
+            let submission = Submission::parse_partial(bytes.slice_ref(encoding))
                 .map_err(|error| fail(&error.to_string()))?;
             item_count += submission.items().len();
             if item_count > Self::MAX_ITEMS || Some(submission.header().kind) != kind {
@@ -113,10 +133,17 @@ impl Batch {
             }
             submissions.push(submission);
         }
-        if submissions.is_empty() || !input.is_empty() {
-            return Err(fail("no submissions, or trailing bytes"));
+        if submissions.is_empty() {
+            return Err(fail("no submissions"));
         }
-        Ok(Self::new(kind, BatchContent::Items(submissions), bytes))
+        let hints_size = input.len();
+        if !hints_size.is_multiple_of(item_count) || hints_size > bytes.len() / 4 {
+            return Err(fail("the trailing bytes are not hints for each item"));
+        }
+        Ok(Self {
+            hints_size,
+            ..Self::new(kind, BatchContent::Items(submissions), bytes)
+        })
     }
 
     /// The address of the content.
@@ -156,7 +183,14 @@ impl Batch {
         submissions.map(|submission| submission.items().len()).sum()
     }
 
-    /// The items of all submissions. An item's position is its index here.
+    /// Returns the unchecked decompression hints of each item, or no entry if the batch has none.
+    pub fn get_hints(&self) -> Vec<&[u8]> {
+        let hints = &self.bytes[self.bytes.len() - self.hints_size..];
+        let size = self.hints_size.checked_div(self.item_count()).unwrap_or(0);
+        hints.chunks(size.max(1)).collect()
+    }
+
+    /// The items of all submissions, except omitted ones. An item's position is its index here.
     pub fn items(&self) -> impl Iterator<Item = (ItemId, &Item)> {
         self.submissions().iter().flat_map(Submission::items)
     }

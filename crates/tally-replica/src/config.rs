@@ -183,9 +183,9 @@ pub struct Limits {
     pub carrier_spare_items: u32,
     /// The invalid items, beyond one per lane, after which this node admits none from a carrier.
     pub carrier_spare_invalid_items: u32,
-    /// Verify the bids that this node admits first, and tell the other nodes which are invalid, so
-    /// that their batch checks do not fail. See `journal/entry-screening.md`.
-    pub screen_proofs: bool,
+    /// A setting that version 0.1.0 wrote to `node.toml`. It has no effect.
+    #[serde(skip_serializing)]
+    pub screen_proofs: Option<bool>,
     /// Not part of a node's configuration file.
     #[serde(skip)]
     pub search: SearchLimits,
@@ -205,7 +205,7 @@ impl Default for Limits {
             snapshot_interval_ms: 6_000,
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
-            screen_proofs: true,
+            screen_proofs: None,
             search: SearchLimits::default(),
         }
     }

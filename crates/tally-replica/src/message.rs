@@ -87,9 +87,6 @@ pub enum Message {
     Fetch(Vec<BatchId>),
     /// The sender does not have these batches.
     Missing(Vec<BatchId>),
-    /// The positions of the items that the sender found invalid in a batch that it sent. This hint
-    /// only decides which items the receiver verifies individually.
-    Suspects(BatchId, Vec<u32>),
     /// A proposal, vote or set of votes.
     Consensus(ConsensusMessage),
     /// Asks for the blocks after this many.

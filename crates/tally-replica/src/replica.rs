@@ -22,7 +22,7 @@ use crate::execution::Execution;
 use crate::ingress::{self, Ingress};
 use crate::job::Output;
 use crate::ledger::Ledger;
-use crate::mempool::{Mempool, SyncedBatch};
+use crate::mempool::Mempool;
 use crate::peers::{OwnState, Peers};
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
@@ -239,7 +239,6 @@ impl Replica {
             }
             Message::Fetch(ids) => mempool.handle_fetch(context, peer, &ids),
             Message::Missing(ids) => mempool.handle_missing(peer, &ids),
-            Message::Suspects(id, suspects) => execution.handle_suspects(peer, id, suspects),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
             Message::GetCommit(height) => consensus.handle_commit_request(peer, height),
             Message::Commit(commit) => consensus.handle_commit(context, mempool, commit),
@@ -374,20 +373,14 @@ impl Replica {
             });
         }
         let view = self.close.get_view(&self.context);
-        while let Some(SyncedBatch { batch, sender }) =
-            self.mempool.take_synced(&self.context, &view)
-        {
+        while let Some(batch) = self.mempool.take_synced(&self.context, &view) {
             self.decryption.partial.handle_synced(batch.id());
             if batch.record().is_some() {
                 self.add_record(&batch);
             } else {
                 self.ingress.index_batch(&batch);
-                self.execution.add_batch(
-                    &self.context,
-                    &self.mempool,
-                    batch.id(),
-                    Some((batch, sender)),
-                );
+                self.execution
+                    .add_batch(&self.context, &self.mempool, batch.id(), Some(batch));
             }
         }
     }

@@ -117,7 +117,6 @@ impl Simulation<'_> {
             key_generation_timeout_ms: KEY_GENERATION_TIMEOUT_MS,
             snapshot_bid_count: 1,
             snapshot_interval_ms: SNAPSHOT_INTERVAL_MS,
-            screen_proofs: self.scenario.screen_proofs,
             search: if self.scenario.has_shared_search {
                 SearchLimits {
                     max_local_candidates: 0,

@@ -20,7 +20,7 @@ pub const NODE_CONFIG_FILE_NAME: &str = "node.toml";
 const TLS_CERTIFICATE_FILE_NAME: &str = "api-certificate.pem";
 const TLS_KEY_FILE_NAME: &str = "api-key.pem";
 
-/// One setting of `node.toml` in TOML syntax, such as `limits.screen_proofs=false`.
+/// One setting of `node.toml` in TOML syntax, such as `limits.max_cached_bytes=0`.
 #[derive(Clone, Debug)]
 pub struct ConfigOverride(toml::Table);
 

@@ -41,9 +41,6 @@ pub struct BidInput<'a> {
     /// Another verifier's [`VerifiedBids::get_hints`] for the bid, or nothing. They are untrusted,
     /// and affect only the running time.
     pub hints: &'a [u8],
-    /// Whether the proof is probably invalid. Suspects form a batch of their own, so that they
-    /// cannot fail the others' batch. This affects only the running time.
-    pub is_suspect: bool,
 }
 
 /// The verdicts of [`verify_bids`], with the decompressed ciphertexts of the valid bids.
@@ -138,7 +135,7 @@ pub fn verify_bids_with_weights(
     }
 
     let mut ciphertexts = vec![Err(BidError::Malformed); inputs.len()];
-    let mut batches = [Vec::new(), Vec::new()];
+    let mut bids = Vec::new();
     let rows: Vec<usize> = (0..candidates.len())
         .filter(|&row| is_canonical[row])
         .collect();
@@ -155,7 +152,7 @@ pub fn verify_bids_with_weights(
                 continue;
             };
             ciphertexts[input_index] = Err(BidError::InvalidProof);
-            batches[usize::from(inputs[input_index].is_suspect)].push(ParsedBid {
+            bids.push(ParsedBid {
                 input_index,
                 start: row * point_count,
                 coefficients,
@@ -169,14 +166,12 @@ pub fn verify_bids_with_weights(
         points: &points,
         weight_size,
     };
-    for mut bids in batches {
-        verifier.check_commitment_equations(&mut bids);
-        if !bids.is_empty() {
-            verifier.check_element_equations(&mut bids);
-        }
-        for bid in bids {
-            ciphertexts[bid.input_index] = Ok(bid.start..bid.start + layout.element_count() + 1);
-        }
+    verifier.check_commitment_equations(&mut bids);
+    if !bids.is_empty() {
+        verifier.check_element_equations(&mut bids);
+    }
+    for bid in bids {
+        ciphertexts[bid.input_index] = Ok(bid.start..bid.start + layout.element_count() + 1);
     }
     VerifiedBids {
         points,

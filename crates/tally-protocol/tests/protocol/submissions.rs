@@ -122,3 +122,33 @@ fn archived_form_keeps_the_signature_without_the_refused_bytes() {
         None
     );
 }
+
+#[test]
+fn partial_submission_is_authentic_and_its_id_commits_to_what_it_omits() {
+    let round = create_round(1);
+    let create_item = |byte| Item {
+        lane: LaneIndex(0),
+        bytes: vec![byte; 100].into(),
+    };
+    let (key, items) = (derive_key(FIRST_CARRIER), [1, 2, 3].map(create_item));
+    let complete = Submission::sign(round.committee(), &key, ItemKind::Bid, ROUND, &items).unwrap();
+    assert_eq!(complete.retain_items([false; 3]), None);
+    assert_eq!(complete.retain_items([true; 3]).as_ref(), Some(&complete));
+
+    let mut ids = std::collections::BTreeSet::from([complete.id()]);
+    for mask in 1..7 {
+        let kept_flags = [1, 2, 4].map(|bit| mask & bit != 0);
+        let partial = complete.retain_items(kept_flags).unwrap();
+        assert!(ids.insert(partial.id()));
+        assert_eq!(round.authenticate(&partial), Ok(CarrierIndex(0)));
+        assert_eq!(
+            Submission::parse_partial(partial.bytes().clone()).as_ref(),
+            Ok(&partial)
+        );
+        assert!(Submission::parse(partial.bytes().clone()).is_err());
+        assert_eq!(
+            ArchivedSubmission::new(&partial, std::iter::repeat(true)),
+            ArchivedSubmission::new(&complete, kept_flags.into_iter())
+        );
+    }
+}

@@ -9,7 +9,6 @@ use rand_core::CryptoRng;
 use tally_crypto::bid::award::{DeclarationInput, fold_bids, verify_declarations};
 use tally_protocol::{CarrierIndex, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound};
 
-use super::verify::get_reason;
 use crate::{AcceptedItems, BatchId, BatchSource};
 
 /// Where the accepted bid of a carrier on a lane is stored.
@@ -121,7 +120,7 @@ impl ClosedBids {
         }
         let verdicts = verify_declarations(self.round.award_key(), &inputs, rng);
         for (index, verdict) in indices.into_iter().zip(verdicts) {
-            refusals[index] = verdict.err().map(get_reason);
+            refusals[index] = verdict.err().map(Reason::from);
         }
         Ok(refusals)
     }

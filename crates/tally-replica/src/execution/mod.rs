@@ -52,8 +52,6 @@ use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{AcceptedItems, Action, Batch, BatchId, CacheWrite};
 
-/// The number of hints that can wait for the sync of their batch.
-const MAX_EARLY_HINTS: usize = 256;
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.
 const PREFETCHED_BATCH_COUNT: usize = 256;
@@ -88,7 +86,6 @@ pub(crate) struct Execution {
     /// The number of leading `blocks` whose batches are being fetched, and of those batches.
     prefetched: (usize, usize),
     closed_kinds: Vec<ItemKind>,
-    early_hints: VecDeque<(NodeId, BatchId, Vec<u32>)>,
     backlog: Backlog,
     closed_bids: Option<Arc<ClosedBids>>,
     /// The executed batches that are being fetched again.
@@ -120,37 +117,19 @@ impl Execution {
         self.backlog() + self.backlog.item_count()
     }
 
-    /// Takes a synced batch. `content` is the batch and its sender, if it has just arrived.
+    /// Takes a synced batch. `content` is present if it has just arrived.
     pub fn add_batch(
         &mut self,
         context: &Context,
         mempool: &Mempool,
         id: BatchId,
-        content: Option<(Arc<Batch>, NodeId)>,
+        content: Option<Arc<Batch>>,
     ) {
         self.missing_batches.remove(&id);
         if self.scheduler.is_known(&id) || !mempool.availability.is_settled(&id) {
             self.scheduler.add_batch(context, id, content);
         } else {
             self.backlog.handle_synced();
-        }
-        for (sender, _, suspects) in self
-            .early_hints
-            .iter()
-            .filter(|(_, hinted_id, _)| *hinted_id == id)
-        {
-            self.scheduler.set_suspects(*sender, &id, suspects.clone());
-        }
-    }
-
-    pub fn handle_suspects(&mut self, sender: NodeId, id: BatchId, mut suspects: Vec<u32>) {
-        suspects.truncate(Batch::MAX_ITEMS);
-        suspects.shrink_to_fit();
-        if self.scheduler.is_known(&id) {
-            self.scheduler.set_suspects(sender, &id, suspects);
-        } else {
-            self.early_hints.push_front((sender, id, suspects));
-            self.early_hints.truncate(MAX_EARLY_HINTS);
         }
     }
 
@@ -251,7 +230,7 @@ impl Execution {
         mempool: &mut Mempool,
         verdicts: Verdicts,
     ) {
-        let unverified = self.scheduler.handle_verdicts(context, verdicts.batches);
+        let unverified = self.scheduler.handle_verdicts(verdicts.batches);
         self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
     }
 

@@ -7,34 +7,29 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeId, Reason};
+use tally_protocol::ItemKind;
 
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::context::Context;
 use crate::job::Output;
 use crate::timer::Timer;
-use crate::{Batch, BatchId, Message};
+use crate::{Batch, BatchId};
 
 /// A job takes no further batch once it has this many items.
 pub(super) const JOB_SIZE: usize = 256;
 /// How long a batch waits for a full job.
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
-/// How long a batch waits for its entry node's list of suspects.
-const SUSPECTS_DELAY: Duration = Duration::from_millis(25);
 
 /// From highest to lowest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Priority {
     /// A receipt is waiting for it.
     Ordered,
-    /// This node admitted it, and the other nodes are waiting for its suspects.
-    Own,
     Unordered,
 }
 
 struct Queued {
     input: Input,
-    sender: Option<NodeId>,
     item_count: usize,
     arrival: Duration,
 }
@@ -42,7 +37,7 @@ struct Queued {
 enum State {
     Absent,
     Queued(Queued),
-    Running { is_own: bool },
+    Running,
     Verified(VerifiedBatch),
 }
 
@@ -75,20 +70,9 @@ impl Scheduler {
         self.entries.contains_key(id)
     }
 
-    /// Queues a synced batch. `content` is the batch and its sender, if it has just arrived.
-    pub fn add_batch(
-        &mut self,
-        context: &Context,
-        id: BatchId,
-        content: Option<(Arc<Batch>, NodeId)>,
-    ) {
-        let (batch, sender) = content.unzip();
-        let is_own = sender == Some(context.node) && context.limits().screen_proofs;
-        let queue_key = self.create_queue_key(if is_own {
-            Priority::Own
-        } else {
-            Priority::Unordered
-        });
+    /// Queues a synced batch. `batch` is its content, if it has just arrived.
+    pub fn add_batch(&mut self, context: &Context, id: BatchId, batch: Option<Arc<Batch>>) {
+        let queue_key = self.create_queue_key(Priority::Unordered);
         let entry = self.entries.entry(id).or_insert(Entry {
             queue_key,
             state: State::Absent,
@@ -102,30 +86,13 @@ impl Scheduler {
         let batch = batch.filter(|_| self.cached_bytes < context.limits().max_cached_bytes);
         self.cached_bytes += batch.as_ref().map_or(0, |batch| batch.bytes().len());
         self.queued_item_count += item_count;
-        let input = Input {
-            id,
-            batch,
-            suspects: Vec::new(),
-        };
+        let input = Input { id, batch };
         entry.state = State::Queued(Queued {
             input,
-            sender,
             item_count,
             arrival: context.now.monotonic,
         });
         self.queue.insert(entry.queue_key, id);
-    }
-
-    /// Only a batch's sender may name suspects, so a malicious node slows only its own batches.
-    pub fn set_suspects(&mut self, sender: NodeId, id: &BatchId, suspects: Vec<u32>) {
-        if let Some(Entry {
-            state: State::Queued(queued),
-            ..
-        }) = self.entries.get_mut(id)
-            && queued.sender == Some(sender)
-        {
-            queued.input.suspects = suspects;
-        }
     }
 
     /// Moves `id` ahead of every unordered batch, and behind the batches ordered before it.
@@ -172,10 +139,7 @@ impl Scheduler {
     fn dequeue(&mut self, id: &BatchId) -> Option<Input> {
         let entry = self.entries.get_mut(id)?;
         self.queue.remove(&entry.queue_key);
-        let running = State::Running {
-            is_own: entry.queue_key.0 == Priority::Own,
-        };
-        let State::Queued(queued) = std::mem::replace(&mut entry.state, running) else {
+        let State::Queued(queued) = std::mem::replace(&mut entry.state, State::Running) else {
             return None;
         };
         self.queued_item_count -= queued.item_count;
@@ -200,24 +164,17 @@ impl Scheduler {
             && let Some((first_priority, first)) = self.peek()
         {
             let kind = first.input.id.kind;
-            let delay = if self.queued_item_count >= 2 * JOB_SIZE {
-                SUSPECTS_DELAY
-            } else {
-                COALESCING_DELAY
-            };
             if !verifier.can_verify(&first.input.id)
                 || first_priority == Priority::Unordered
-                    && !context.poll_deadline(Timer::Verification, first.arrival + delay)
+                    && self.queued_item_count < JOB_SIZE
+                    && !context.poll_deadline(Timer::Verification, first.arrival + COALESCING_DELAY)
             {
                 return;
             }
             let (mut inputs, mut item_count) = (Vec::new(), 0);
             while item_count < JOB_SIZE
-                && let Some((priority, queued)) = self.peek()
+                && let Some((_, queued)) = self.peek()
                 && queued.input.id.kind == kind
-                // Nobody has screened this node's own batches, so they do not share a check.
-                && (priority == Priority::Own) == (first_priority == Priority::Own)
-                && (priority != Priority::Unordered || queued.arrival + SUSPECTS_DELAY <= context.now.monotonic)
             {
                 item_count += queued.item_count;
                 let id = queued.input.id;
@@ -234,7 +191,6 @@ impl Scheduler {
     /// Takes a job's output, and returns the batches that it could not read.
     pub fn handle_verdicts(
         &mut self,
-        context: &mut Context,
         verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
     ) -> Vec<BatchId> {
         self.running_job_count -= 1;
@@ -248,18 +204,6 @@ impl Scheduler {
                 unreadable.push(id);
                 continue;
             };
-            if let State::Running { is_own: true } = entry.state {
-                let is_invalid = |position: &u32| {
-                    verified.items[*position as usize]
-                        .is_some_and(|item| item.outcome.refusal == Some(Reason::InvalidProof))
-                };
-                let suspects: Vec<_> = (0..verified.items.len() as u32)
-                    .filter(is_invalid)
-                    .collect();
-                if !suspects.is_empty() {
-                    context.broadcast(Message::Suspects(id, suspects));
-                }
-            }
             entry.state = State::Verified(verified);
         }
         unreadable

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidError, BidInput, WeightSize, verify_bids_with_weights, verify_claim};
+use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights, verify_claim};
 use tally_protocol::{Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, VerifiedRound};
 
 use super::declarations::ClosedBids;
@@ -38,16 +38,11 @@ pub(super) struct Input {
     pub id: BatchId,
     /// The content, unless it has to be read from disk.
     pub batch: Option<Arc<Batch>>,
-    pub suspects: Vec<u32>,
 }
 
 impl Input {
     pub fn from_disk(id: BatchId) -> Self {
-        Self {
-            id,
-            batch: None,
-            suspects: Vec::new(),
-        }
+        Self { id, batch: None }
     }
 }
 
@@ -80,17 +75,12 @@ impl Verifier {
         // For each entry of `bids`, the index in `outputs` and the position in that batch.
         let mut origins = Vec::new();
         let (mut declarations, mut declaration_origins) = (Vec::new(), Vec::new());
-        for Input {
-            id,
-            batch,
-            suspects,
-        } in &inputs
-        {
+        for Input { id, batch } in &inputs {
             let Some(batch) = batch else {
                 outputs.push((*id, None));
                 continue;
             };
-            let mut items = Vec::new();
+            let (mut items, hints) = (Vec::new(), batch.get_hints());
             for submission in batch.submissions() {
                 let key = &submission.header().carrier;
                 let Ok(carrier) = self.round.authenticate(submission) else {
@@ -117,12 +107,10 @@ impl Verifier {
                         (claimed_bid, outcome.refusal) = (verdict.ok(), verdict.err());
                     } else if !self.totals.is_verified(&outcome) {
                         let context = self.round.get_bid_context(key, item.lane);
-                        let is_suspect = suspects.contains(&(items.len() as u32));
                         bids.push(BidInput {
                             context,
                             bytes: &item.bytes,
-                            hints: &[],
-                            is_suspect,
+                            hints: hints.get(items.len()).copied().unwrap_or_default(),
                         });
                         origins.push((outputs.len(), items.len()));
                     }
@@ -150,7 +138,7 @@ impl Verifier {
             let Some(VerifiedItem { outcome, .. }) = &mut batch.items[position] else {
                 continue;
             };
-            outcome.refusal = verified.get_verdict(index).err().map(get_reason);
+            outcome.refusal = verified.get_verdict(index).err().map(Reason::from);
             if outcome.refusal.is_none() {
                 let location = Location {
                     batch: batch.id.clone(),
@@ -204,7 +192,7 @@ impl Verifier {
             .ok_or(Reason::Malformed)?;
         let context = self.round.get_claim_context(carrier, item.lane);
         verify_claim(self.round.encryption_key(), &context, bid, step, proof)
-            .map_err(get_reason)?;
+            .map_err(Reason::from)?;
         Ok(ItemId::new(
             ItemKind::Bid,
             self.round.id(),
@@ -212,12 +200,5 @@ impl Verifier {
             item.lane,
             bid,
         ))
-    }
-}
-
-pub(super) fn get_reason(error: BidError) -> Reason {
-    match error {
-        BidError::Malformed => Reason::Malformed,
-        BidError::InvalidProof => Reason::InvalidProof,
     }
 }

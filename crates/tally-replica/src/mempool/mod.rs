@@ -44,7 +44,6 @@ use self::certificate::SharedAcknowledgement;
 use self::fetch::Fetcher;
 use self::quota::{Account, Quotas};
 use self::store::Store;
-pub(crate) use self::store::SyncedBatch;
 use crate::close::{CloseView, Cutoff};
 use crate::context::Context;
 use crate::peers::Peers;
@@ -119,7 +118,7 @@ impl Mempool {
     fn store_own(&mut self, context: &mut Context, batch: Batch) -> Option<Arc<Batch>> {
         let batch = Some(Arc::new(batch)).filter(|batch| !self.store.contains(&batch.id()))?;
         let account = Account::select(&batch, context.node, false);
-        self.store_batch(context, context.node, account, batch.clone());
+        self.store_batch(context, account, batch.clone());
         Some(batch)
     }
 
@@ -171,30 +170,24 @@ impl Mempool {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };
         if is_admissible && batch.record().is_none_or(is_authentic) {
-            self.store_batch(context, sender, account, batch);
+            self.store_batch(context, account, batch);
         }
     }
 
-    fn store_batch(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        account: Account,
-        batch: Arc<Batch>,
-    ) {
+    fn store_batch(&mut self, context: &mut Context, account: Account, batch: Arc<Batch>) {
         let id = batch.id();
         if !self.availability.is_settled(&id) && !self.is_required_or_certified(context, &id) {
             self.quotas.charge_batch(account, &batch);
             self.availability.insert(id);
         }
         self.required.remove(&id);
-        self.store.write_batch(context, sender, batch);
+        self.store.write_batch(context, batch);
     }
 
     /// Returns the next batch whose write has been synced.
-    pub fn take_synced(&mut self, context: &Context, view: &CloseView) -> Option<SyncedBatch> {
+    pub fn take_synced(&mut self, context: &Context, view: &CloseView) -> Option<Arc<Batch>> {
         let synced = self.store.take_synced(context)?;
-        let id = synced.batch.id();
+        let id = synced.id();
         if id.kind.is_some() && self.availability.is_timely(view, &id) {
             self.last_timely_sync = context.now.monotonic;
         }

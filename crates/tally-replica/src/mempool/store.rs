@@ -3,16 +3,10 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::NodeSet;
 
 use crate::context::{Context, WriteTicket};
 use crate::{Action, Batch, BatchId, Message, Write};
-
-/// A batch whose write has been synced, and the node that sent it.
-pub(crate) struct SyncedBatch {
-    pub batch: Arc<Batch>,
-    pub sender: NodeId,
-}
 
 #[derive(Clone, Copy, Default)]
 struct Stored {
@@ -24,7 +18,7 @@ struct Stored {
 #[derive(Default)]
 pub(super) struct Store {
     batches: HashMap<BatchId, Stored>,
-    unsynced: VecDeque<(WriteTicket, SyncedBatch)>,
+    unsynced: VecDeque<(WriteTicket, Arc<Batch>)>,
     unsynced_bytes: usize,
 }
 
@@ -55,23 +49,22 @@ impl Store {
         self.batches.get(id)?.item_count.map(usize::from)
     }
 
-    pub fn write_batch(&mut self, context: &mut Context, sender: NodeId, batch: Arc<Batch>) {
+    pub fn write_batch(&mut self, context: &mut Context, batch: Arc<Batch>) {
         let ticket = context.write(Write::Batch(batch.clone()));
         let item_count = Some(batch.item_count() as u16);
         self.batches
             .insert(batch.id(), Stored { ticket, item_count });
         self.unsynced_bytes += batch.bytes().len();
-        self.unsynced
-            .push_back((ticket, SyncedBatch { batch, sender }));
+        self.unsynced.push_back((ticket, batch));
     }
 
     /// Returns the next batch whose write has been synced.
-    pub fn take_synced(&mut self, context: &Context) -> Option<SyncedBatch> {
-        let (_, synced) = self
+    pub fn take_synced(&mut self, context: &Context) -> Option<Arc<Batch>> {
+        let (_, batch) = self
             .unsynced
             .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
-        self.unsynced_bytes -= synced.batch.bytes().len();
-        Some(synced)
+        self.unsynced_bytes -= batch.bytes().len();
+        Some(batch)
     }
 
     /// Forgets batch `id` if its write was synced, and returns whether it was.
@@ -84,7 +77,7 @@ impl Store {
         let Some(stored) = self.batches.get(id) else {
             return false;
         };
-        let mut unsynced = self.unsynced.iter().map(|(_, entry)| &entry.batch);
+        let mut unsynced = self.unsynced.iter().map(|(_, batch)| batch);
         if context.is_synced(stored.ticket) {
             context.push_action(Action::SendStored(to, *id));
         } else if let Some(batch) = unsynced.find(|batch| batch.id() == *id) {

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use tally_protocol::encoding::{encode_versioned, hash};
-use tally_protocol::{Digest, NodeId, NodeSet, Signature};
-use tally_replica::{Acknowledgement, Envelope, Limits, Message, StoredState, Write};
+use tally_protocol::{Digest, ItemKind, NodeId, NodeSet, Signature};
+use tally_replica::{Acknowledgement, Batch, Envelope, Limits, Message, StoredState, Write};
 
 use crate::harness::{Harness, ROUND};
 
@@ -23,7 +23,6 @@ fn messages_and_stored_records_keep_their_encoding() {
         ))),
         Message::Fetch(vec![batch.id()]),
         Message::Missing(vec![batch.id()]),
-        Message::Suspects(batch.id(), vec![1]),
         Message::GetCommit(1),
         Message::Commit(node.create_commit(&[(4, NodeSet::default())], 2..=15)),
         Message::OutcomeSignatures(vec![(1, Signature([2; 64]))]),
@@ -82,7 +81,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "867d4fb8be166367309c8e058dd184460afaa9a24204eb8bc7b965e0744cfcc3",
+            "a1a32ffdeb182294c31e6668f1e1490d1168fef4acacb7c894062a161024c54e",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );
@@ -99,4 +98,22 @@ fn unreadable_stored_records_count_as_lost() {
     };
     let status = Harness::new(Limits::default(), stored).replica.get_status();
     assert!(status.is_recovering && status.height == 0 && !status.has_key_share);
+}
+
+#[test]
+fn hints_are_bounded_and_outside_the_batch_id() {
+    let plain = Harness::new(Limits::default(), StoredState::default()).create_bid_batch();
+    let submissions = [plain.submissions(), plain.submissions()].concat();
+    let parse_with_hints = |hints: &[u8]| {
+        let batch = Batch::from_screened_submissions(ItemKind::Bid, submissions.clone(), hints);
+        Batch::parse(batch.bytes().clone())
+    };
+    let (unhinted, hinted) = (
+        parse_with_hints(&[]).unwrap(),
+        parse_with_hints(&[1, 2, 3, 4]).unwrap(),
+    );
+    assert_eq!(hinted.id(), unhinted.id());
+    assert_eq!(hinted.get_hints(), [[1, 2], [3, 4]]);
+    assert!(unhinted.get_hints().is_empty());
+    assert!(parse_with_hints(&[0; 3]).is_err() && parse_with_hints(&[0; 200]).is_err());
 }

@@ -28,11 +28,9 @@ impl Behaviour for EquivocatingOrigin {
                     .rev()
                     .chain(batch.submissions())
                     .cloned();
-                let conflicting = Batch::from_submissions(kind, submissions.collect());
-                context.send_forgery(
-                    second_half,
-                    Message::Suspects(conflicting.id(), vec![0, u32::MAX, 0]),
-                );
+                let hints = vec![1; 2 * batch.get_hints().concat().len()];
+                let conflicting =
+                    Batch::from_screened_submissions(kind, submissions.collect(), &hints);
                 context.publish_batch(second_half, conflicting);
                 recipients = first_half;
             } else if let Some(body) = context

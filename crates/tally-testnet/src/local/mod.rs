@@ -42,7 +42,7 @@ pub struct LocalOptions {
     /// The seed of the links' round trip times.
     #[arg(long, default_value_t = 1)]
     pub network_seed: u64,
-    /// A setting for every node.toml, such as limits.screen_proofs=false. Repeatable.
+    /// A setting for every node.toml, such as limits.max_cached_bytes=0. Repeatable.
     #[arg(long = "node-config", value_name = "KEY=VALUE")]
     pub overrides: Vec<ConfigOverride>,
     /// The tally program that runs the nodes [default: this one]. Repeat it to alternate programs.

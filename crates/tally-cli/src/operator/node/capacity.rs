@@ -66,7 +66,6 @@ impl Speed {
             context,
             bytes,
             hints: &[],
-            is_suspect: false,
         };
         let screened = verify_bids(&key, &[input], &mut create_rng());
         let hints = screened.get_hints(0).unwrap_or_default();

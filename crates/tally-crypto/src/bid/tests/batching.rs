@@ -121,11 +121,11 @@ proptest! {
     fn batch_verdicts_match_the_reference_verifier(
         step_count in 2..40u16,
         steps_per_element in 1..=4u8,
-        cases in prop::collection::vec(any::<(u16, Option<prop::sample::Index>, bool)>(), 0..16),
+        cases in prop::collection::vec(any::<(u16, Option<prop::sample::Index>)>(), 0..16),
     ) {
         let mut round = TestRound::new(step_count, steps_per_element, 100);
         let mut bids = Vec::new();
-        for (step, flipped_bit, _) in &cases {
+        for (step, flipped_bit) in &cases {
             let step = Some(step % (step_count + 1)).filter(|&step| step < step_count);
             let (mut bid, _) = round.encrypt_step(step);
             if let Some(bit) = flipped_bit.map(|bit| bit.index(8 * bid.len())) {
@@ -133,8 +133,8 @@ proptest! {
             }
             bids.push(bid);
         }
-        let inputs: Vec<_> = (bids.iter().zip(&cases))
-            .map(|(bytes, case)| BidInput { context: CONTEXT, bytes, hints: &[], is_suspect: case.2 })
+        let inputs: Vec<_> = (bids.iter())
+            .map(|bytes| BidInput { context: CONTEXT, bytes, hints: &[] })
             .collect();
         let verified = round.verify_inputs(&inputs);
         for (index, bid) in bids.iter().enumerate() {

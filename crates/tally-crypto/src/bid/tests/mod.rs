@@ -65,7 +65,6 @@ impl TestRound {
                 context: CONTEXT,
                 bytes,
                 hints: &[],
-                is_suspect: false,
             })
             .collect();
         self.verify_inputs(&inputs)
@@ -99,7 +98,6 @@ impl TestRound {
             context,
             bytes,
             hints: &[],
-            is_suspect: false,
         };
         let verdict = self.verify_inputs(&[input]).get_verdict(0);
         assert_eq!(

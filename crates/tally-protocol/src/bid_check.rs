@@ -1,0 +1,46 @@
+//! The verdict on a bid that follows from its bytes alone, which every party reaches alike.
+
+use rand_core::CryptoRng;
+use tally_crypto::bid::{BidError, BidInput, verify_bids};
+
+use crate::{Item, PublicKey, Reason, VerifiedRound};
+
+impl From<BidError> for Reason {
+    fn from(error: BidError) -> Self {
+        match error {
+            BidError::Malformed => Self::Malformed,
+            BidError::InvalidProof => Self::InvalidProof,
+        }
+    }
+}
+
+impl VerifiedRound {
+    /// Checks the lane and the proof of each of `bids`, given with its carrier's key. Returns the
+    /// decompression hints of a valid bid, and the reason for refusing any other.
+    pub fn check_bids(
+        &self,
+        bids: &[(&PublicKey, &Item)],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<Result<Vec<u8>, Reason>> {
+        let has_lane = |item: &Item| self.manifest().get_lane(item.lane).is_some();
+        let inputs: Vec<_> = (bids.iter().filter(|(_, item)| has_lane(item)))
+            .map(|(carrier, item)| BidInput {
+                context: self.get_bid_context(carrier, item.lane),
+                bytes: &item.bytes,
+                hints: &[],
+            })
+            .collect();
+        let verified = verify_bids(self.encryption_key(), &inputs, rng);
+        let mut input_count = 0;
+        let get_verdict = |(_, item): &(_, &Item)| {
+            if !has_lane(item) {
+                return Err(Reason::UnknownLane);
+            }
+            let index = input_count;
+            input_count += 1;
+            verified.get_verdict(index)?;
+            Ok(verified.get_hints(index).unwrap_or_default().to_vec())
+        };
+        bids.iter().map(get_verdict).collect()
+    }
+}
