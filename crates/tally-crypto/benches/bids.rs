@@ -6,7 +6,6 @@
 
 mod backend;
 
-use curve25519_dalek::RistrettoPoint;
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use rand_chacha::ChaCha20Rng;
@@ -76,29 +75,6 @@ mod verify {
         Forged,
     }
 
-    /// Replaces `R` and the proof by those of slot 0 with all randomness zero. Then `B` is the sum of
-    /// the first `U` of each digit, and every other field is zero.
-    fn forge_proof(bid: &mut [u8], layout: BidLayout) {
-        // The radices at 4 steps per element are 5, 7 and 8.
-        const FIRST_BITS: [u64; 3] = [0, 5, 12];
-        let mut hasher = blake3::Hasher::new_derive_key("tally v1 bid generators");
-        let mut stream = hasher
-            .update(&10u64.to_le_bytes())
-            .update(b"generators")
-            .finalize_xof();
-        let derive_generator = |bit: u64| {
-            let mut uniform = [0; 64];
-            stream.set_position(2 * 64 * bit);
-            stream.fill(&mut uniform);
-            RistrettoPoint::from_uniform_bytes(&uniform)
-        };
-        let commitment: RistrettoPoint = FIRST_BITS.map(derive_generator).iter().sum();
-        let (ciphertext, proof) = bid.split_at_mut(layout.ciphertext_size());
-        ciphertext[..32].fill(0);
-        proof.fill(0);
-        proof[32..64].copy_from_slice(commitment.compress().as_bytes());
-    }
-
     /// Times a batch in which about `invalid_percent` of the proofs, at random indices, are invalid.
     fn time_batch(
         bencher: Bencher,
@@ -115,7 +91,7 @@ mod verify {
         let mut inputs = Vec::new();
         for ((bytes, _), &is_invalid) in bids.iter_mut().zip(&is_invalid) {
             if is_invalid && fault == Fault::Forged {
-                forge_proof(bytes, key.layout());
+                *bytes = bid::forge_bid(key, &CONTEXT, &mut rng);
             } else {
                 bytes[key.layout().bid_size() - 32] ^= u8::from(is_invalid);
             }

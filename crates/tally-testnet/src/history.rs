@@ -18,7 +18,7 @@ use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
 use crate::replay::ARCHIVE_FILE_NAME;
 use crate::run::{RowOutcome, Run, RunRecord};
-use crate::workload::{Action, Anchor, BidKind, Fault, NodeName, Workload};
+use crate::workload::{Action, Anchor, Fault, NodeName, Workload};
 
 /// The name of the clients' history in an output directory.
 pub const HISTORY_FILE_NAME: &str = "history";
@@ -64,7 +64,7 @@ pub(crate) fn create_send(
         carrier: row.carrier,
         lane: row.lane,
         step: workload.get_step(index),
-        defect: (row.kind == BidKind::InvalidProof).then_some(Reason::InvalidProof),
+        defect: row.kind.is_invalid().then_some(Reason::InvalidProof),
         sent_at_ms: outcome.sent_at_ms.floor() as i64,
         ended_at_ms: outcome.answer.map_or(stop_ms, |answer| answer.at_ms).ceil() as i64,
         uploads: Vec::new(),

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tally_client::{prepare_bid, sign_submissions_of_size};
 use tally_crypto::RootSecret;
-use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid};
+use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid, forge_bid};
 use tally_protocol::{CarrierIndex, Item, ItemKind, SigningKey, Submission, VerifiedRound};
 
 use super::RoundOptions;
@@ -184,7 +184,14 @@ impl Encryptor<'_> {
 
     fn encrypt_row(&self, index: usize, carrier: &SigningKey) -> Result<Item> {
         let (row, step) = (&self.workload.rows[index], self.workload.get_step(index));
-        let mut item = prepare_bid(self.round, carrier, row.lane, step, &mut create_rng()?)?.item;
+        let (lane, rng) = (row.lane, &mut create_rng()?);
+        let mut item = if row.kind == BidKind::ForgedProof {
+            let context = self.round.get_bid_context(&carrier.public_key(), lane);
+            let bytes = forge_bid(self.round.encryption_key(), &context, rng).into();
+            Item { lane, bytes }
+        } else {
+            prepare_bid(self.round, carrier, lane, step, rng)?.item
+        };
         if row.kind == BidKind::InvalidProof {
             // The last field is a little-endian scalar, which stays canonical.
             let mut bytes = item.bytes.to_vec();

@@ -212,9 +212,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
     };
     let reasons = rows.iter().filter_map(|(_, outcome)| outcome.reason());
     let on_time = &rows[..rows.partition_point(|(row, _)| row.send_at_ms < 0)];
-    let honest = on_time
-        .iter()
-        .filter(|(row, _)| row.kind != BidKind::InvalidProof);
+    let honest = on_time.iter().filter(|(row, _)| !row.kind.is_invalid());
     let [receipt_p50_ms, receipt_p99_ms, receipt_max_ms] =
         compute_percentiles(on_time.iter().filter_map(get_latency), [0.5, 0.99, 1.0]);
     let [

@@ -14,7 +14,7 @@ use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price, PriceError}
 
 pub(crate) use faults::parse_node_numbers;
 pub use faults::{Action, Anchor, Fault, NodeAction, NodeName, parse_faults, read_faults};
-pub use generate::{GenerateOptions, generate_workload};
+pub use generate::{BurstOptions, FloodKind, GenerateOptions, generate_workload};
 pub use schedule::{ScheduleOptions, Shape};
 
 /// Why a workload is invalid.
@@ -33,8 +33,17 @@ pub enum BidKind {
     Valid,
     /// A new ciphertext, correctly signed and well-formed, whose proof fails.
     InvalidProof,
+    /// The same, with the proof that is the most expensive to isolate in a batch.
+    ForgedProof,
     /// The bytes of the carrier's previous `valid` row for the lane.
     Resend,
+}
+
+impl BidKind {
+    /// Returns whether the row's proof fails.
+    pub fn is_invalid(self) -> bool {
+        matches!(self, Self::InvalidProof | Self::ForgedProof)
+    }
 }
 
 /// One row of `bids.csv`.
@@ -118,7 +127,7 @@ impl Workload {
                     latest_valid_rows.insert((row.carrier, row.lane), index);
                     index
                 }
-                BidKind::InvalidProof => index,
+                BidKind::InvalidProof | BidKind::ForgedProof => index,
                 BidKind::Resend => *latest_valid_rows
                     .get(&(row.carrier, row.lane))
                     .ok_or_else(|| fail("resend has no previous valid row for carrier and lane"))?,

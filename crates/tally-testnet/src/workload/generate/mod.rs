@@ -1,5 +1,7 @@
 //! Seeded workloads with skewed lanes, clustered prices and uneven submissions.
 
+mod bursts;
+
 use std::collections::BTreeSet;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -9,6 +11,7 @@ use rand_distr::weighted::WeightedIndex;
 use rand_distr::{Distribution, StandardNormal};
 use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price};
 
+pub use self::bursts::{BurstOptions, FloodKind};
 use super::schedule::{Schedule, ScheduleOptions};
 use super::{BidKind, BidRow, Workload, WorkloadError};
 
@@ -77,7 +80,7 @@ pub struct GenerateOptions {
     /// Additional rows with an invalid proof, as a fraction of the bids.
     #[arg(long, default_value_t = 0.0, value_parser = parse_fraction)]
     pub invalid_fraction: f64,
-    /// Send the invalid rows from this many additional carriers; 0 scatters them in submissions.
+    /// The additional carriers that send the flood and the invalid rows; 0 scatters invalid rows.
     #[arg(long = "flood-carriers", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub flood_carrier_count: u32,
@@ -90,6 +93,9 @@ pub struct GenerateOptions {
     /// Additional bids in the 2 s after the close, as a fraction.
     #[arg(long, default_value_t = 0.0, value_parser = parse_fraction)]
     pub late_fraction: f64,
+    /// Floods and fleet uploads.
+    #[command(flatten)]
+    pub bursts: BurstOptions,
 }
 
 impl Default for GenerateOptions {
@@ -117,9 +123,10 @@ fn parse_exponent(text: &str) -> Result<f64, String> {
 /// Generates the workload that `options` describe.
 pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, WorkloadError> {
     let (bid_count, lane_count) = (u64::from(options.bid_count), u64::from(options.lane_count));
+    let fleet_count = options.bursts.total_fleet_count();
     let carrier_count = options.carrier_count.unwrap_or_else(|| {
         let count = options.bid_count.div_ceil(options.lane_count.min(20));
-        count.min(Manifest::MAX_CARRIERS as u32 - options.flood_carrier_count)
+        count.min(Manifest::MAX_CARRIERS as u32 - options.flood_carrier_count - fleet_count)
     });
     let lowest = (lane_count * u64::from(options.min_lane_bids)).max(carrier_count.into());
     let highest = lane_count * u64::from(carrier_count);
@@ -129,6 +136,11 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
              {lane_count} lanes and min_lane_bids {}",
             options.min_lane_bids
         )));
+    }
+    if options.bursts.flood_factor > 0.0 && options.flood_carrier_count == 0 {
+        return Err(WorkloadError(
+            "flood_factor needs at least 1 flood carrier".to_owned(),
+        ));
     }
     let mut generator = Generator::new(options)?;
     generator.add_valid_rows(carrier_count);
@@ -140,6 +152,8 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     }
     generator.add_invalid_rows(carrier_count);
     generator.add_repeated_and_late_rows();
+    generator.add_flood_rows(carrier_count);
+    generator.add_fleet_rows(carrier_count + options.flood_carrier_count);
 
     let Generator {
         lanes, mut rows, ..
@@ -147,7 +161,12 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     rows.sort_by_key(|row| (row.send_at_ms, row.carrier));
     let carriers = (1..=carrier_count).map(|number| format!("C{number:06}"));
     let flooders = (1..=options.flood_carrier_count).map(|number| format!("F{number:06}"));
-    Workload::new(lanes, carriers.chain(flooders).collect(), rows)
+    let fleets = (1..=fleet_count).map(|number| format!("FLEET{number:04}"));
+    Workload::new(
+        lanes,
+        carriers.chain(flooders).chain(fleets).collect(),
+        rows,
+    )
 }
 
 struct Generator<'a> {
@@ -307,7 +326,8 @@ impl<'a> Generator<'a> {
         }
     }
 
-    /// Demand is 10% to 60% of a lane's bids, and exceeds them on one lane in twenty.
+    /// Demand is 10% to 60% of a lane's bids. It exceeds them on one lane in twenty, and is 1 to 3 on
+    /// one in five of the others.
     fn set_demands(&mut self) {
         let mut bid_counts = vec![0.0; self.lanes.len()];
         self.rows
@@ -321,6 +341,9 @@ impl<'a> Generator<'a> {
                 self.rng.random_range(0.1..0.6)
             };
             lane.demand = (ratio * bid_count).ceil().max(1.0) as u32;
+            if !is_short && self.rng.random_bool(0.2) {
+                lane.demand = self.rng.random_range(1..=3);
+            }
         }
     }
 
@@ -440,6 +463,46 @@ mod tests {
             .for_each(|(_, lane)| bid_counts[lane.0 as usize] += 1);
         bid_counts.sort_unstable();
         assert!(bid_counts[0] >= 5 && bid_counts[2_999] > 50 * bid_counts[1_500]);
+    }
+
+    #[test]
+    fn busy_lanes_include_demands_of_1_to_3() {
+        let workload = generate_from("--bids 20000 --lanes 100 --min-lane-bids 50").unwrap();
+        let demands: HashSet<_> = workload.lanes.iter().map(|lane| lane.demand).collect();
+        assert!(demands.is_superset(&[1, 2, 3].into()));
+    }
+
+    #[test]
+    fn floods_and_fleets_come_from_additional_carriers() {
+        for (name, kind) in [
+            ("invalid", BidKind::InvalidProof),
+            ("forged", BidKind::ForgedProof),
+            ("duplicate", BidKind::Valid),
+        ] {
+            let arguments =
+                "--bids 1000 --fleets 3 --fleet-waves 2 --flood-carriers 5 --flood-factor 2";
+            let workload = generate_from(&format!("{arguments} --flood-kind {name}")).unwrap();
+            let select_rows = |prefix: &str| -> Vec<_> {
+                let get_id = |row: &BidRow| &workload.carrier_ids[row.carrier.0 as usize];
+                workload
+                    .rows
+                    .iter()
+                    .filter(|row| get_id(row).starts_with(prefix))
+                    .collect()
+            };
+            let flood = select_rows("F0");
+            let pairs: HashSet<_> = flood.iter().map(|row| (row.carrier, row.lane)).collect();
+            assert_eq!((flood.len(), pairs.len()), (2_000, 100));
+            assert!(flood.iter().all(|row| row.kind == kind));
+            let fleet = select_rows("FLEET0006");
+            assert!((1_500..=3_000).contains(&fleet.len()));
+            assert!(
+                fleet
+                    .iter()
+                    .all(|row| row.send_at_ms == fleet[0].send_at_ms)
+            );
+        }
+        assert!(generate_from("--bids 1000 --flood-carriers 0 --flood-factor 2").is_err());
     }
 
     #[test]
