@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::api::ItemStatus;
 use tally_protocol::{
     CertificateError, Committee, Digest, ItemId, ItemKind, NodeSet, Reason, Receipt, ReceiptError,
-    Refusal, RefusalScope, RoundId, Signed,
+    Refusal, RefusalScope, RoundId, Signed, Submission,
 };
 
 /// The item that a [`Verdict`] must be about.
@@ -50,6 +50,14 @@ pub enum Evidence {
     },
     /// Matching refusals of [`Committee::weak_quorum`] nodes.
     Refusals(Vec<Arc<Signed<Refusal>>>),
+    /// One node screened the bid out, and this client checked that itself. Anyone else needs the bid's
+    /// bytes for [`VerifiedRound::check_bids`](tally_protocol::VerifiedRound::check_bids).
+    OwnCheck {
+        /// The node's refusal.
+        refusal: Arc<Signed<Refusal>>,
+        /// For a duplicate, the receipt of the accepted bid.
+        first: Option<Receipt>,
+    },
 }
 
 /// Why evidence does not prove a verdict.
@@ -134,17 +142,25 @@ impl Verdict {
                 reason: Reason::Duplicate,
                 evidence: Evidence::Receipt { receipt, first },
             } => {
-                let first = first.as_ref().filter(|first| {
-                    let (first, second) = (first.outcome, receipt.outcome);
-                    first.refusal.is_none()
-                        && first.id != second.id
-                        && (first.carrier, first.lane) == (second.carrier, second.lane)
-                });
-                verify_receipt(
-                    committee,
-                    subject,
-                    first.ok_or(EvidenceError::MissingFirstReceipt)?,
-                )
+                let get_slot = |receipt: &Receipt| (receipt.outcome.carrier, receipt.outcome.lane);
+                let first = first
+                    .as_ref()
+                    .filter(|first| get_slot(first) == get_slot(receipt));
+                subject.verify_first(committee, first)
+            }
+            Self::Refused {
+                reason,
+                evidence: Evidence::OwnCheck { refusal, first },
+            } => {
+                if !reason.is_screening_result()
+                    || subject.find_reason(&refusal.statement) != Some(*reason)
+                {
+                    return Err(EvidenceError::Mismatch("item or reason"));
+                }
+                if *reason == Reason::Duplicate || first.is_some() {
+                    subject.verify_first(committee, first.as_ref())?;
+                }
+                Ok(refusal.verify(committee)?)
             }
             Self::Refused {
                 reason,
@@ -183,6 +199,32 @@ fn verify_receipt(
 }
 
 impl Subject {
+    /// Names item `id` of `submission`.
+    pub(crate) fn new(submission: &Submission, id: ItemId) -> Self {
+        let header = submission.header();
+        Self {
+            round: header.round,
+            kind: header.kind,
+            id,
+            submission: submission.id(),
+        }
+    }
+
+    /// Checks that `first` is the receipt of another item that was accepted.
+    pub(crate) fn verify_first(
+        &self,
+        committee: &Committee,
+        first: Option<&Receipt>,
+    ) -> Result<(), EvidenceError> {
+        let first =
+            first.filter(|first| first.outcome.refusal.is_none() && first.outcome.id != self.id);
+        verify_receipt(
+            committee,
+            self,
+            first.ok_or(EvidenceError::MissingFirstReceipt)?,
+        )
+    }
+
     /// Returns the reason that `refusal` gives for this item.
     pub(crate) fn find_reason(&self, refusal: &Refusal) -> Option<Reason> {
         match &refusal.scope {

@@ -169,6 +169,11 @@ impl History {
                 evidence: Evidence::Receipt { receipt, first },
                 ..
             } => self.add_receipts(receipt, first.as_ref()),
+            // The evidence is the bid itself, whose defect the record gives.
+            Verdict::Refused {
+                reason,
+                evidence: Evidence::OwnCheck { .. },
+            } => Answer::WithoutEvidence(Some(*reason)),
             Verdict::Refused {
                 reason,
                 evidence: Evidence::Refusals(refusals),

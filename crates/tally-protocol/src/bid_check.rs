@@ -1,7 +1,7 @@
 //! The verdict on a bid that follows from its bytes alone, which every party reaches alike.
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidError, BidInput, verify_bids};
+use tally_crypto::bid::{BidError, BidInput, WeightSize, verify_bids_with_weights};
 
 use crate::{Item, PublicKey, Reason, VerifiedRound};
 
@@ -16,7 +16,8 @@ impl From<BidError> for Reason {
 
 impl VerifiedRound {
     /// Checks the lane and the proof of each of `bids`, given with its carrier's key. Returns the
-    /// decompression hints of a valid bid, and the reason for refusing any other.
+    /// decompression hints of a valid bid, and the reason for refusing any other. A refusal is certain, but
+    /// the weights are [short](WeightSize::Short), so an audit must not rely on this.
     pub fn check_bids(
         &self,
         bids: &[(&PublicKey, &Item)],
@@ -30,7 +31,8 @@ impl VerifiedRound {
                 hints: &[],
             })
             .collect();
-        let verified = verify_bids(self.encryption_key(), &inputs, rng);
+        let verified =
+            verify_bids_with_weights(self.encryption_key(), &inputs, WeightSize::Short, rng);
         let mut input_count = 0;
         let get_verdict = |(_, item): &(_, &Item)| {
             if !has_lane(item) {

@@ -181,8 +181,11 @@ pub struct Limits {
     pub snapshot_interval_ms: u64,
     /// The items that this node admits from one carrier in a round, beyond four per lane.
     pub carrier_spare_items: u32,
-    /// The invalid items, beyond one per lane, after which this node admits none from a carrier.
+    /// The refusals in the log, beyond one per lane, after which this node admits nothing from a carrier.
     pub carrier_spare_invalid_items: u32,
+    /// The refusals in the log after which this node omits a carrier's duplicates from its batches.
+    /// Until then a duplicate gets a receipt.
+    pub carrier_logged_refusals: u32,
     /// A setting that version 0.1.0 wrote to `node.toml`. It has no effect.
     #[serde(skip_serializing)]
     pub screen_proofs: Option<bool>,
@@ -205,6 +208,7 @@ impl Default for Limits {
             snapshot_interval_ms: 6_000,
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
+            carrier_logged_refusals: 32,
             screen_proofs: None,
             search: SearchLimits::default(),
         }

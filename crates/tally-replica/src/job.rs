@@ -11,6 +11,7 @@ use tally_protocol::{Conclusion, Digest, ItemId};
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
+use crate::ingress::Screened;
 use crate::{Batch, BatchId, BatchSource};
 
 type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send>;
@@ -39,6 +40,7 @@ pub struct JobOutput(pub(crate) Output);
 pub(crate) enum Output {
     /// Stored records, or `None` for an unreadable one.
     Records(Vec<(BatchId, Option<Arc<Batch>>)>),
+    Screened(Screened),
     Verdicts(Verdicts),
     /// The conclusion and the encoded plan of the whole archive, or an unreadable batch.
     FinalPlan(Result<(Box<Conclusion>, Bytes), BatchId>),

@@ -305,6 +305,7 @@ impl Replica {
                     self.execution.refetch_batch(context, mempool, missing);
                 }
             }
+            Output::Screened(screened) => self.ingress.handle_screened(context, mempool, screened),
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)
@@ -433,9 +434,7 @@ impl Replica {
     }
 
     fn publish_batches(&mut self) {
-        while let Some(batch) = self.ingress.take_due_batch(&mut self.context) {
-            self.mempool.publish_batch(&mut self.context, batch);
-        }
+        self.serve_clients(Ingress::publish_batches);
         let cutoff = self.close.get_view(&self.context).cutoff;
         self.mempool
             .send_batches(&mut self.context, &self.peers, cutoff);
@@ -538,7 +537,7 @@ impl Replica {
             context: &mut self.context,
             mempool: &mut self.mempool,
             ledger: &self.ledger,
-            round: self.checkpointer.round.as_deref(),
+            round: self.checkpointer.round.as_ref(),
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,
             is_ready: self.is_ready,

@@ -9,7 +9,7 @@ pub(crate) enum Timer {
     /// The next heartbeats are sent.
     Heartbeat,
 
-    /// Admitted submissions become a batch.
+    /// Admitted submissions are screened, or published unscreened.
     Batch,
     /// A client's `max_wait` ends.
     ClientRequest,

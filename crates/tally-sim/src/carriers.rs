@@ -133,8 +133,12 @@ impl Simulation<'_> {
             deadline: None,
             first_node: Some(first_node),
         };
+        let mut delivery = Delivery::new(&self.committee, submission.clone(), self.now(), options);
+        if self.carriers.clients.len().is_multiple_of(2) {
+            delivery.set_round(round);
+        }
         self.carriers.clients.push(Client {
-            delivery: Delivery::new(&self.committee, submission.clone(), self.now(), options),
+            delivery,
             submission,
             started_at: self.now(),
             health: NodeHealth::new(&self.committee, self.random.random()),

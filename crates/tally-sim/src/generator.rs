@@ -111,6 +111,7 @@ impl Generator {
         self.scenario.job_ms = self.choose(&[0..=5, 0..=1, 1..=60]);
         self.scenario.encoding_probability = self.choose(&[0.02, 0.1, 1.0]);
         self.scenario.has_shared_search = self.scenario.seed.is_multiple_of(3);
+        self.scenario.carrier_logged_refusals = self.random.random::<bool>().into();
         self.scenario.has_tight_limits = self.random.random_bool(0.25);
         self.scenario.grace_ms = self.choose(&[1_000, 2_000]);
         let max_offset_ms = self.choose(&[0, 20, i64::from(self.scenario.grace_ms) / 4]);

@@ -114,6 +114,7 @@ impl Simulation<'_> {
     pub(crate) fn start_replica(&mut self, node: NodeId) {
         let limits = Limits {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
+            carrier_logged_refusals: self.scenario.carrier_logged_refusals,
             key_generation_timeout_ms: KEY_GENERATION_TIMEOUT_MS,
             snapshot_bid_count: 1,
             snapshot_interval_ms: SNAPSHOT_INTERVAL_MS,

@@ -26,6 +26,8 @@ pub struct Scenario {
     pub worker_count: usize,
     /// The probability that a message passes through its wire encoding.
     pub encoding_probability: f64,
+    /// The nodes' `Limits::carrier_logged_refusals`.
+    pub carrier_logged_refusals: u32,
     /// Whether the nodes cache no batch, and their quotas hold only a few.
     pub has_tight_limits: bool,
     /// Whether every element with a bid counts as hard, so that the nodes search for it together.
@@ -305,6 +307,7 @@ impl Scenario {
             job_ms: 0..=5,
             worker_count: 2,
             encoding_probability: 0.1,
+            carrier_logged_refusals: 1,
             has_tight_limits: false,
             has_shared_search: false,
             portable_nodes: (2..=node_count).step_by(2).map(NodeId).collect(),

@@ -78,6 +78,9 @@ impl SavedItem {
                 evidence:
                     Evidence::Receipt {
                         first: Some(first), ..
+                    }
+                    | Evidence::OwnCheck {
+                        first: Some(first), ..
                     },
                 ..
             } if first.outcome.id == id && first.outcome.refusal.is_none() => {

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    Answer, Answers, Committee, ItemId, LaneIndex, NodeId, NodeSet, Reason, Refusal, RefusalScope,
-    Signed, Submission,
+    Answer, Answers, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason, Refusal,
+    RefusalScope, Signed, Submission, VerifiedRound,
 };
 
+use super::own_check::check_screened_bids;
 use crate::verdict::is_matching;
 use crate::{Evidence, EvidenceError, Subject, Verdict};
 
@@ -28,12 +29,16 @@ pub struct ItemReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Refused {
     Nothing,
+    /// Items that any node can refuse by their ids.
     Items,
+    /// What only a node that gets the bytes can refuse.
     Submission,
 }
 
 #[derive(Debug)]
 pub(super) struct ItemTracker {
+    /// With the round, one node's refusal of a bid's bytes can be checked.
+    pub round: Option<Arc<VerifiedRound>>,
     items: Vec<ItemReport>,
     /// For each item, the refusals that are not enough yet: at most one per node.
     refusals: Vec<Vec<(Reason, Arc<Signed<Refusal>>)>>,
@@ -49,6 +54,7 @@ impl ItemTracker {
         };
         let items: Vec<_> = submission.items().map(create_report).collect();
         Self {
+            round: None,
             refusals: vec![Vec::new(); items.len()],
             items,
         }
@@ -96,6 +102,16 @@ impl ItemTracker {
             .unwrap_or_default()
     }
 
+    fn set_verdict(&mut self, id: ItemId, verdict: &Verdict, latency: Duration) {
+        for item in self
+            .items
+            .iter_mut()
+            .filter(|item| item.id == id && item.latency.is_none())
+        {
+            (item.verdict, item.latency) = (verdict.clone(), Some(latency));
+        }
+    }
+
     /// Records the evidence in the `answers` of `node`, up to the first piece that is invalid.
     pub fn add_answers(
         &mut self,
@@ -105,26 +121,24 @@ impl ItemTracker {
         answers: Answers,
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
-        let header = submission.header();
-        let get_subject = |id| Subject {
-            round: header.round,
-            kind: header.kind,
-            id,
-            submission: submission.id(),
-        };
+        let get_subject = |id| Subject::new(submission, id);
+        let mut firsts = Vec::new();
         for (id, answer) in answers.items {
             let is_pending = |item: &ItemReport| item.id == id && item.latency.is_none();
-            let Answer::Decided { receipt, first } = answer else {
-                continue;
+            let (receipt, first) = match answer {
+                Answer::Decided { receipt, first } => (receipt, first),
+                Answer::Duplicate { first } => {
+                    firsts.push((id, first));
+                    continue;
+                }
+                Answer::Refused(_) | Answer::Unknown => continue,
             };
             if !self.items.iter().any(is_pending) {
                 continue;
             }
             let verdict = Verdict::from_receipt(receipt, first);
             verdict.verify(committee, &get_subject(id))?;
-            for item in self.items.iter_mut().filter(|item| is_pending(item)) {
-                (item.verdict, item.latency) = (verdict.clone(), Some(latency));
-            }
+            self.set_verdict(id, &verdict, latency);
         }
 
         let Some(refusal) = answers.refusal.map(Arc::new) else {
@@ -134,7 +148,14 @@ impl ItemTracker {
             return Err(EvidenceError::Mismatch("node"));
         }
         refusal.verify(committee)?;
-        let mut is_relevant = false;
+        if let Some(round) = &self.round
+            && submission.header().kind == ItemKind::Bid
+        {
+            for (id, verdict) in check_screened_bids(round, submission, &refusal, &firsts)? {
+                self.set_verdict(id, &verdict, latency);
+            }
+        }
+        let (mut is_relevant, mut needs_bytes) = (false, false);
         for (item, refusals) in self.items.iter_mut().zip(&mut self.refusals) {
             let Some(reason) = get_subject(item.id).find_reason(&refusal.statement) else {
                 continue;
@@ -152,6 +173,7 @@ impl ItemTracker {
             if item.latency.is_some() {
                 continue;
             }
+            needs_bytes |= reason.is_screening_result();
             refusals.retain(|(_, earlier)| earlier.signer != node);
             refusals.push((reason, Arc::clone(&refusal)));
             let matching = || {
@@ -177,8 +199,10 @@ impl ItemTracker {
         }
         match refusal.statement.scope {
             _ if !is_relevant => Err(EvidenceError::Mismatch("submission")),
-            RefusalScope::Items(..) => Ok(Refused::Items),
-            RefusalScope::Submission(..) => Ok(Refused::Submission),
+            // A node that has screened out only some items still holds the others.
+            _ if !self.get_refusing_nodes().contains(node) => Ok(Refused::Nothing),
+            RefusalScope::Items(..) if !needs_bytes => Ok(Refused::Items),
+            _ => Ok(Refused::Submission),
         }
     }
 }

@@ -5,13 +5,15 @@
 
 mod items;
 mod late;
+mod own_check;
 mod rules;
 mod transfer;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Committee, NodeId, NodeSet, Submission};
+use tally_protocol::{Committee, NodeId, NodeSet, Submission, VerifiedRound};
 
 pub use self::items::ItemReport;
 use self::items::{ItemTracker, Refused};
@@ -170,6 +172,12 @@ impl Delivery {
             uploads: Vec::new(),
             last_error: None,
         }
+    }
+
+    /// Lets the delivery check for itself a bid that its entry node refuses as invalid or as a
+    /// duplicate. Otherwise it uploads such a bid until a weak quorum has refused it.
+    pub fn set_round(&mut self, round: Arc<VerifiedRound>) {
+        self.tracker.round = (round.id() == self.submission.header().round).then_some(round);
     }
 
     /// When to call [`Self::poll_requests`] if no response comes, or `None` once finished.

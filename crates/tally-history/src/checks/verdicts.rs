@@ -48,6 +48,9 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
         .filter(|(_, answer)| run.counted_bids.is_none() && matches!(answer, Answer::Unknown))
         .map(|(send, _)| (send.carrier, send.lane))
         .collect();
+    let may_be_duplicate = |send: &SendRecord| {
+        run.is_slot_filled(send) || unknown_slots.contains(&(send.carrier, send.lane))
+    };
     for (send, answer) in &run.history.sends {
         let Some(reason) = answer.get_reason() else {
             continue;
@@ -58,9 +61,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             {
                 true
             }
-            (Answer::WithoutEvidence(_), Reason::Duplicate) => {
-                run.is_slot_filled(send) || unknown_slots.contains(&(send.carrier, send.lane))
-            }
+            (Answer::WithoutEvidence(_), Reason::Duplicate) => may_be_duplicate(send),
             // `set_closes_after_the_grace_period` checks the time of the refusal.
             (Answer::WithoutEvidence(_), reason) => means_absent(reason),
             (
@@ -86,6 +87,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
                 let signers: NodeSet = matching.map(|refusal| refusal.signer).collect();
                 signers.len() >= run.committee.weak_quorum()
                     && (send.defect == Some(reason)
+                        || reason == Reason::Duplicate && may_be_duplicate(send)
                         || means_absent(reason) && send.ended_at_ms >= 0)
             }
             _ => false,
@@ -118,6 +120,20 @@ pub(super) fn check_refused_bids(run: &Run, check: &mut Check) {
     }
 }
 
+/// Verdicts are a reason and a position in the log. A bid that its entry node screened out has no
+/// position. A resend may reach the log, with the same reason, or be absent from the closed set.
+fn are_consistent<P: Copy + Eq>(
+    first: (Option<Reason>, Option<P>),
+    second: (Option<Reason>, Option<P>),
+) -> bool {
+    let allows = |(reason, position): (Option<Reason>, Option<P>), other: (_, _)| {
+        reason.is_some_and(Reason::is_screening_result)
+            && position.is_none()
+            && (other.0 == reason || other == (Some(Reason::Late), None))
+    };
+    first == second || allows(first, second) || allows(second, first)
+}
+
 /// A resend, also after the close, gets the same verdict at the same position of the log.
 pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
     let mut first_verdicts = HashMap::new();
@@ -140,7 +156,7 @@ pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
             });
         let verdict = (reason, position);
         if let Some(first) = first_verdicts.insert(send.id, verdict) {
-            check.add_case(first == verdict, || {
+            check.add_case(are_consistent(first, verdict), || {
                 format!(
                     "{} has (reason, (height, index)) {first:?} and {verdict:?}",
                     describe_send(send)
@@ -205,7 +221,7 @@ pub(super) fn check_late_bids(run: &Run, check: &mut Check) {
 }
 
 /// Any other reason says that a node admitted the bid: `not_recorded_before_close` by its meaning,
-/// and `duplicate` or `invalid_proof` because the bid is then in the log.
+/// and `duplicate` or `invalid_proof` because the bid was then screened or is in the log.
 pub(super) fn check_late_reasons(run: &Run, check: &mut Check) {
     let sends = list_late_bids(run, i64::MAX).flat_map(|send| &run.sends_by_id[&send.id]);
     for (send, answer) in sends {

@@ -117,6 +117,11 @@ impl Execution {
         self.backlog() + self.backlog.item_count()
     }
 
+    /// The number of items that wait for a verification job, and that a receipt may wait for.
+    pub fn queued_item_count(&self) -> usize {
+        self.scheduler.backlog()
+    }
+
     /// Takes a synced batch. `content` is present if it has just arrived.
     pub fn add_batch(
         &mut self,

@@ -45,7 +45,12 @@ impl Accepted {
     }
 
     fn find(&self, outcome: &Outcome) -> Option<u32> {
-        self.indices.get(&(outcome.carrier, outcome.lane)).copied()
+        self.find_on_lane(outcome.carrier, outcome.lane)
+    }
+
+    /// Returns the position in log order of the accepted item of `carrier` on `lane`.
+    pub fn find_on_lane(&self, carrier: CarrierIndex, lane: LaneIndex) -> Option<u32> {
+        self.indices.get(&(carrier, lane)).copied()
     }
 }
 
@@ -56,7 +61,7 @@ pub(crate) struct Outcomes {
     indices: BTreeMap<ItemId, u32>,
     pub bids: Accepted,
     pub claims: Accepted,
-    invalid_counts: HashMap<CarrierIndex, u32>,
+    refused_counts: HashMap<CarrierIndex, u32>,
 }
 
 pub(super) fn add_accepted_bids(closed_set: &mut ClosedSetBuilder, outcomes: &[Outcome]) {
@@ -65,11 +70,8 @@ pub(super) fn add_accepted_bids(closed_set: &mut ClosedSetBuilder, outcomes: &[O
     }
 }
 
-fn count_invalid(counts: &mut HashMap<CarrierIndex, u32>, outcome: &Outcome) {
-    if outcome
-        .refusal
-        .is_some_and(|reason| reason != Reason::Duplicate)
-    {
+fn count_refusal(counts: &mut HashMap<CarrierIndex, u32>, outcome: &Outcome) {
+    if outcome.refusal.is_some() {
         *counts.entry(outcome.carrier).or_default() += 1;
     }
 }
@@ -85,14 +87,14 @@ impl Outcomes {
                 .collect(),
             batches: BTreeMap::new(),
         };
-        let mut invalid_counts = HashMap::new();
+        let mut refused_counts = HashMap::new();
         list.iter()
-            .for_each(|outcome| count_invalid(&mut invalid_counts, outcome));
+            .for_each(|outcome| count_refusal(&mut refused_counts, outcome));
         Self {
             indices: list.iter().map(|outcome| outcome.id).zip(0..).collect(),
             bids: index_accepted(0..bid_count),
             claims: index_accepted(bid_count..list.len()),
-            invalid_counts,
+            refused_counts,
             list,
         }
     }
@@ -129,9 +131,9 @@ impl Outcomes {
         self.list.len() - self.bids.count() - self.claims.count()
     }
 
-    /// Returns how many of the carrier's items were refused for another reason than `duplicate`.
-    pub fn get_invalid_count(&self, carrier: CarrierIndex) -> u32 {
-        self.invalid_counts.get(&carrier).copied().unwrap_or(0)
+    /// Returns how many of the carrier's items were refused.
+    pub fn get_refused_count(&self, carrier: CarrierIndex) -> u32 {
+        self.refused_counts.get(&carrier).copied().unwrap_or(0)
     }
 
     pub fn get_sorted_claims(&self) -> Vec<Claim> {
@@ -182,7 +184,7 @@ impl Outcomes {
                 .indices
                 .insert((outcome.carrier, outcome.lane), index);
         }
-        count_invalid(&mut self.invalid_counts, &outcome);
+        count_refusal(&mut self.refused_counts, &outcome);
         self.list.push(outcome);
     }
 

@@ -1,60 +1,264 @@
-//! Groups admitted submissions into batches.
+//! Turns admitted submissions into batches (`docs/spec/replication.md`, section 2).
+//!
+//! A node screens its bids before it broadcasts them, so that an invalid one costs one node and not
+//! all. Screening and pacing only save work: neither may make a bid late. So what is not screened in
+//! time is published as it is, and so is everything that still waits when admission ends. See
+//! `journal/entry-screening.md`.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::Submission;
+use tally_protocol::{Digest, ItemId, ItemKind, Submission};
 
-use crate::Batch;
+use super::Environment;
+use super::pacer::Pacer;
+use super::queue::{Admitted, Priority, Queues};
+use super::screening::{LogStatus, Omission, Screened, screen_group};
 use crate::context::Context;
+use crate::job::Output;
+use crate::mempool::Mempool;
 use crate::timer::Timer;
+use crate::{Batch, BatchId};
 
-/// Submissions that arrive within this time of the last batch share the next one.
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
-/// A batch with this many items is due at once, so that none is large enough to block a link.
-const FULL_BATCH_ITEMS: usize = 128;
-const FULL_BATCH_BYTES: usize = 512 << 10;
+/// Express submissions that arrive within this time of the last group share the next one.
+const GROUP_INTERVAL: Duration = Duration::from_millis(20);
+/// A group whose screening takes longer is published unscreened, as are those behind it.
+const SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
+/// Nothing is paced during this last part of the admission period, or for longer than
+/// [`MAX_PACING_DELAY`].
+const UNPACED_PERIOD: Duration = Duration::from_millis(1_500);
+const MAX_PACING_DELAY: Duration = Duration::from_secs(20);
+/// A queue of more bytes is not paced, and one of twice as many is full. Whatever waits when
+/// admission ends has to be synced within the grace period.
+const MAX_PACED_BYTES: usize = 32 << 20;
+/// The same for penalized carriers, whose bids every node has to check if they leave unscreened.
+const MAX_PACED_PENALIZED_BYTES: usize = 4 << 20;
+
+struct RunningJob {
+    priority: Priority,
+    started_at: Duration,
+    /// `None` once the group has been published unscreened.
+    group: Option<Arc<[Admitted]>>,
+}
 
 #[derive(Default)]
 pub(super) struct Batcher {
-    submissions: VecDeque<Submission>,
-    item_count: usize,
-    byte_count: usize,
-    next_batch: Duration,
+    queues: Queues,
+    pacer: Pacer,
+    next_express_group: Duration,
+    jobs: BTreeMap<u64, RunningJob>,
+    job_count: u64,
+    /// The batch of each submission that is stored here, from any entry node.
+    stored_submissions: BTreeMap<Digest, BatchId>,
+    omissions: BTreeMap<ItemId, Omission>,
+    has_new_omissions: bool,
+}
+
+fn get_max_paced_bytes(priority: Priority) -> usize {
+    match priority {
+        Priority::Express | Priority::Bulk => MAX_PACED_BYTES,
+        Priority::Penalized => MAX_PACED_PENALIZED_BYTES,
+    }
+}
+
+fn publish_unscreened(context: &mut Context, mempool: &mut Mempool, group: &[Admitted]) {
+    if let Some(first) = group.first() {
+        let submissions = group.iter().map(|admitted| admitted.submission.clone());
+        let batch = Batch::from_submissions(first.submission.header().kind, submissions.collect());
+        mempool.publish_batch(context, batch);
+    }
 }
 
 impl Batcher {
-    pub fn push(&mut self, submission: Submission) {
-        self.item_count += submission.items().len();
-        self.byte_count += submission.bytes().len();
-        self.submissions.push_back(submission);
+    /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
+    pub fn index_batch(&mut self, batch: &Batch) {
+        let complete = batch
+            .submissions()
+            .iter()
+            .filter(|entry| entry.is_complete());
+        (self.stored_submissions).extend(complete.map(|entry| (entry.id(), batch.id())));
     }
 
-    /// Returns the next batch if it is full, or the previous one is old enough.
-    pub fn take_due_batch(&mut self, context: &mut Context) -> Option<Batch> {
-        let kind = self.submissions.front()?.header().kind;
-        if !is_full(self.item_count, self.byte_count)
-            && !context.poll_deadline(Timer::Batch, self.next_batch)
-        {
-            return None;
-        }
-        let (mut submissions, mut item_count, mut byte_count) = (Vec::new(), 0, 0);
-        while !is_full(item_count, byte_count)
-            && let Some(submission) = self
-                .submissions
-                .pop_front_if(|submission| submission.header().kind == kind)
-        {
-            item_count += submission.items().len();
-            byte_count += submission.bytes().len();
-            submissions.push(submission);
-        }
-        self.item_count -= item_count;
-        self.byte_count -= byte_count;
-        self.next_batch = context.now.monotonic + BATCH_INTERVAL;
-        Some(Batch::from_submissions(kind, submissions))
+    pub fn is_stored(&self, submission: &Submission) -> bool {
+        self.stored_submissions.contains_key(&submission.id())
     }
-}
 
-fn is_full(item_count: usize, byte_count: usize) -> bool {
-    item_count >= FULL_BATCH_ITEMS || byte_count >= FULL_BATCH_BYTES
+    /// Adopts the stored batch with `submission`, and returns whether there is one. A client that
+    /// fails over resends what another node has usually broadcast already.
+    fn adopt_copy(&self, mempool: &mut Mempool, submission: &Submission) -> bool {
+        (self.stored_submissions.get(&submission.id())).is_some_and(|id| mempool.adopt(*id))
+    }
+
+    /// Returns whether the queue that `admitted` would join has room.
+    pub fn has_capacity(&self, admitted: &Admitted) -> bool {
+        let (priority, _) = self.queues.classify(admitted);
+        self.queues.get(priority).byte_count() < 2 * get_max_paced_bytes(priority)
+    }
+
+    pub fn push(&mut self, mempool: &mut Mempool, admitted: Admitted) {
+        if !self.adopt_copy(mempool, &admitted.submission) {
+            self.queues.push(admitted);
+        }
+    }
+
+    /// Returns why this node left item `id` out of its batches.
+    pub fn get_omission(&self, id: &ItemId) -> Option<Omission> {
+        self.omissions.get(id).copied()
+    }
+
+    /// Returns whether an item has been omitted since the last call.
+    pub fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_new_omissions)
+    }
+
+    pub fn handle_screened(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        screened: Screened,
+    ) {
+        for (carrier, id, omission) in screened.omissions {
+            self.queues.penalize_carrier(carrier);
+            self.omissions.insert(id, omission);
+            self.has_new_omissions = true;
+        }
+        let job = self.jobs.remove(&screened.job_number);
+        if let (Some(job), Some(batch)) = (job.filter(|job| job.group.is_some()), screened.batch) {
+            if job.priority != Priority::Express {
+                let queued_count = self.queues.get(job.priority).item_count();
+                self.pacer
+                    .handle_release(context, batch.item_count(), queued_count);
+            }
+            mempool.publish_batch(context, batch);
+        }
+    }
+
+    /// Starts the screening jobs that are due, and publishes what cannot wait for one.
+    pub fn advance(&mut self, environment: &mut Environment) {
+        let Environment {
+            context,
+            mempool,
+            execution,
+            close,
+            ..
+        } = environment;
+        self.pacer
+            .update_backlog(context, execution.queued_item_count());
+        let time_left = close.admission.map_or(Duration::ZERO, |(_, time)| time);
+        let admission_end = context.now.monotonic + time_left;
+        for job in self.jobs.values_mut() {
+            let deadline = match job.priority {
+                Priority::Penalized => admission_end,
+                _ => admission_end.min(job.started_at + SCREENING_TIMEOUT),
+            };
+            if let Some(group) = job
+                .group
+                .take_if(|_| context.poll_deadline(Timer::Batch, deadline))
+            {
+                publish_unscreened(context, mempool, &group);
+            }
+        }
+        for priority in Priority::ALL {
+            self.advance_queue(environment, priority, admission_end);
+        }
+    }
+
+    fn advance_queue(
+        &mut self,
+        environment: &mut Environment,
+        priority: Priority,
+        admission_end: Duration,
+    ) {
+        while let Some(release_time) = self.get_release_time(priority, admission_end) {
+            let Environment {
+                context, mempool, ..
+            } = environment;
+            let jobs = || self.jobs.values().filter(|job| job.priority == priority);
+            let may_screen = !context.poll_deadline(Timer::Batch, admission_end)
+                && jobs().all(|job| job.group.is_some());
+            let max_job_count = match priority {
+                Priority::Express => context.worker_count().max(2),
+                Priority::Bulk | Priority::Penalized => context.worker_count().div_ceil(2),
+            };
+            if !context.poll_deadline(Timer::Batch, release_time.min(admission_end))
+                || may_screen && jobs().count() >= max_job_count
+            {
+                return;
+            }
+            if priority == Priority::Express {
+                self.next_express_group = context.now.monotonic + GROUP_INTERVAL;
+            }
+            let mut group = self.queues.get_mut(priority).take_group();
+            group.retain(|admitted| !self.adopt_copy(mempool, &admitted.submission));
+            let is_bid = |first: &Admitted| first.submission.header().kind == ItemKind::Bid;
+            if may_screen && group.first().is_some_and(is_bid) {
+                self.start_job(environment, priority, group.into());
+            } else {
+                publish_unscreened(context, mempool, &group);
+            }
+        }
+    }
+
+    /// Returns when the next group of `priority` may leave its queue, or `None` if that is empty.
+    fn get_release_time(&self, priority: Priority, admission_end: Duration) -> Option<Duration> {
+        let queue = self.queues.get(priority);
+        let latest = queue.peek()?.admitted_at + MAX_PACING_DELAY;
+        Some(match priority {
+            Priority::Express if queue.has_full_group() => Duration::ZERO,
+            Priority::Express => self.next_express_group,
+            _ if queue.byte_count() > get_max_paced_bytes(priority) => Duration::ZERO,
+            _ => (self.pacer.get_release_time())
+                .min(latest)
+                .min(admission_end.saturating_sub(UNPACED_PERIOD)),
+        })
+    }
+
+    fn start_job(
+        &mut self,
+        environment: &mut Environment,
+        priority: Priority,
+        group: Arc<[Admitted]>,
+    ) {
+        let Environment {
+            context,
+            round,
+            execution,
+            ..
+        } = environment;
+        let round = Arc::clone(round.expect("admission needs the round"));
+        let outcomes = &execution.outcomes;
+        let mut statuses = Vec::new();
+        for Admitted {
+            carrier,
+            submission,
+            ..
+        } in group.iter()
+        {
+            let omits_duplicates =
+                outcomes.get_refused_count(*carrier) >= context.limits().carrier_logged_refusals;
+            statuses.extend(submission.items().map(|(id, item)| {
+                let first = || outcomes.bids.find_on_lane(*carrier, item.lane);
+                match outcomes.find(&id) {
+                    Some(_) => LogStatus::Decided,
+                    None if omits_duplicates => {
+                        first().map_or(LogStatus::Undecided, LogStatus::DuplicateOf)
+                    }
+                    None => LogStatus::Undecided,
+                }
+            }));
+        }
+        self.job_count += 1;
+        let (job_number, started_at) = (self.job_count, context.now.monotonic);
+        let job = RunningJob {
+            priority,
+            started_at,
+            group: Some(group.clone()),
+        };
+        self.jobs.insert(job_number, job);
+        context.schedule(Timer::Batch, SCREENING_TIMEOUT);
+        context.run_job("screen_bids", move |_, rng| {
+            Output::Screened(screen_group(&round, job_number, &group, &statuses, rng))
+        });
+    }
 }

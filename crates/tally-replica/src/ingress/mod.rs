@@ -5,9 +5,15 @@
 
 mod admission;
 mod batcher;
+mod pacer;
+mod queue;
+mod screening;
+#[cfg(test)]
+mod tests;
 mod uncounted;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode};
@@ -17,6 +23,10 @@ use tally_protocol::{
 };
 
 use self::admission::Admission;
+use self::batcher::Batcher;
+use self::queue::Admitted;
+use self::screening::Omission;
+pub(crate) use self::screening::Screened;
 use self::uncounted::UncountedItems;
 use crate::close::CloseView;
 use crate::context::Context;
@@ -32,7 +42,7 @@ pub(crate) struct Environment<'a> {
     pub mempool: &'a mut Mempool,
     pub ledger: &'a Ledger,
     /// The certified round, from the ledger or from an earlier run.
-    pub round: Option<&'a VerifiedRound>,
+    pub round: Option<&'a Arc<VerifiedRound>>,
     pub execution: &'a mut Execution,
     pub checkpoints: &'a [Certificate<Checkpoint>],
     /// Whether the node has caught up after its start.
@@ -51,6 +61,7 @@ struct Waiter {
 #[derive(Default)]
 pub(crate) struct Ingress {
     admission: Admission,
+    batcher: Batcher,
     pub uncounted: UncountedItems,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
@@ -61,12 +72,21 @@ pub(crate) struct Ingress {
 impl Ingress {
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
     pub fn index_batch(&mut self, batch: &Batch) {
-        self.admission.index_batch(batch);
+        self.batcher.index_batch(batch);
     }
 
-    /// Returns the next batch of admitted submissions, once it is due.
-    pub fn take_due_batch(&mut self, context: &mut Context) -> Option<Batch> {
-        self.admission.batcher.take_due_batch(context)
+    /// Screens and publishes the admitted submissions that are due.
+    pub fn publish_batches(&mut self, environment: &mut Environment) {
+        self.batcher.advance(environment);
+    }
+
+    pub fn handle_screened(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        screened: Screened,
+    ) {
+        self.batcher.handle_screened(context, mempool, screened);
     }
 
     pub fn handle_request(
@@ -93,7 +113,7 @@ impl Ingress {
                     resolved_count: 0,
                     deadline,
                 };
-                if !waiter.resolve(environment, &self.uncounted)
+                if !waiter.resolve(environment, &self.uncounted, &self.batcher)
                     && self.can_wait(environment.context)
                 {
                     self.deadlines.insert((deadline, id));
@@ -240,7 +260,8 @@ impl Ingress {
         {
             return Err(not_open("claims"));
         }
-        let is_in_flight = self.admission.is_in_flight(&submission);
+        let is_in_flight =
+            self.admission.contains(&submission) || self.batcher.is_stored(&submission);
         if !close.is_admitting(header.kind) {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
@@ -250,24 +271,30 @@ impl Ingress {
                 Err(ApiError::new(ErrorCode::Closing, message))
             };
         }
+        let admitted = Admitted {
+            carrier,
+            submission,
+            admitted_at: context.now.monotonic,
+        };
         if !is_in_flight {
             let lane_count = round.manifest().lanes.len() as u32;
             self.admission.check_quota(
                 context,
                 lane_count,
                 carrier,
-                execution.outcomes.get_invalid_count(carrier),
+                execution.outcomes.get_refused_count(carrier),
             )?;
-            if !mempool.has_capacity(context) {
+            if !mempool.has_capacity(context) || !self.batcher.has_capacity(&admitted) {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,
-                    "too many of this node's batches wait for its disk or its peers",
+                    "too many submissions wait for this node's workers, its disk or its peers",
                 ));
             }
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
-        self.admission
-            .admit(mempool, carrier, submission, claim_size);
+        if self.admission.admit(&admitted, claim_size) {
+            self.batcher.push(mempool, admitted);
+        }
         Ok(None)
     }
 
@@ -282,11 +309,12 @@ impl Ingress {
         ];
         let has_completed = std::mem::replace(&mut self.completeness, completeness) != completeness;
         let mut finished = Vec::new();
-        if environment.execution.receipts.take_progress() || has_completed {
-            finished.extend(
-                self.waiters
-                    .extract_if(.., |_, waiter| waiter.resolve(environment, &self.uncounted)),
-            );
+        if environment.execution.receipts.take_progress() | self.batcher.take_progress()
+            || has_completed
+        {
+            finished.extend(self.waiters.extract_if(.., |_, waiter| {
+                waiter.resolve(environment, &self.uncounted, &self.batcher)
+            }));
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
             && environment
@@ -335,6 +363,15 @@ impl Ingress {
                 return Some(Answer::Refused(Reason::RoundCancelled));
             }
             let Some(index) = execution.outcomes.find(id) else {
+                match self.batcher.get_omission(id) {
+                    Some(Omission::Invalid(reason)) => return Some(Answer::Refused(reason)),
+                    Some(Omission::DuplicateOf(index)) => {
+                        return execution
+                            .get_receipt(index)
+                            .map(|first| Answer::Duplicate { first });
+                    }
+                    None => {}
+                }
                 let reason = if self.admission.was_admitted(id) || self.uncounted.contains(id) {
                     Reason::NotRecordedBeforeClose
                 } else {
@@ -363,7 +400,12 @@ impl Ingress {
 
 impl Waiter {
     /// Returns whether every item has a final answer.
-    fn resolve(&mut self, environment: &mut Environment, uncounted: &UncountedItems) -> bool {
+    fn resolve(
+        &mut self,
+        environment: &mut Environment,
+        uncounted: &UncountedItems,
+        batcher: &Batcher,
+    ) -> bool {
         if !environment.is_ready {
             return false;
         }
@@ -373,7 +415,13 @@ impl Waiter {
         } = environment;
         let mut is_resolved = |id: &ItemId| {
             let Some(index) = execution.outcomes.find(id) else {
-                return is_complete;
+                return match batcher.get_omission(id) {
+                    Some(Omission::Invalid(_)) => true,
+                    Some(Omission::DuplicateOf(index)) => {
+                        execution.receipts.get_certificate(index).is_some()
+                    }
+                    None => is_complete,
+                };
             };
             let mut indices =
                 std::iter::once(index).chain(execution.outcomes.find_first(index, self.kind));
@@ -408,6 +456,7 @@ fn sign_answers(
 ) -> Answers {
     let get_refusal = |(id, answer): &(ItemId, Answer)| match answer {
         Answer::Refused(reason) => Some((*id, *reason)),
+        Answer::Duplicate { .. } => Some((*id, Reason::Duplicate)),
         _ => None,
     };
     let refused: Vec<_> = items.iter().filter_map(get_refusal).collect();

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand_core::SeedableRng;
+use tally_protocol::api::ApiError;
 use tally_protocol::{
-    Certificate, Committee, CommitteeFile, Digest, Item, ItemKind, LaneIndex, Member, NodeId,
-    NodeSet, Record, RecordBody, RoundId, Signed, SigningKey, Statement, Submission,
+    Answers, Certificate, Committee, CommitteeFile, Digest, Item, ItemKind, LaneIndex, Member,
+    NodeId, NodeSet, Record, RecordBody, RoundId, Signed, SigningKey, Statement, Submission,
 };
 use tally_replica::{
     Acknowledgement, Action, Batch, BatchId, Block, BlockProposal, Commit, Config,
-    ConsensusMessage, Directory, Envelope, Event, Limits, Message, Now, RecoveryReport, Replica,
-    StoredState, Vote, VoteKind, Write,
+    ConsensusMessage, Directory, Envelope, Event, Job, Limits, Message, Now, RecoveryReport,
+    Replica, StoredState, Vote, VoteKind, Write,
 };
 
 pub const ROUND: RoundId = RoundId(1);
@@ -36,6 +37,9 @@ pub struct Harness {
     pub writes: Vec<Write>,
     pub sent: Vec<Message>,
     pub sent_stored: Vec<(NodeSet, BatchId)>,
+    /// The jobs that the replica has started. Only a test finishes them.
+    pub jobs: Vec<Job>,
+    pub responses: Vec<Result<Answers, ApiError>>,
 }
 
 impl Harness {
@@ -73,6 +77,8 @@ impl Harness {
             writes: Vec::new(),
             sent: Vec::new(),
             sent_stored: Vec::new(),
+            jobs: Vec::new(),
+            responses: Vec::new(),
         };
         harness.poll();
         harness
@@ -95,6 +101,8 @@ impl Harness {
                     Action::Send(_, envelope) => self.sent.push(envelope.message),
                     Action::SendStored(to, id) => self.sent_stored.push((to, id)),
                     Action::Write(write) => self.writes.push(write),
+                    Action::Run(job) => self.jobs.push(job),
+                    Action::Respond(_, response) => self.responses.push(response),
                     _ => {}
                 }
             }

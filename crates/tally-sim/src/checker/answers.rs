@@ -175,6 +175,10 @@ impl Checker<'_> {
                 Answer::Refused(reason) => {
                     self.observe_refusal(node, round, *id, *reason, answers)?
                 }
+                Answer::Duplicate { first } => {
+                    self.observe_receipt(node, round, first)?;
+                    self.observe_refusal(node, round, *id, Reason::Duplicate, answers)?
+                }
                 Answer::Unknown => {}
             }
         }
@@ -244,6 +248,16 @@ impl Checker<'_> {
             }
             RefusalScope::Items(_, items) if !items.contains(&(id, reason)) => false,
             RefusalScope::Items(..) if reason == Reason::RoundCancelled => model.is_cancelled,
+            RefusalScope::Items(..) if reason == Reason::Duplicate => {
+                let is_first = |(item_id, answer): &(ItemId, Answer)| {
+                    matches!(answer, Answer::Duplicate { first } if *item_id == id
+                        && first.outcome.id != id
+                        && model.is_counted(&first.outcome.id)
+                        && first.outcome.carrier.0 == facts.carrier_index)
+                };
+                facts.defect.is_none() && answers.items.iter().any(is_first)
+            }
+            RefusalScope::Items(..) if reason.is_screening_result() => facts.defect == Some(reason),
             RefusalScope::Items(..) => {
                 matches!(reason, Reason::Late | Reason::NotRecordedBeforeClose)
                     && model.is_closed

@@ -14,6 +14,7 @@ mod equivocating_origin;
 mod equivocating_voter;
 mod false_complaint;
 mod false_endorsement;
+mod false_omission;
 mod false_outcomes;
 mod false_refusal;
 mod false_search_results;
@@ -131,6 +132,8 @@ define_behaviours! {
     mutated_messages::MutatedMessages,
     /// Never seals, and announces batches in time that it sends slowly after the close.
     trickled_batches::TrickledBatches,
+    /// Omits valid bids from its batches, and tells their carriers that they are invalid.
+    false_omission::FalseOmission,
     /// Sends wrong trails and solutions in the search for hard elements.
     false_search_results::FalseSearchResults,
     /// Takes the others' work in that search, and contributes none.

@@ -1,0 +1,59 @@
+//! Checks one node's word that bids can never count. Without that, the client has to upload them to
+//! a weak quorum, and every one of those nodes has to check them.
+
+use std::sync::Arc;
+
+use rand_chacha::ChaCha8Rng;
+use rand_core::SeedableRng;
+use tally_protocol::{Item, ItemId, Reason, Receipt, Refusal, Signed, Submission, VerifiedRound};
+
+use crate::{Evidence, EvidenceError, Subject, Verdict};
+
+/// Returns the verdicts on the bids of `submission` that `refusal` says were screened out, or an error
+/// if that is untrue. `firsts` has the node's receipt of the accepted bid for each duplicate.
+pub(super) fn check_screened_bids(
+    round: &VerifiedRound,
+    submission: &Submission,
+    refusal: &Arc<Signed<Refusal>>,
+    firsts: &[(ItemId, Receipt)],
+) -> Result<Vec<(ItemId, Verdict)>, EvidenceError> {
+    let carrier = &submission.header().carrier;
+    let (mut verdicts, mut invalid_bids, mut reasons) =
+        (Vec::new(), Vec::<(_, &Item)>::new(), Vec::new());
+    for (id, item) in submission.items() {
+        let subject = Subject::new(submission, id);
+        let reason = subject.find_reason(&refusal.statement);
+        let Some(reason) = reason.filter(|reason| reason.is_screening_result()) else {
+            continue;
+        };
+        let mut first = None;
+        if reason == Reason::Duplicate {
+            // Without the roster, a receipt does not show whose bid was accepted.
+            let Some(carrier_index) = round.find_carrier(carrier) else {
+                continue;
+            };
+            let entry = firsts.iter().find(|(duplicate_id, _)| *duplicate_id == id);
+            let (_, receipt) = entry
+                .filter(|(_, first)| {
+                    (first.outcome.carrier, first.outcome.lane) == (carrier_index, item.lane)
+                })
+                .ok_or(EvidenceError::MissingFirstReceipt)?;
+            subject.verify_first(round.committee(), Some(receipt))?;
+            first = Some(receipt.clone());
+        } else {
+            invalid_bids.push((carrier, item));
+            reasons.push(Some(reason));
+        }
+        let evidence = Evidence::OwnCheck {
+            refusal: refusal.clone(),
+            first,
+        };
+        verdicts.push((id, Verdict::Refused { reason, evidence }));
+    }
+    // Weights that can be predicted may hide a defect, but never make a valid bid fail.
+    let checks = round.check_bids(&invalid_bids, &mut ChaCha8Rng::from_seed(submission.id().0));
+    if !checks.into_iter().map(Result::err).eq(reasons) {
+        return Err(EvidenceError::Mismatch("result of the bid's check"));
+    }
+    Ok(verdicts)
+}

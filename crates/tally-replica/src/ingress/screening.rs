@@ -1,0 +1,80 @@
+//! The job that checks an entry node's submissions, and builds a batch of the bids that can count.
+
+use rand_core::CryptoRng;
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, Reason, VerifiedRound};
+
+use super::queue::Admitted;
+use crate::Batch;
+
+/// What the executed part of the log says about a bid.
+#[derive(Clone, Copy)]
+pub(super) enum LogStatus {
+    /// The log is to decide it.
+    Undecided,
+    /// It has an outcome.
+    Decided,
+    /// The outcome at this index accepted another bid of its carrier on its lane.
+    DuplicateOf(u32),
+}
+
+/// Why this node, which has checked a bid's bytes, knows that the bid never counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Omission {
+    Invalid(Reason),
+    /// It is valid, and [`LogStatus::DuplicateOf`] this index.
+    DuplicateOf(u32),
+}
+
+/// The output of [`screen_group`].
+pub(crate) struct Screened {
+    pub(super) job_number: u64,
+    /// `None` if every bid is omitted.
+    pub(super) batch: Option<Batch>,
+    pub(super) omissions: Vec<(CarrierIndex, ItemId, Omission)>,
+}
+
+/// Checks the bids of `group`, for each of which `statuses` has an entry. A duplicate's proof is
+/// checked too, so that its reason is the one that the log would give.
+pub(super) fn screen_group(
+    round: &VerifiedRound,
+    job_number: u64,
+    group: &[Admitted],
+    statuses: &[LogStatus],
+    rng: &mut dyn CryptoRng,
+) -> Screened {
+    let bids: Vec<_> = (group.iter().map(|admitted| &admitted.submission))
+        .flat_map(|submission| {
+            let carrier = &submission.header().carrier;
+            submission.items().map(move |(_, item)| (carrier, item))
+        })
+        .collect();
+    let mut verdicts = round.check_bids(&bids, rng).into_iter().zip(statuses);
+    let (mut submissions, mut hints, mut omissions) = (Vec::new(), Vec::new(), Vec::new());
+    for Admitted {
+        carrier,
+        submission,
+        ..
+    } in group
+    {
+        let mut kept_flags = Vec::new();
+        for ((id, _), verdict) in submission.items().zip(&mut verdicts) {
+            kept_flags.push(matches!(verdict, (Ok(_), LogStatus::Undecided)));
+            match verdict {
+                (_, LogStatus::Decided) => {}
+                (Ok(bid_hints), LogStatus::Undecided) => hints.extend(bid_hints),
+                (Ok(_), LogStatus::DuplicateOf(index)) => {
+                    omissions.push((*carrier, id, Omission::DuplicateOf(*index)));
+                }
+                (Err(reason), _) => omissions.push((*carrier, id, Omission::Invalid(reason))),
+            }
+        }
+        submissions.extend(submission.retain_items(kept_flags));
+    }
+    let batch = (!submissions.is_empty())
+        .then(|| Batch::from_screened_submissions(ItemKind::Bid, submissions, &hints));
+    Screened {
+        job_number,
+        batch,
+        omissions,
+    }
+}

@@ -1,0 +1,278 @@
+//! What an entry node publishes, and when.
+
+use rand_core::SeedableRng;
+use tally_crypto::bid::{encrypt_bid, forge_bid};
+use tally_crypto::threshold::TransportSecret;
+use tally_protocol::{
+    Carrier, CertifiedRound, Item, Lane, LaneIndex, Manifest, NodeId, NodeSet, RoundKeys,
+    SigningKey, Timestamp,
+};
+
+use super::pacer::Pacer;
+use super::*;
+use crate::harness::{Harness, ROUND, create_digest, derive_key};
+use crate::ledger::Stage;
+use crate::{BatchId, BatchSource, Deadline, Event, Message};
+
+const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
+const LANE_COUNT: u32 = 600;
+
+struct EmptyDisk;
+
+impl BatchSource for EmptyDisk {
+    fn read_batch(&self, _: &BatchId) -> Option<Arc<Batch>> {
+        None
+    }
+}
+
+fn create_rng() -> rand_chacha::ChaCha8Rng {
+    rand_chacha::ChaCha8Rng::seed_from_u64(1)
+}
+
+fn derive_carrier_key(carrier: u8) -> SigningKey {
+    derive_key(100 + carrier)
+}
+
+struct EntryNode {
+    node: Harness,
+    round: Arc<VerifiedRound>,
+    request_count: u64,
+}
+
+impl EntryNode {
+    fn start() -> Self {
+        let (mut node, _) = Harness::start_voting();
+        let create_carrier = |index| Carrier {
+            id: format!("C{index}"),
+            public_key: derive_carrier_key(index).public_key(),
+        };
+        let manifest = Arc::new(Manifest {
+            close_time: CLOSE_TIME,
+            step_count: 2,
+            steps_per_element: 2,
+            lanes: vec![Lane::default(); LANE_COUNT as usize],
+            carriers: (0..3).map(create_carrier).collect(),
+            ..Manifest::default()
+        });
+        let statement = RoundKeys {
+            round: ROUND,
+            manifest: manifest.get_digest(),
+            transport_keys: Vec::new(),
+            dealers: NodeSet::default(),
+            confirmations: NodeSet::default(),
+            key_set: create_digest(0),
+            encryption_keys: vec![TransportSecret::generate(&mut create_rng()).public_key()],
+        };
+        let sign = |signer| {
+            (
+                NodeId(signer),
+                node.sign(signer, statement.clone()).signature,
+            )
+        };
+        let signatures = (1..=14).map(sign).collect();
+        let keys = Certificate {
+            statement,
+            signatures,
+        };
+        let round = VerifiedRound::new(&node.committee, CertifiedRound { manifest, keys });
+        let round = Arc::new(round.expect("the round is certified"));
+        node.replica.checkpointer.round = Some(round.clone());
+        node.replica.ledger.stage = Stage::Open(Deadline {
+            kind: ItemKind::Bid,
+            time: CLOSE_TIME,
+        });
+        node.poll();
+        Self {
+            node,
+            round,
+            request_count: 0,
+        }
+    }
+
+    fn create_bid(&self, carrier: u8, lane: u32, is_valid: bool) -> Item {
+        let (key, lane) = (derive_carrier_key(carrier), LaneIndex(lane));
+        let context = self.round.get_bid_context(&key.public_key(), lane);
+        let (encryption_key, rng) = (self.round.encryption_key(), &mut create_rng());
+        let bytes = if is_valid {
+            encrypt_bid(
+                encryption_key,
+                &key.derive_root_secret(),
+                &context,
+                None,
+                rng,
+            )
+            .expect("no step is needed")
+            .0
+        } else {
+            forge_bid(encryption_key, &context, rng)
+        };
+        Item {
+            lane,
+            bytes: bytes.into(),
+        }
+    }
+
+    fn submit_items(&mut self, carrier: u8, items: &[Item]) {
+        let key = derive_carrier_key(carrier);
+        let submission = Submission::sign(&self.node.committee, &key, ItemKind::Bid, ROUND, items);
+        self.request_count += 1;
+        let event = Event::Request {
+            id: RequestId(self.request_count),
+            request: Request::Submit(submission.expect("the items are within the limits")),
+            max_wait: Duration::from_secs(5),
+        };
+        self.node.replica.handle_event(self.node.now, event);
+        self.node.poll();
+    }
+
+    fn submit_valid_bids(&mut self, carrier: u8, lanes: std::ops::Range<u32>) {
+        let items: Vec<_> = lanes
+            .map(|lane| self.create_bid(carrier, lane, true))
+            .collect();
+        items
+            .chunks(32)
+            .for_each(|items| self.submit_items(carrier, items));
+    }
+
+    /// Finishes the screening jobs that have started.
+    fn finish_jobs(&mut self) {
+        for job in std::mem::take(&mut self.node.jobs) {
+            let output = job.run(&EmptyDisk, &mut create_rng());
+            self.node
+                .replica
+                .handle_event(self.node.now, Event::JobDone(output));
+        }
+        self.node.poll();
+    }
+
+    fn take_batches(&mut self) -> Vec<Arc<Batch>> {
+        let get_batch = |message| match message {
+            Message::Batch(batch) => Some(batch).filter(|batch| batch.record().is_none()),
+            _ => None,
+        };
+        self.node.sent.drain(..).filter_map(get_batch).collect()
+    }
+
+    /// Returns the number of items and of hints of each batch that was sent since the last call.
+    fn take_batch_sizes(&mut self) -> Vec<(usize, usize)> {
+        let get_sizes = |batch: &Arc<Batch>| (batch.item_count(), batch.get_hints().len());
+        self.take_batches().iter().map(get_sizes).collect()
+    }
+}
+
+#[test]
+fn invalid_bids_are_omitted_and_refused_with_their_reasons() {
+    let mut entry = EntryNode::start();
+    let mut items = [(0, false), (1, true), (LANE_COUNT, true), (3, true)]
+        .map(|(lane, is_valid)| entry.create_bid(0, lane, is_valid));
+    items[3].bytes.truncate(10);
+    entry.submit_items(0, &items);
+    assert_eq!(entry.take_batch_sizes(), []);
+    entry.finish_jobs();
+    let batch = entry.take_batches().remove(0);
+    assert!(batch.items().map(|(_, item)| item).eq([&items[1]]));
+    assert_eq!(
+        batch.get_hints().concat().len(),
+        entry.round.layout().hints_size()
+    );
+
+    entry.node.advance_time(5_000);
+    let answers = entry
+        .node
+        .responses
+        .remove(0)
+        .expect("the submission is admitted");
+    let expected = [
+        Answer::Refused(Reason::InvalidProof),
+        Answer::Unknown,
+        Answer::Refused(Reason::UnknownLane),
+        Answer::Refused(Reason::Malformed),
+    ];
+    assert!(
+        answers
+            .items
+            .into_iter()
+            .map(|(_, answer)| answer)
+            .eq(expected)
+    );
+}
+
+#[test]
+fn stalled_screening_publishes_each_bid_once_and_unscreened() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..2);
+    entry.node.advance_time(400);
+    entry.submit_valid_bids(1, 0..3);
+    entry.finish_jobs();
+    assert_eq!(entry.take_batch_sizes(), [(2, 0), (3, 0)]);
+}
+
+#[test]
+fn small_submission_overtakes_a_fleet_whose_rest_leaves_at_the_deadline() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..576);
+    entry.node.advance_time(20);
+    entry.submit_valid_bids(1, 0..5);
+    entry.node.advance_time(20);
+    entry.finish_jobs();
+    assert_eq!(entry.take_batch_sizes(), [(32, 32); 3]);
+    entry.finish_jobs();
+    assert_eq!(entry.take_batch_sizes(), [(5, 5)]);
+
+    entry.node.now.wall = CLOSE_TIME;
+    entry.node.poll();
+    assert_eq!(
+        entry.take_batch_sizes(),
+        [(128, 0), (128, 0), (128, 0), (96, 0)]
+    );
+}
+
+#[test]
+fn flood_of_a_penalized_carrier_is_declined_and_never_published() {
+    let mut entry = EntryNode::start();
+    entry.submit_items(0, &[entry.create_bid(0, 0, false)]);
+    entry.finish_jobs();
+    for lane in (0..10).map(LaneIndex) {
+        entry.submit_items(
+            0,
+            &[Item {
+                lane,
+                bytes: vec![0; 1 << 20].into(),
+            }],
+        );
+    }
+    let last_error = entry.node.responses.pop().and_then(Result::err);
+    assert_eq!(
+        last_error.map(|error| error.code),
+        Some(ErrorCode::Overloaded)
+    );
+
+    entry.node.advance_time(1_000);
+    entry.submit_valid_bids(1, 0..1);
+    (0..10).for_each(|_| entry.finish_jobs());
+    assert_eq!(entry.take_batch_sizes(), [(1, 1)]);
+}
+
+#[test]
+fn pacer_waits_for_a_backlog_for_3_s_at_most() {
+    let (mut node, _) = Harness::start_voting();
+    let (context, mut pacer) = (&mut node.replica.context, Pacer::default());
+    let mut may_release = |time_ms, backlog| {
+        context.now.monotonic = Duration::from_millis(time_ms);
+        pacer.update_backlog(context, backlog);
+        pacer.get_release_time() <= context.now.monotonic
+    };
+    let steps = [
+        (0, 100),
+        (10, 5_000),
+        (500, 100),
+        (600, 5_000),
+        (3_599, 5_000),
+        (3_600, 5_000),
+    ];
+    let expected = [true, false, true, false, false, true];
+    assert_eq!(
+        steps.map(|(time_ms, backlog)| may_release(time_ms, backlog)),
+        expected
+    );
+}
