@@ -30,12 +30,11 @@ use self::uptime::Uptime;
 use crate::clock::get_interval;
 use crate::context::Context;
 use crate::ledger::Ledger;
-use crate::mempool::Mempool;
+use crate::mempool::{Mempool, Relay};
 use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{BatchId, Deadline, UptimeReport};
 
-const RELAY_INTERVAL: Duration = Duration::from_secs(1);
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
 
@@ -98,7 +97,7 @@ struct OpenSet {
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
     frozen_batches: Vec<BatchId>,
-    next_relay: Duration,
+    relay: Relay,
 }
 
 #[derive(Default)]
@@ -255,7 +254,7 @@ impl Close {
             ),
             was_held: false,
             frozen_batches: Vec::new(),
-            next_relay: Duration::ZERO,
+            relay: Relay::default(),
         }
     }
 }
@@ -329,14 +328,12 @@ impl OpenSet {
                     get_delay(observation.deadline + self.timing.grace),
                 )
             }
-            State::Frozen
-                if context.poll_deadline(Timer::AcknowledgementRelay, self.next_relay) =>
-            {
-                self.next_relay = context.schedule(Timer::AcknowledgementRelay, RELAY_INTERVAL);
-                mempool
-                    .availability
-                    .relay_acknowledgements(context, peers, &self.frozen_batches);
-            }
+            State::Frozen => (self.relay).advance(
+                context,
+                &mempool.availability,
+                peers.live(),
+                &self.frozen_batches,
+            ),
             state => {
                 if let Some(end) = state.get_drain_end(&self.timing, &observation) {
                     context.poll_deadline(Timer::Drain, end);

@@ -4,22 +4,16 @@
 //! A quorum of acknowledgements is a batch's availability certificate, and a weak quorum, which
 //! includes an honest node, is its weak certificate.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
+use crate::BatchId;
 use crate::close::CloseView;
 use crate::context::Context;
-use crate::peers::Peers;
-use crate::{BatchId, Message};
-
-/// One relay starts no further certificate after this many batch ids, which take 132 KiB.
-const MAX_RELAYED_IDS: usize = 4_096;
-/// What a short acknowledgement counts for against [`MAX_RELAYED_IDS`], for its signature check.
-const MIN_RELAY_COST: usize = 16;
 
 /// A batch that is not ordered yet.
 #[derive(Default)]
@@ -70,10 +64,14 @@ impl Availability {
         !self.is_settled(id) && view.is_timely(id, announced_at)
     }
 
+    /// Returns the acknowledgements of `id`, if it is unordered.
+    pub(super) fn get_certificate(&self, id: &BatchId) -> Option<&PartialCertificate> {
+        self.unordered.get(id).map(|entry| &entry.certificate)
+    }
+
     pub(super) fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
-        self.unordered
-            .get(id)
-            .map(|entry| entry.certificate.signers())
+        self.get_certificate(id)
+            .map(PartialCertificate::signers)
             .unwrap_or_default()
     }
 
@@ -170,33 +168,5 @@ impl Availability {
             predicate(id) && entry.certificate.find_weak_certificate(committee).is_some()
         });
         entries.map(|(id, _)| *id).collect()
-    }
-
-    /// Relays the weak certificates of the first unordered batches of `ids` to the live peers that
-    /// have not acknowledged them. The later ones get their turn once those are ordered.
-    pub fn relay_acknowledgements(&self, context: &mut Context, peers: &Peers, ids: &[BatchId]) {
-        let (mut recipients, mut cost) = (HashMap::<_, NodeSet>::new(), 0);
-        let entries = ids.iter().filter_map(|id| self.unordered.get(id));
-        for Unordered { certificate, .. } in entries.take(MAX_RELAYED_IDS) {
-            let lacking = peers.live().difference(certificate.signers());
-            if cost >= MAX_RELAYED_IDS {
-                return;
-            }
-            if lacking.is_empty() {
-                continue;
-            }
-            let acknowledgements = certificate.find_weak_certificate(context.committee());
-            for signed in acknowledgements.unwrap_or_default() {
-                let served = recipients.entry(Arc::as_ptr(signed)).or_insert_with(|| {
-                    cost += signed.statement.batches.len().max(MIN_RELAY_COST);
-                    signed.signer.into()
-                });
-                context.send(
-                    lacking.difference(*served),
-                    Message::Acknowledge(signed.clone()),
-                );
-                *served = served.union(lacking);
-            }
-        }
     }
 }

@@ -17,6 +17,7 @@
 //! | `broadcast` | When this node's own batches are sent |
 //! | `acknowledger` | When this node's acknowledgements are sent and repeated |
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
+//! | `relay` | When other nodes' acknowledgements are passed on |
 //! | `fetch`, `congestion` | When a missing batch is requested, and from whom |
 //! | `quota` | How much one peer can make this node store |
 
@@ -27,6 +28,7 @@ mod certificate;
 mod congestion;
 mod fetch;
 mod quota;
+mod relay;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -43,6 +45,7 @@ use self::broadcast::Broadcaster;
 use self::certificate::SharedAcknowledgement;
 use self::fetch::Fetcher;
 use self::quota::{Account, Quotas};
+pub(crate) use self::relay::Relay;
 use self::store::Store;
 use crate::close::{CloseView, Cutoff};
 use crate::context::Context;

@@ -4,7 +4,7 @@ use tally_protocol::{Item, LaneIndex, SigningKey, Submission};
 
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest};
-use crate::{Limits, StoredState};
+use crate::{Limits, Replica, StoredState};
 
 /// Returns a node with `batch_count` unordered batches on its disk, and their ids, oldest first.
 fn start_with_backlog(batch_count: u32) -> (Harness, Vec<BatchId>) {
@@ -56,16 +56,20 @@ fn run_with_live_peer(node: &mut Harness, duration_ms: u64) -> Vec<BatchId> {
     take_acknowledged_ids(node)
 }
 
-fn relay_frozen(node: &mut Harness, frozen: &[BatchId]) {
-    node.receive(8, Message::Missing(Vec::new()));
+/// Lets `relay` take one turn, an interval after its last, with node 8 as the only live peer.
+fn advance_relay(node: &mut Harness, relay: &mut Relay, frozen: &[BatchId]) {
+    node.advance_time(1_000);
     node.sent.clear();
-    let replica = &mut node.replica;
-    (replica.mempool.availability).relay_acknowledgements(
-        &mut replica.context,
-        &replica.peers,
-        frozen,
-    );
+    let Replica {
+        context, mempool, ..
+    } = &mut node.replica;
+    relay.advance(context, &mempool.availability, NodeId(8).into(), frozen);
     node.poll();
+}
+
+fn relay_frozen(node: &mut Harness, frozen: &[BatchId]) {
+    let mut relay = Relay::default();
+    (0..2).for_each(|_| advance_relay(node, &mut relay, frozen));
 }
 
 fn freeze_bids(node: &Harness) -> Vec<BatchId> {
@@ -104,6 +108,22 @@ fn relay_is_bounded_and_starts_with_the_oldest_batch() {
         assert_eq!(relayed.iter().filter(|id| **id == ids[0]).count(), 7);
         assert!(!relayed.contains(&ids[ids.len() - 1]));
     }
+}
+
+#[test]
+fn peer_gets_a_relay_only_when_it_stops_acquiring_frozen_batches() {
+    let (mut node, ids) = start_with_backlog(4);
+    receive_acknowledgements(&mut node, &ids, 1);
+    let (frozen, mut relay) = (freeze_bids(&node), Relay::default());
+    let is_relayed = |message: &Message| matches!(message, Message::Acknowledge(signed) if signed.signer == NodeId(2));
+    for id in &ids[..3] {
+        node.acknowledge(8..=8, *id);
+        advance_relay(&mut node, &mut relay, &frozen);
+        assert!(!node.sent.iter().any(is_relayed));
+    }
+    advance_relay(&mut node, &mut relay, &frozen);
+    node.sent.retain(is_relayed);
+    assert_eq!(take_acknowledged_ids(&mut node), ids[3..]);
 }
 
 #[test]

@@ -162,10 +162,6 @@ fn backlog_of_a_long_split_drains_steadily_from_the_heal_on() {
         .filter(|time| drain.contains(time));
     let times: Vec<_> = [&heal_time].into_iter().chain(commit_times).collect();
     let max_gap = times.windows(2).map(|pair| *pair[1] - *pair[0]).max();
-    println!(
-        "{times:?} {drain:?} {:?} {}",
-        report.max_link_backlog, report.message_count
-    );
     assert!(
         max_gap.is_some_and(|gap| gap < Duration::from_secs(2)),
         "{times:?}"

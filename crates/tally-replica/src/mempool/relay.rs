@@ -1,0 +1,81 @@
+//! Relays the weak certificates of frozen batches to peers that do not get them otherwise
+//! (`docs/spec/replication.md`, section 5).
+//!
+//! Honest signers repeat their own acknowledgements, so a relay is only needed for one that has
+//! stopped or withholds them. A peer that is acquiring the frozen batches therefore gets no relay,
+//! which would only compete with them and with the votes. See `journal/backlogs.md`.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tally_protocol::{NodeId, NodeSet};
+
+use super::Availability;
+use crate::context::Context;
+use crate::timer::Timer;
+use crate::{BatchId, Message};
+
+const RELAY_INTERVAL: Duration = Duration::from_secs(1);
+/// One relay starts no further certificate after this many batch ids, which take 132 KiB.
+const MAX_RELAYED_IDS: usize = 4_096;
+/// What a short acknowledgement counts for against [`MAX_RELAYED_IDS`], for its signature check.
+const MIN_RELAY_COST: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Relay {
+    next_relay: Duration,
+    /// For each peer that was live at the last relay, the unordered frozen batches that it had not
+    /// acknowledged. A count can only fall, so every peer that lacks a batch stalls in the end.
+    lacking_counts: BTreeMap<NodeId, usize>,
+}
+
+impl Relay {
+    /// Relays to those of the `live` peers that have made no progress on `frozen_ids` for an interval.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        availability: &Availability,
+        live: NodeSet,
+        frozen_ids: &[BatchId],
+    ) {
+        if !context.poll_deadline(Timer::AcknowledgementRelay, self.next_relay) {
+            return;
+        }
+        self.next_relay = context.schedule(Timer::AcknowledgementRelay, RELAY_INTERVAL);
+        let certificates = || (frozen_ids.iter()).filter_map(|id| availability.get_certificate(id));
+        let mut counts = BTreeMap::new();
+        for peer in certificates().flat_map(|entry| live.difference(entry.signers()).iter()) {
+            *counts.entry(peer).or_default() += 1;
+        }
+        let stalled: NodeSet = (counts.iter())
+            .filter(|(peer, count)| self.lacking_counts.get(peer) == Some(count))
+            .map(|(peer, _)| *peer)
+            .collect();
+        self.lacking_counts = counts;
+
+        // The later batches get their turn once the first are ordered.
+        let (mut recipients, mut cost) = (HashMap::<_, NodeSet>::new(), 0);
+        for certificate in certificates().take(MAX_RELAYED_IDS) {
+            let lacking = stalled.difference(certificate.signers());
+            if cost >= MAX_RELAYED_IDS {
+                return;
+            }
+            if lacking.is_empty() {
+                continue;
+            }
+            let acknowledgements = certificate.find_weak_certificate(context.committee());
+            for signed in acknowledgements.unwrap_or_default() {
+                let served = recipients.entry(Arc::as_ptr(signed)).or_insert_with(|| {
+                    cost += signed.statement.batches.len().max(MIN_RELAY_COST);
+                    signed.signer.into()
+                });
+                context.send(
+                    lacking.difference(*served),
+                    Message::Acknowledge(signed.clone()),
+                );
+                *served = served.union(lacking);
+            }
+        }
+    }
+}
