@@ -90,6 +90,7 @@ pub fn deliver_submissions(
         timeout: options.timeout,
         deadline,
         first_node: None,
+        round: Some(session.round.clone()),
     };
     let answered_count = AtomicU64::new(0);
     let transfer = session

@@ -35,6 +35,11 @@ pub(super) enum Refused {
     Submission,
 }
 
+/// Returns whether a node that gives `reason` says that it received the item in time.
+fn implies_admission(reason: Reason) -> bool {
+    reason == Reason::NotRecordedBeforeClose || reason.is_screening_result()
+}
+
 #[derive(Debug)]
 pub(super) struct ItemTracker {
     /// With the round, one node's refusal of a bid's bytes can be checked.
@@ -161,14 +166,14 @@ impl ItemTracker {
                 continue;
             };
             is_relevant = true;
-            if reason == Reason::NotRecordedBeforeClose
+            if implies_admission(reason)
                 && let Verdict::Refused {
                     reason: reported @ Reason::Late,
                     evidence: Evidence::Refusals(evidence),
                 } = &mut item.verdict
             {
-                *reported = reason;
-                evidence.push(Arc::clone(&refusal));
+                *reported = Reason::NotRecordedBeforeClose;
+                evidence.extend((*reported == reason).then(|| Arc::clone(&refusal)));
             }
             if item.latency.is_some() {
                 continue;
@@ -182,8 +187,8 @@ impl ItemTracker {
                     .filter(|(other, _)| is_matching(reason, *other))
             };
             if matching().count() >= committee.weak_quorum() {
-                let is_unrecorded =
-                    matching().any(|(other, _)| *other == Reason::NotRecordedBeforeClose);
+                let is_unrecorded = is_matching(reason, Reason::Late)
+                    && refusals.iter().any(|(other, _)| implies_admission(*other));
                 item.verdict = Verdict::Refused {
                     reason: if is_unrecorded {
                         Reason::NotRecordedBeforeClose

@@ -5,10 +5,11 @@
 //! copies wait for the first ones (journal/slow-uplinks.md).
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, Submission};
+use tally_protocol::{Committee, NodeId, NodeSet, Submission, VerifiedRound};
 
 use super::rules::STALL_TIMEOUT;
 use super::{Delivery, DeliveryOptions, ItemReport, Report, UploadPolicy};
@@ -108,6 +109,13 @@ impl Transfer {
             new_verdicts: Vec::new(),
             ends_at: now.saturating_add(options.timeout),
             next_wakeup: Some(now),
+        }
+    }
+
+    /// Does what [`Delivery::set_round`] does, for every submission.
+    pub fn set_round(&mut self, round: &Arc<VerifiedRound>) {
+        for delivery in &mut self.deliveries {
+            delivery.set_round(Arc::clone(round));
         }
     }
 

@@ -19,7 +19,7 @@ use futures_util::future::join_all;
 use hyper::Method;
 use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE};
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
-use tally_protocol::{Committee, NodeId, Submission, Timestamp};
+use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound};
 use tokio::time::Instant;
 
 use self::body::{HttpResponse, describe_error, read_body};
@@ -149,7 +149,7 @@ fn describe_errors(errors: &[ClientError]) -> String {
 }
 
 /// The parameters of [`Client::submit`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct SubmitOptions {
     /// How long to try, after the last submission that reached a node, before reporting the
     /// remaining items as unknown.
@@ -159,6 +159,8 @@ pub struct SubmitOptions {
     pub deadline: Option<Timestamp>,
     /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
+    /// The submissions' round, for [`Transfer::set_round`].
+    pub round: Option<Arc<VerifiedRound>>,
 }
 
 impl Default for SubmitOptions {
@@ -167,6 +169,7 @@ impl Default for SubmitOptions {
             timeout: DeliveryOptions::default().timeout,
             deadline: None,
             first_node: None,
+            round: None,
         }
     }
 }
@@ -305,15 +308,17 @@ impl Client {
             (self.now() + Duration::from_millis(time.0))
                 .saturating_sub(Duration::from_millis(get_wall_time().0))
         };
-        let options = DeliveryOptions {
+        let delivery_options = DeliveryOptions {
             timeout: options.timeout,
             deadline: options.deadline.map(convert_time),
             first_node: options.first_node,
         };
-        let mut driver = Driver::new(
-            self,
-            Transfer::new(self.committee(), submissions, self.now(), options),
-        );
+        let mut transfer =
+            Transfer::new(self.committee(), submissions, self.now(), delivery_options);
+        if let Some(round) = &options.round {
+            transfer.set_round(round);
+        }
+        let mut driver = Driver::new(self, transfer);
         let report_verdicts = |transfer: &mut Transfer| {
             for (index, item_index, item) in transfer.take_verdicts() {
                 on_verdict(index, item_index, item);

@@ -298,6 +298,7 @@ impl Replay<'_> {
                 .as_ref()
                 .map(|crowd| crowd.clients.clone())
                 .unwrap_or_default(),
+            round: round.clone(),
             close_time,
             outcomes: Arc::new(Mutex::new(vec![None; self.workload.rows.len()])),
             progress: self.progress.clone(),

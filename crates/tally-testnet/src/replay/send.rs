@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tally_client::{Client, ClientError, Profile, SubmitOptions};
 use tally_protocol::api::ItemStatus;
-use tally_protocol::{Committee, PublicKey, Submission, Timestamp};
+use tally_protocol::{Committee, PublicKey, Submission, Timestamp, VerifiedRound};
 use tokio::task::JoinSet;
 
 use super::prepare::ScheduledSubmission;
@@ -44,6 +44,7 @@ pub(super) struct Sender {
     pub(super) clients: Arc<[Client]>,
     /// The clients of the carriers that have their own.
     pub(super) separate_clients: Arc<HashMap<PublicKey, Client>>,
+    pub(super) round: Arc<VerifiedRound>,
     pub(super) close_time: Timestamp,
     /// One entry per workload row, which is `None` until the row is sent.
     pub(super) outcomes: Arc<Mutex<Vec<Option<RowOutcome>>>>,
@@ -107,6 +108,7 @@ impl Sender {
             timeout: SUBMISSION_TIMEOUT,
             deadline: Some(self.close_time),
             first_node: None,
+            round: Some(self.round.clone()),
         };
         let delivery =
             client.submit_with_progress(submissions, options, |index, item_index, item| {
