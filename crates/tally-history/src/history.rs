@@ -121,6 +121,12 @@ pub struct History {
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
+    /// When an extension fixed the close. It makes up for any earlier outage.
+    pub extension_ms: Option<i64>,
+    /// When the exchange proposed to release an outage hold.
+    pub release_ms: Option<i64>,
+    /// When a node first showed that the claim period is over.
+    pub claim_period_end_ms: Option<i64>,
     /// The nodes that served the result when the run ended.
     pub result_holders: NodeSet,
     /// When the run ended.
@@ -145,6 +151,9 @@ impl History {
             timeline: Timeline::default(),
             result: None,
             closed_set_ms: None,
+            extension_ms: None,
+            release_ms: None,
+            claim_period_end_ms: None,
             result_holders: NodeSet::default(),
             end_ms: 0,
             sends: Vec::new(),
@@ -256,11 +265,14 @@ impl History {
             .into_iter()
             .chain(other.result)
             .min_by_key(|result| result.0);
-        self.closed_set_ms = self
-            .closed_set_ms
-            .into_iter()
-            .chain(other.closed_set_ms)
-            .min();
+        for (time_ms, other_ms) in [
+            (&mut self.closed_set_ms, other.closed_set_ms),
+            (&mut self.extension_ms, other.extension_ms),
+            (&mut self.release_ms, other.release_ms),
+            (&mut self.claim_period_end_ms, other.claim_period_end_ms),
+        ] {
+            *time_ms = time_ms.iter().copied().chain(other_ms).min();
+        }
         self.result_holders = self.result_holders.union(other.result_holders);
         self.end_ms = self.end_ms.max(other.end_ms);
         if self.timeline == Timeline::default() {

@@ -37,8 +37,10 @@ pub struct NodeState {
     pub process: ProcessState,
     /// Whether it departs from the protocol.
     pub is_malicious: bool,
-    /// The peers that do not get all of its messages.
+    /// The peers that get none of its messages.
     pub unreachable_peers: NodeSet,
+    /// The peers that may lose some of its messages.
+    pub lossy_peers: NodeSet,
     /// The longest time that faults add to a message's way to its disk.
     pub added_delay_ms: u32,
     /// Its wall clock minus the true time.
@@ -74,7 +76,11 @@ impl Period {
             .into_iter()
             .all(|(node, peer)| {
                 let state = self.get_state(node);
-                state.is_running() && !state.unreachable_peers.contains(peer)
+                state.is_running()
+                    && !state
+                        .unreachable_peers
+                        .union(state.lossy_peers)
+                        .contains(peer)
             })
     }
 }
@@ -123,6 +129,19 @@ impl Timeline {
                 .checked_sub(1)
                 .map_or(&FAULTLESS_PERIOD, |index| &self.0[index])
         })
+    }
+
+    /// Iterates over all periods, each with the times from its start to the next one's.
+    pub(crate) fn list_periods(&self) -> impl Iterator<Item = (RangeInclusive<i64>, &Period)> {
+        let end_times_ms = self
+            .0
+            .iter()
+            .map(|period| period.start_ms)
+            .chain([i64::MAX]);
+        let periods = [&FAULTLESS_PERIOD].into_iter().chain(&self.0);
+        periods
+            .zip(end_times_ms)
+            .map(|(period, end_ms)| (period.start_ms..=end_ms, period))
     }
 
     /// Iterates over the states of `node` in `interval`.

@@ -97,17 +97,25 @@ impl Simulation<'_> {
             .proposals
             .retain(|signed| !matches!(signed.proposal.motion, Motion::Open(_)));
         self.add_proposal(Motion::Open(Arc::new(manifest)));
-        if self.set_milestone(round_index, Milestone::Proposal, now)
-            && let Some(offset_ms) = plan.cancellation_ms
-        {
-            let task = ExchangeTask::Propose(
-                round_index,
+        if !self.set_milestone(round_index, Milestone::Proposal, now) {
+            return;
+        }
+        let reason = "Simulated".to_owned();
+        let motions = [
+            (
+                plan.cancellation_ms,
                 Motion::Cancel {
-                    reason: "Simulated".to_owned(),
+                    reason: reason.clone(),
                 },
-            );
-            self.queue
-                .schedule_at(add_offset(close_time, offset_ms), Task::Exchange(task));
+            ),
+            (plan.voiding_ms, Motion::Void { reason }),
+        ];
+        for (offset_ms, motion) in motions {
+            if let Some(offset_ms) = offset_ms {
+                let task = Task::Exchange(ExchangeTask::Propose(round_index, motion));
+                self.queue
+                    .schedule_at(add_offset(close_time, offset_ms), task);
+            }
         }
     }
 

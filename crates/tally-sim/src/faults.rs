@@ -135,6 +135,21 @@ impl Simulation<'_> {
         }
     }
 
+    /// Ends the faults that wait for a milestone which a cancelled round never reached.
+    pub(crate) fn end_faults_of_skipped_milestones(&mut self, round_index: usize) {
+        for index in self.faults.active.clone() {
+            if let FaultEnd::At(end) = self.scenario.faults[index].end
+                && end.round_index == round_index
+                && !self
+                    .report
+                    .milestones
+                    .contains_key(&(round_index, end.milestone))
+            {
+                self.schedule_fault_task(self.now(), Task::EndFault(index));
+            }
+        }
+    }
+
     /// Returns whether any fault was active.
     pub(crate) fn end_all_faults(&mut self) -> bool {
         let indices = self.faults.active.clone();

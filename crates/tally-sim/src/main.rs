@@ -1,5 +1,6 @@
 //! Runs a range of seeds in parallel, and sums up what they covered.
 
+use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -135,13 +136,13 @@ fn print_coverage(reports: &[Report]) {
     print_sum("stalls without a quorum of share holders", &|report| {
         report.stall_count
     });
+    print_sum("rounds that malicious share holders blocked", &|report| {
+        report.blocked_round_count
+    });
     print_sum("rounds that a node skipped", &|report| {
         report.skipped_round_count
     });
     print_sum("bids counted", &|report| report.counted_bid_count);
-    print_sum("bids counted under the proviso of P7", &|report| {
-        report.guaranteed_bid_count
-    });
     print_sum("bids that their entry nodes delayed", &|report| {
         report.delayed_bid_count
     });
@@ -150,6 +151,15 @@ fn print_coverage(reports: &[Report]) {
         "items without a verdict at the end of the round",
         &|report| report.unknown_count,
     );
+    let names: BTreeSet<_> = reports
+        .iter()
+        .flat_map(|report| report.case_counts.keys())
+        .collect();
+    for name in names {
+        print_sum(&format!("cases of {name}"), &|report| {
+            report.case_counts.get(name).copied().unwrap_or(0)
+        });
+    }
     for reason in tally_protocol::Reason::ALL {
         let get_count = |report: &Report| report.refusal_counts.get(reason).copied().unwrap_or(0);
         print_sum(&format!("items refused as {reason}"), &get_count);

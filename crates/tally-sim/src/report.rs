@@ -20,6 +20,8 @@ pub struct Report {
     pub commit_times: Vec<Duration>,
     /// The number of times that a round stalled because fewer than a quorum had key shares.
     pub stall_count: u64,
+    /// The number of rounds that malicious share holders kept from ending.
+    pub blocked_round_count: u64,
     /// The number of rounds with a result.
     pub result_count: u64,
     /// The number of cancelled rounds.
@@ -59,6 +61,8 @@ pub struct Report {
     pub delayed_bid_count: u64,
     /// The longest time that a link of limited bandwidth needed for what had reached it.
     pub max_link_backlog: Duration,
+    /// The number of cases of each check of `tally-history`.
+    pub case_counts: BTreeMap<&'static str, u64>,
     /// The number of accepted claims.
     pub claim_count: u64,
     /// The number of claims that a client sent and got no receipt for.

@@ -42,9 +42,6 @@ pub struct Scenario {
     pub malicious: Vec<(NodeId, MaliciousBehaviour)>,
     /// The consecutive rounds.
     pub rounds: Vec<RoundPlan>,
-    /// Whether to apply the checks that the replica does not pass yet: on bids that a node declines,
-    /// on the reason for losing a timely bid, and on late bids that a wrong clock admits.
-    pub is_strict: bool,
     /// The faults.
     pub faults: Vec<ScheduledFault>,
 }
@@ -76,6 +73,8 @@ pub struct RoundPlan {
     pub cancellation_ms: Option<i64>,
     /// When the exchange proposes to release an outage hold, relative to the close.
     pub release_ms: Option<i64>,
+    /// When the exchange proposes to void the round, relative to the close. Every operator approves.
+    pub voiding_ms: Option<i64>,
 }
 
 impl Default for RoundPlan {
@@ -93,6 +92,7 @@ impl Default for RoundPlan {
             extension_ms: None,
             cancellation_ms: None,
             release_ms: None,
+            voiding_ms: None,
         }
     }
 }
@@ -315,7 +315,6 @@ impl Scenario {
             clock_offsets_ms: Vec::new(),
             malicious: Vec::new(),
             rounds: vec![RoundPlan::default()],
-            is_strict: false,
             faults: Vec::new(),
         }
     }

@@ -83,6 +83,8 @@ impl<'a> Simulation<'a> {
             .schedule_after(Duration::ZERO, Task::Exchange(ExchangeTask::Poll));
         while !self.is_finished() {
             if self.is_stalled() && !self.resolve_stall()? {
+                self.checker.check_final_stall(&self.hosts)?;
+                self.report.blocked_round_count += 1;
                 break;
             }
             match self
@@ -180,6 +182,7 @@ impl<'a> Simulation<'a> {
                     self.schedule_amendments(round_index, to_wall_time(time, 0));
                 }
                 Milestone::Result => self.schedule_claims(round_index),
+                Milestone::Checkpoint => self.end_faults_of_skipped_milestones(round_index),
                 _ => {}
             }
         }

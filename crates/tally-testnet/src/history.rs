@@ -41,12 +41,12 @@ pub(crate) struct RowEvidence {
 fn list_states(conditions: &Conditions) -> Vec<NodeState> {
     let states = conditions.iter().map(|(_, node)| NodeState {
         process: node.process,
-        is_malicious: false,
         unreachable_peers: conditions.find_nodes(|peer| peer.side != node.side),
         added_delay_ms: node.added_rtt_ms,
         clock_offset_ms: node.clock_offset_ms,
         data_loss_count: node.data_loss_count,
         has_lost_keys: node.has_lost_keys,
+        ..NodeState::default()
     });
     states.collect()
 }

@@ -8,7 +8,6 @@ use tally_protocol::{NodeId, NodeSet};
 
 use super::Run;
 use crate::NodeState;
-use crate::timeline::Period;
 
 /// How long a node may rely on a reading of a peer's clock, and may take to get the first one.
 const READING_LIFETIME_MS: i64 = 3_000;
@@ -49,22 +48,21 @@ impl Run<'_> {
         &self,
         direction: Direction,
     ) -> impl Iterator<Item = (RangeInclusive<i64>, i64)> {
-        let list_periods = || self.history.timeline.get_periods(&(i64::MIN..=i64::MAX));
-        let end_times_ms = list_periods()
-            .skip(1)
-            .map(|period| period.start_ms)
-            .chain([i64::MAX]);
-        list_periods()
-            .zip(end_times_ms)
-            .map(move |(period, end_ms): (&Period, _)| {
+        self.history
+            .timeline
+            .list_periods()
+            .map(move |(interval, period)| {
                 let states = self
                     .committee
                     .nodes()
                     .iter()
                     .map(|node| period.get_state(node));
-                let error_ms = self
-                    .select_witnessed_error_ms(states.map(|state| direction.get_error_ms(state)));
-                (period.start_ms..=end_ms, error_ms)
+                (
+                    interval,
+                    self.select_witnessed_error_ms(
+                        states.map(|state| direction.get_error_ms(state)),
+                    ),
+                )
             })
     }
 

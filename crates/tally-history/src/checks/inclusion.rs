@@ -123,6 +123,7 @@ impl Precondition<'_> {
                     .find_first_uptime_ms(node, earliest_arrival_ms);
                 arrival_ms.is_none_or(|arrival_ms| {
                     arrival_ms > run.closed_set_ms
+                        && run.is_correct(run.history.timeline.get_state(node, arrival_ms))
                         || self.stays_alive(node, arrival_ms) && self.has_group(node, arrival_ms)
                 })
             },

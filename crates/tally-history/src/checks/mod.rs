@@ -3,6 +3,7 @@
 mod clocks;
 mod inclusion;
 mod log;
+mod outages;
 mod privacy;
 mod receipts;
 mod result;
@@ -149,7 +150,7 @@ enum Input {
 }
 
 #[rustfmt::skip]
-const CHECKS: [(Promise, &str, Input, CheckFunction); 24] = [
+const CHECKS: [(Promise, &str, Input, CheckFunction); 26] = [
     (P1, "receipt_has_quorum", Input::Verdicts, receipts::check_evidence),
     (P1, "receipted_bid_is_on_signer_disks", Input::All, receipts::check_disks),
     (P1, "accepted_bid_is_counted", Input::Verdicts, receipts::check_accepted_bids),
@@ -172,6 +173,8 @@ const CHECKS: [(Promise, &str, Input, CheckFunction); 24] = [
     (P4, "archive_passes_the_audit", Input::All, result::check_audit),
     (P5, "result_equals_the_plaintext", Input::All, result::check_curves),
     (P5, "quorum_finishes_the_round", Input::All, result::check_liveness),
+    (P5, "outage_holds_the_result", Input::Verdicts, outages::check_hold),
+    (P5, "claim_period_has_a_quorum", Input::Verdicts, outages::check_claim_period),
     (P6, "counted_bid_is_valid", Input::Verdicts, verdicts::check_validity),
     (P7, "admitted_bid_is_counted", Input::Verdicts, inclusion::check_timely_bids),
 ];

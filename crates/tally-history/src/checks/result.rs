@@ -5,7 +5,7 @@ use tally_protocol::{NodeId, NodeSet};
 use super::{Check, Run};
 use crate::LaneBounds;
 
-/// How long a connected quorum of key share holders may take to finish, after the close.
+/// How long a connected quorum of key share holders may take to finish, after the close and any hold.
 const RESULT_TIMEOUT_MS: i64 = 60_000;
 
 impl Run<'_> {
@@ -57,7 +57,10 @@ pub(super) fn check_curves(run: &Run, check: &mut Check) {
 pub(super) fn check_liveness(run: &Run, check: &mut Check) {
     let history = run.history;
     let (start_ms, end_ms) = (
-        history.end_ms.saturating_sub(RESULT_TIMEOUT_MS),
+        history
+            .end_ms
+            .saturating_sub(RESULT_TIMEOUT_MS)
+            .saturating_sub_unsigned(history.manifest.outage_hold_ms),
         history.end_ms,
     );
     let has_keys = |node: &NodeId| !history.timeline.get_state(*node, end_ms).has_lost_keys;

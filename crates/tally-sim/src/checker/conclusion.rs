@@ -192,7 +192,7 @@ impl Checker<'_> {
                 continue;
             };
             let is_expected = match checkpoint.statement.conclusion {
-                Conclusion::Cancelled(_) => record.model.is_cancelled,
+                Conclusion::Cancelled(_) => record.model.is_cancelled && record.result.is_none(),
                 Conclusion::Completed { result, .. } | Conclusion::Declared { result, .. } => {
                     record
                         .result

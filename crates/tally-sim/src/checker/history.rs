@@ -49,10 +49,8 @@ impl Checker<'_> {
 
     fn derive_state(&self, node: NodeId, faults: &[&Fault]) -> NodeState {
         let peers = self.scenario.nodes().difference(node.into());
-        let is_blocked = |peer: &NodeId| faults.iter().any(|fault| fault.blocks_link(node, *peer));
         let mut state = NodeState {
             is_malicious: self.is_malicious(node),
-            unreachable_peers: peers.iter().filter(is_blocked).collect(),
             clock_offset_ms: self.scenario.get_clock_offset_ms(node),
             data_loss_count: self.data_loss_counts.get(&node).copied().unwrap_or(0),
             has_lost_keys: self.key_losers.contains(node),
@@ -60,6 +58,15 @@ impl Checker<'_> {
         };
         let mut added_delay_ms = 0u64;
         for fault in faults {
+            let blocked_peers = peers
+                .iter()
+                .filter(|peer| fault.blocks_link(node, *peer))
+                .collect();
+            let affected_peers = match fault {
+                Fault::BulkPartition(_) => &mut state.lossy_peers,
+                _ => &mut state.unreachable_peers,
+            };
+            *affected_peers = affected_peers.union(blocked_peers);
             match **fault {
                 _ if fault.get_crashed_nodes().contains(node) => {
                     state.process = ProcessState::Killed
@@ -73,7 +80,7 @@ impl Checker<'_> {
                     state.clock_offset_ms += step_ms
                 }
                 Fault::UnreliableLinks { nodes, .. } if nodes.contains(node) => {
-                    state.unreachable_peers = peers
+                    state.lossy_peers = peers
                 }
                 // A limited link delays the id of a batch by at most its buffer. The batch is in
                 // time if its id is.
@@ -123,8 +130,7 @@ impl Checker<'_> {
             let time_ms = self.to_history_time(round, arrival.time);
             let is_before_extension =
                 arrival.close_time.is_some() && arrival.close_time != record.model.close_time;
-            let is_excused = !arrival.is_admitted
-                && (arrival.is_excused || is_before_extension || !self.scenario.is_strict);
+            let is_excused = !arrival.is_admitted && (arrival.is_excused || is_before_extension);
             Upload {
                 latest_arrival_ms: (!is_excused).then_some(time_ms),
                 is_admitted: arrival.is_admitted,
@@ -178,6 +184,17 @@ impl Checker<'_> {
         history.closed_set_ms = record
             .closed_set_time
             .map(|time| self.to_history_time(round, time));
+        history.claim_period_end_ms = record
+            .claim_seal_time
+            .map(|time| self.to_history_time(round, time));
+        history.extension_ms = record
+            .extension_time
+            .map(|time| self.to_history_time(round, time));
+        let release_ms = self.scenario.rounds[get_round_index(round)].release_ms;
+        history.release_ms = release_ms.filter(|_| {
+            self.get_milestone_time(round, Milestone::ExtendedClose)
+                .is_none()
+        });
         history.end_ms = self.to_history_time(round, end_time);
 
         // Nodes answer for a cancelled round after its end too, unless they skipped its checkpoint.
@@ -227,16 +244,11 @@ impl Checker<'_> {
             link_delay_ms: *self.scenario.delay_ms.end() as u32,
             max_example_count: 1,
         };
-        let mut checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);
-        if !self.scenario.is_strict {
-            let has_wrong_clock =
-                self.scenario.get_correct_nodes() != self.scenario.get_honest_nodes();
-            checks.retain(|check| {
-                !(check.name.starts_with("timely_")
-                    || has_wrong_clock && check.name.starts_with("late_"))
-            });
-        }
+        let checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);
         find_violation(round, &checks).map_or(Ok(()), Err)?;
+        for check in &checks {
+            *report.case_counts.entry(check.name).or_default() += check.case_count;
+        }
         let p7_checks = checks.iter().filter(|check| check.promise == Promise::P7);
         report.guaranteed_bid_count += p7_checks.map(|check| check.case_count).sum::<u64>();
         report.admitted_bid_count += coverage.admitted.len() as u64;

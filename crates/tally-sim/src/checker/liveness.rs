@@ -5,39 +5,26 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tally_protocol::api::NodeStatus;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_protocol::{NodeId, NodeSet, VerifiedRound};
 use tally_replica::Replica;
 
 use super::{Checker, RoundRecord, require};
-use crate::fixture::get_round_id;
 use crate::host::Host;
 use crate::{MaliciousBehaviour, Promise, Violation};
 
 impl Checker<'_> {
-    /// A round may stall only in key generation or decryption, and only if fewer than `threshold`
-    /// live honest nodes have a key share or can read one from the dealings.
+    /// A round may stall only in decryption, and only if fewer than `threshold` live honest nodes
+    /// have a key share or can read one from the dealings.
     pub(crate) fn check_stall(
         &self,
         hosts: &[Host],
         period: Range<Duration>,
         has_exchange_given_up: bool,
     ) -> Result<(), Violation> {
-        let mut rounds = (0..self.scenario.rounds.len()).map(get_round_id);
-        let round = rounds.find(|round| self.get_round(*round).checkpoint.is_none());
-        let needs_shares = |round: &RoundId| {
-            let RoundRecord {
-                round,
-                result,
-                model,
-                ..
-            } = self.get_round(*round);
-            !model.is_cancelled
-                && !has_exchange_given_up
-                && (round.is_none() || model.is_closed && result.is_none())
-        };
-        let holders = round
-            .filter(needs_shares)
-            .and_then(|round| self.find_share_holders(round, hosts));
+        let holders = self
+            .find_undecrypted_round()
+            .filter(|_| !has_exchange_given_up)
+            .map(|round| self.find_share_holders(round, hosts));
         let mut lines = String::new();
         for status in hosts
             .iter()
@@ -68,32 +55,54 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// Returns `None` if dealing has not started.
-    fn find_share_holders(&self, round: RoundId, hosts: &[Host]) -> Option<NodeSet> {
-        let model = &self.get_round(round).model;
-        let parameters = model.dealings.iter().find_map(|(dealer, bytes)| {
-            model.find_dkg_parameters(&self.committee, round, *dealer, bytes)
-        })?;
-        let is_cheated = model.is_closed
-            && self
-                .scenario
-                .malicious
-                .iter()
-                .any(|(_, behaviour)| *behaviour == MaliciousBehaviour::BadDealing);
+    /// Checks a stall in which every node is up and the exchange has no remedy. That needs malicious
+    /// nodes that withhold both their shares and the statement that they have none.
+    pub(crate) fn check_final_stall(&self, hosts: &[Host]) -> Result<(), Violation> {
+        let holders = self
+            .find_undecrypted_round()
+            .map(|round| self.find_share_holders(round, hosts));
+        require!(
+            Promise::P5,
+            holders.is_some_and(|holders| holders.len() + self.scenario.malicious.len()
+                >= self.committee.threshold()),
+            "a round with the share holders {holders:?} blocks the committee for ever"
+        );
+        Ok(())
+    }
+
+    /// Returns the round that is closed and has neither a result nor an end.
+    fn find_undecrypted_round(&self) -> Option<&VerifiedRound> {
+        let RoundRecord {
+            round,
+            result,
+            model,
+            ..
+        } = self
+            .rounds
+            .iter()
+            .find(|record| record.checkpoint.is_none())?;
+        round
+            .as_deref()
+            .filter(|_| model.is_closed && !model.is_cancelled && result.is_none())
+    }
+
+    fn find_share_holders(&self, round: &VerifiedRound, hosts: &[Host]) -> NodeSet {
+        let transport_keys = &round.certified().keys.statement.transport_keys;
+        let mut behaviours = self.scenario.malicious.iter();
+        let is_cheated =
+            behaviours.any(|(_, behaviour)| *behaviour == MaliciousBehaviour::BadDealing);
         let is_holder = |node: &NodeId| {
-            let is_recipient = parameters.transport_keys[usize::from(node.0) - 1].is_some();
+            let is_recipient = transport_keys[usize::from(node.0) - 1].is_some();
             let can_read_dealings = is_recipient && !is_cheated && !self.key_losers.contains(*node);
             hosts[usize::from(node.0) - 1]
                 .replica
                 .as_ref()
                 .is_some_and(|replica| can_read_dealings || replica.get_status().has_key_share)
         };
-        Some(
-            self.scenario
-                .get_honest_nodes()
-                .iter()
-                .filter(is_holder)
-                .collect(),
-        )
+        self.scenario
+            .get_honest_nodes()
+            .iter()
+            .filter(is_holder)
+            .collect()
     }
 }

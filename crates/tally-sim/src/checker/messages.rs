@@ -143,6 +143,7 @@ impl Checker<'_> {
             .close_time
             .filter(|time| close_time.is_some_and(|earlier| earlier < *time))
         {
+            record.extension_time = Some(now);
             self.set_milestone(
                 round_index,
                 Milestone::ExtendedClose,
@@ -278,6 +279,9 @@ impl Checker<'_> {
                 kind: ItemKind::Bid,
                 ..
             } => self.set_milestone(round_index, Milestone::Seal, now),
+            RecordBody::DatedSeal { .. } => {
+                _ = self.rounds[round_index].claim_seal_time.get_or_insert(now)
+            }
             RecordBody::EndorseCheckpoint { .. } => self.check_erasure(observed, round)?,
             RecordBody::Shares { chunk, shares } => {
                 let record = &mut self.rounds[round_index];

@@ -81,6 +81,10 @@ pub(crate) struct RoundRecord {
     opening_heights: BTreeMap<NodeId, u64>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
+    /// When a node first committed an extension.
+    extension_time: Option<Duration>,
+    /// When an honest node first sealed the claims.
+    claim_seal_time: Option<Duration>,
 }
 
 impl RoundRecord {

@@ -18,6 +18,7 @@ mod false_omission;
 mod false_outcomes;
 mod false_refusal;
 mod false_search_results;
+mod false_share_loss;
 mod forged_round_keys;
 mod late_bid_injection;
 mod mutated_messages;
@@ -138,6 +139,8 @@ define_behaviours! {
     false_search_results::FalseSearchResults,
     /// Takes the others' work in that search, and contributes none.
     withheld_search_results::WithheldSearchResults,
+    /// Withholds its decryption shares, and says that it has lost its key share.
+    false_share_loss::FalseShareLoss,
 }
 
 impl Simulation<'_> {

@@ -6,14 +6,7 @@ use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Seal, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
-use crate::{create_full_committee, end_at};
-
-fn run_to_result(scenario: &Scenario) {
-    crate::run_to_result(&Scenario {
-        is_strict: true,
-        ..scenario.clone()
-    });
-}
+use crate::{create_full_committee, end_at, run_to_result};
 
 const HOUR_MS: i64 = 3_600_000;
 

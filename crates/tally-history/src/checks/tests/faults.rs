@@ -1,5 +1,7 @@
 //! Which outcomes a fault excuses, and which it does not. A weak quorum is 2 of the 4 nodes.
 
+use std::sync::Arc;
+
 use tally_protocol::NodeId;
 
 use super::{Change, Fixture, LATE};
@@ -38,6 +40,11 @@ fn create_states() -> [NodeState; 3] {
 }
 
 impl Fixture {
+    /// Kills all nodes for a while.
+    pub(super) fn add_outage(&mut self, start_ms: i64, end_ms: i64) {
+        self.add_changes(&[(start_ms, &[create_states()[1]; 4]), (end_ms, &[])]);
+    }
+
     /// Nodes beyond those in a change have no fault.
     fn add_changes(&mut self, changes: &[(i64, &[NodeState])]) {
         for (time_ms, states) in changes {
@@ -197,6 +204,27 @@ fn restart_of_the_entry_node_does_not_make_a_synced_bid_late() {
             (&[(-2_000, &[down; 4]), (9_000, &[])], false),
             (&[(-1_000, &[down; 4]), (9_000, &[wiped])], false),
             (&[(-1_000, &[down])], false),
+        ],
+    );
+}
+
+/// The set closes at 5,000 ms.
+#[test]
+fn hold_is_required_if_no_weak_quorum_could_take_bids() {
+    let [up, down, _] = create_states();
+    let set_hold: Change = |run| {
+        Arc::make_mut(&mut run.history.manifest).outage_hold_ms = 10_000;
+        run.set_send_time(0, -200_000);
+    };
+    assert_cases(
+        "outage_holds_the_result",
+        set_hold,
+        &[
+            (&[(-4_000, &[down; 3]), (2_000, &[])], true),
+            (&[(-4_000, &[down, down, up, up]), (2_000, &[])], false),
+            (&[(-60_000, &[down; 4]), (-45_000, &[])], true),
+            (&[(-60_000, &[down; 4]), (-55_000, &[])], false),
+            (&[(-150_000, &[down; 4]), (-115_000, &[])], false),
         ],
     );
 }

@@ -80,7 +80,7 @@ fn create_manifest() -> Manifest {
         title: String::new(),
         close_time: Timestamp(0),
         grace_ms: 2_000,
-        claim_period_ms: 0,
+        claim_period_ms: 30_000,
         min_bids: 3,
         step_count: 3,
         steps_per_element: 3,
@@ -259,6 +259,7 @@ impl Fixture {
         };
         let mut history = create_history(&committee);
         (history.result, history.end_ms) = (Some((5_000, summary)), 70_000);
+        history.claim_period_end_ms = Some(39_000);
         history.result_holders = committee.nodes();
         let inventories = (1..=4)
             .map(|number| create_inventory(&committee, number, summary))
@@ -307,7 +308,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 34] = [
+const VIOLATIONS: [(&str, Change); 36] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -397,6 +398,13 @@ const VIOLATIONS: [(&str, Change); 34] = [
     ("quorum_finishes_the_round", |run| {
         (run.history.result, run.archive) = (None, None)
     }),
+    ("outage_holds_the_result", |run| {
+        Arc::make_mut(&mut run.history.manifest).outage_hold_ms = 10_000;
+        run.add_outage(-4_000, 2_000);
+    }),
+    ("claim_period_has_a_quorum", |run| {
+        run.add_outage(10_000, 20_000)
+    }),
     ("counted_bid_is_valid", |run| run.count_bid(INVALID)),
     ("admitted_bid_is_counted", |run| {
         run.set_send_time(LATE, -1_000)
@@ -432,7 +440,8 @@ fn consistent_run_passes_and_every_check_applies() {
     );
     for check in report.unwrap().checks {
         assert!(
-            check.case_count > 0 && check.violation_count == 0,
+            (check.case_count > 0) != check.name.starts_with("outage_")
+                && check.violation_count == 0,
             "{check:?}"
         );
     }

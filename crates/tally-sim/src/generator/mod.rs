@@ -1,5 +1,7 @@
 //! Derives a random scenario from a seed, inside the fault bound of the promises.
 
+mod schedules;
+
 use std::ops::Range;
 
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -33,6 +35,7 @@ impl Scenario {
             scenario: Self::new(seed, node_count, threshold),
             random: Random::seed_from_u64(!seed),
             unreliable_stores: NodeSet::default(),
+            has_absence: false,
         };
         generator.choose_environment();
         generator.choose_rounds();
@@ -57,6 +60,7 @@ impl Scenario {
             if generator.random.random_bool(0.25) {
                 generator.add_congested_close(round_index);
             }
+            generator.add_schedules(round_index);
         }
         if node_count <= 7 && generator.random.random_bool(0.04) {
             generator.add_overload();
@@ -71,9 +75,30 @@ struct Generator {
     /// The nodes that may lose or withhold a batch. They stay fewer than the threshold, so that
     /// one copy of every ordered batch survives.
     unreliable_stores: NodeSet,
+    /// Whether some nodes stay down until a milestone that the others must reach without them.
+    has_absence: bool,
 }
 
 impl Generator {
+    fn schedule_fault(&mut self, start: Trigger, end: FaultEnd, fault: Fault) {
+        self.scenario
+            .faults
+            .push(ScheduledFault { start, end, fault });
+    }
+
+    fn choose_time(
+        &mut self,
+        round_index: usize,
+        milestone: Milestone,
+        offsets_ms: Range<i64>,
+    ) -> Trigger {
+        Trigger {
+            round_index,
+            milestone,
+            offset_ms: self.random.random_range(offsets_ms),
+        }
+    }
+
     fn choose<T: Clone>(&mut self, choices: &[T]) -> T {
         choices
             .choose(&mut self.random)
@@ -136,6 +161,7 @@ impl Generator {
             } else {
                 2_000
             },
+            outage_hold_ms: if random.random() { 8_000 } else { 0 },
             carrier_count: random.random_range(4..=8),
             step_count: random.random_range(4..=8),
             extension_ms: random.random_bool(0.2).then(|| {
@@ -191,6 +217,7 @@ impl Generator {
         let (milestone, offsets_ms) = self.choose(&[
             (Milestone::Proposal, 0..=600),
             (Milestone::Dealing, 0..=800),
+            (Milestone::Confirmation, 0..=300),
             (Milestone::Open, 0..=2_000),
             (Milestone::Close, -3_000..=0),
             (Milestone::Close, -300..=300),
@@ -199,6 +226,7 @@ impl Generator {
             (Milestone::Seal, 0..=300),
             (Milestone::Shares, 0..=400),
             (Milestone::Result, 0..=3_000),
+            (Milestone::ClaimDeadline, -500..=3_000),
             (Milestone::Checkpoint, 0..=50),
         ]);
         Trigger {
@@ -210,6 +238,7 @@ impl Generator {
 
     /// Takes down nodes until the end of a round, so that exactly a quorum of correct ones is left.
     fn add_lasting_crash(&mut self) {
+        self.has_absence = true;
         let correct_nodes = self.scenario.get_correct_nodes();
         let mut nodes = self.choose_nodes(self.scenario.node_count.into());
         nodes.retain(|node| correct_nodes.contains(*node));
@@ -233,9 +262,7 @@ impl Generator {
             self.choose_trigger(round_index),
             Fault::crash(self.reserve_stores(nodes)),
         );
-        self.scenario
-            .faults
-            .push(ScheduledFault { start, end, fault });
+        self.schedule_fault(start, end, fault);
     }
 
     fn choose_period_across_close(
@@ -244,11 +271,8 @@ impl Generator {
         start_offsets_ms: Range<i64>,
         end_offsets_ms: Range<i64>,
     ) -> (Trigger, FaultEnd) {
-        let [start, end] = [start_offsets_ms, end_offsets_ms].map(|offsets_ms| Trigger {
-            round_index,
-            milestone: Milestone::Close,
-            offset_ms: self.random.random_range(offsets_ms),
-        });
+        let [start, end] = [start_offsets_ms, end_offsets_ms]
+            .map(|offsets_ms| self.choose_time(round_index, Milestone::Close, offsets_ms));
         (start, FaultEnd::At(end))
     }
 
@@ -257,9 +281,7 @@ impl Generator {
         let (start, end) = self.choose_period_across_close(round_index, -3_000..0, 2_000..9_000);
         let nodes = self.choose_node_set();
         let fault = self.choose(&[Fault::Partition(nodes), Fault::BulkPartition(nodes)]);
-        self.scenario
-            .faults
-            .push(ScheduledFault { start, end, fault });
+        self.schedule_fault(start, end, fault);
     }
 
     /// Delays batches from before the last bids on, so that nodes are congested at the close.
@@ -271,9 +293,7 @@ impl Generator {
             self.choose(&[some_nodes, self.scenario.nodes()]),
             max_delay_ms,
         );
-        self.scenario
-            .faults
-            .push(ScheduledFault { start, end, fault });
+        self.schedule_fault(start, end, fault);
     }
 
     /// Makes the first round large, and the links and workers too slow for it.
@@ -348,8 +368,6 @@ impl Generator {
             }
             _ => Fault::SlowDisk(nodes, self.choose(&DIRECTORIES), self.choose(&[100, 1_500])),
         };
-        self.scenario
-            .faults
-            .push(ScheduledFault { start, end, fault });
+        self.schedule_fault(start, end, fault);
     }
 }

@@ -1,0 +1,110 @@
+//! An outage shortens no period: it holds the result if it hits the close, and it suspends the
+//! claim period.
+
+use std::ops::RangeInclusive;
+
+use tally_protocol::NodeId;
+
+use super::{Check, Run};
+use crate::timeline::Period;
+
+/// How long nodes may take to notice an outage.
+const DETECTION_TIMEOUT_MS: i64 = 2_500;
+/// An outage of this length, within [`OUTAGE_WINDOW_MS`] before the close, holds the result.
+const MIN_OUTAGE_MS: i64 = 10_000;
+const OUTAGE_WINDOW_MS: i64 = 120_000;
+
+impl Run<'_> {
+    /// Returns how many nodes `node` may hear in `period`, itself included.
+    fn count_audible_nodes(&self, period: &Period, node: NodeId) -> usize {
+        let is_audible = |peer: &NodeId| {
+            let state = period.get_state(*peer);
+            period.get_state(node).is_running()
+                && state.is_running()
+                && !state.unreachable_peers.contains(node)
+        };
+        self.committee.nodes().iter().filter(is_audible).count()
+    }
+
+    /// Returns the most time in `interval` that a node can have counted as time with a quorum.
+    fn measure_quorum_time_ms(&self, interval: &RangeInclusive<i64>) -> i64 {
+        let (mut total_ms, mut undetected_until_ms) = (0, i64::MIN);
+        for (times, period) in self.history.timeline.list_periods() {
+            let mut nodes = self.committee.nodes().iter();
+            if nodes
+                .any(|node| self.count_audible_nodes(period, node) >= self.committee.threshold())
+            {
+                undetected_until_ms = times.end().saturating_add(DETECTION_TIMEOUT_MS);
+            }
+            let end_ms = undetected_until_ms.min(*times.end()).min(*interval.end());
+            total_ms += end_ms
+                .saturating_sub(*times.start().max(interval.start()))
+                .max(0);
+        }
+        total_ms
+    }
+
+    /// Returns whether `node` is correct and could certainly not take bids, at the close or for a
+    /// long time between `start_ms` and the close.
+    fn had_outage(&self, node: NodeId, start_ms: i64) -> bool {
+        let (timeline, grace_ms) = (&self.history.timeline, self.get_grace_ms());
+        let is_out = |period: &Period| {
+            self.count_audible_nodes(period, node) < self.committee.blocking_minority()
+        };
+        let window = start_ms.max(grace_ms - OUTAGE_WINDOW_MS)..=-grace_ms;
+        let long_intervals = timeline.get_periods(&window).filter_map(|period| {
+            let start_ms = period.start_ms.max(*window.start());
+            let end_ms = start_ms + DETECTION_TIMEOUT_MS + MIN_OUTAGE_MS;
+            window.contains(&end_ms).then_some(start_ms..=end_ms)
+        });
+        let mut intervals =
+            long_intervals.chain([-DETECTION_TIMEOUT_MS - grace_ms / 2..=grace_ms / 2]);
+        let mut states = timeline.get_states(node, &(*window.start()..=self.closed_set_ms));
+        states.all(|state| {
+            !state.is_malicious && state.clock_offset_ms.saturating_abs() <= grace_ms / 2
+        }) && intervals.any(|interval| timeline.get_periods(&interval).all(is_out))
+    }
+}
+
+/// It applies if every quorum has a blocking minority of nodes with an outage.
+pub(super) fn check_hold(run: &Run, check: &mut Check) {
+    let (history, committee) = (run.history, run.committee);
+    let start_ms = history
+        .sends
+        .iter()
+        .map(|(send, _)| send.sent_at_ms)
+        .min()
+        .max(history.extension_ms)
+        .unwrap_or(0);
+    let able_count = committee
+        .nodes()
+        .iter()
+        .filter(|node| !run.had_outage(*node, start_ms))
+        .count();
+    if able_count + committee.blocking_minority() <= committee.threshold()
+        && history.manifest.outage_hold_ms > 0
+        && run.list_closed_set_times_ms().next().is_some()
+        && history
+            .release_ms
+            .is_none_or(|release_ms| release_ms > run.closed_set_ms)
+    {
+        let actual_ms = run.measure_quorum_time_ms(&(-run.get_grace_ms()..=run.closed_set_ms));
+        let expected_ms = history.manifest.outage_hold_ms;
+        check.add_case(actual_ms as u64 >= expected_ms, || {
+            format!(
+                "an outage held the set for {actual_ms} ms with a quorum; expected {expected_ms} ms"
+            )
+        });
+    }
+}
+
+pub(super) fn check_claim_period(run: &Run, check: &mut Check) {
+    if let Some(((result_ms, _), end_ms)) = run.history.result.zip(run.history.claim_period_end_ms)
+    {
+        let actual_ms = run.measure_quorum_time_ms(&(result_ms..=end_ms));
+        let expected_ms = run.history.manifest.claim_period_ms;
+        check.add_case(actual_ms as u64 >= expected_ms, || {
+            format!("the claim period had {actual_ms} ms with a quorum; expected {expected_ms} ms")
+        });
+    }
+}
