@@ -65,9 +65,11 @@ impl OutageMonitor {
         self.hold
     }
 
-    /// Ends the hold, because the log has adopted the exchange's release.
+    /// Ends the hold, because the log has adopted the exchange's release. The claim period stays.
     pub fn release_hold(&mut self) {
-        self.period = Duration::ZERO;
+        if self.uptime.deadline.kind == ItemKind::Bid {
+            self.period = Duration::ZERO;
+        }
     }
 
     pub fn update(&mut self, context: &mut Context, peers: &Peers, has_quorum: bool) {

@@ -137,6 +137,19 @@ fn release_ends_the_hold() {
 }
 
 #[test]
+fn claim_period_is_still_suspended_after_a_release() {
+    let mut scenario = crash_committee(Scenario::new(9, 4, 3), -2_000, 5_000).with_fault(
+        Result.offset_by(500),
+        FaultEnd::After(20_000),
+        Fault::crash(select_nodes(1..=2)),
+    );
+    let plan = &mut scenario.rounds[0];
+    (plan.outage_hold_ms, plan.release_ms, plan.claim_period_ms) = (HOLD_MS, Some(8_000), 15_000);
+    let duration_ms = get_interval_ms(&run_to_result(&scenario), Result, Checkpoint);
+    assert!(duration_ms >= 33_000, "{duration_ms}");
+}
+
+#[test]
 fn faults_that_leave_the_committee_able_to_take_bids_cause_no_hold() {
     let (start, end) = (
         Close.offset_by(-3_000),
