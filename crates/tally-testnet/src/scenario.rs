@@ -33,6 +33,8 @@ pub struct Scenario {
     pub node_count: u8,
     /// Whether the round must publish a result. Otherwise it must not.
     pub has_result: bool,
+    /// Further options of `tally testnet replay`.
+    pub replay: String,
     workload: String,
     faults: String,
     offsets_ms: Vec<i64>,
@@ -49,6 +51,7 @@ impl Default for Scenario {
             description: String::new(),
             node_count: 21,
             has_result: true,
+            replay: String::new(),
             workload: String::new(),
             faults: String::new(),
             offsets_ms: Vec::new(),

@@ -98,12 +98,4 @@ impl Timeline {
             Liveness::Possible
         }
     }
-
-    /// Returns whether `threshold` nodes were running and connected at some time in the interval.
-    pub(crate) fn had_quorum(&self, threshold: usize, start_ms: f64, end_ms: f64) -> bool {
-        let states = self.list_conditions(start_ms, end_ms);
-        states
-            .iter()
-            .any(|conditions| conditions.find_quorum(threshold).is_some())
-    }
 }

@@ -189,6 +189,7 @@ fn run_replay(scenario: &Scenario, seed: u64, directory: &Path) -> Result<Option
         &seed.to_string(),
     ]);
     command.args(["--timeout-s", "120"]).current_dir(directory);
+    command.args(scenario.replay.split_whitespace());
     let status = command
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
@@ -218,10 +219,23 @@ fn run_scenario(
     )?;
     failures.extend(describe_violations(&report));
     failures.extend(scenario.find_unmet_expectations(&report.statistics)?);
+    failures.extend(find_lost_declarations(&directory)?);
     if failures.is_empty() && !arguments.keep {
         fs::remove_dir_all(directory.join("nodes"))?;
     }
     Ok((failures, Some(report)))
+}
+
+/// A scenario sends its declarations inside the claim period, so each must be accepted.
+fn find_lost_declarations(directory: &Path) -> Result<Option<String>> {
+    let path = directory.join("declarations.json");
+    if !path.exists() {
+        return Ok(None);
+    }
+    let summary: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+    let (accepted, sent) = (&summary["accepted_count"], &summary["declaration_count"]);
+    Ok((accepted != sent || sent == 0)
+        .then(|| format!("{accepted} of {sent} declarations were accepted")))
 }
 
 fn format_outcomes(outcomes: &[Outcome]) -> String {

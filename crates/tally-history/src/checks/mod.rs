@@ -150,7 +150,7 @@ enum Input {
 }
 
 #[rustfmt::skip]
-const CHECKS: [(Promise, &str, Input, CheckFunction); 26] = [
+const CHECKS: [(Promise, &str, Input, CheckFunction); 27] = [
     (P1, "receipt_has_quorum", Input::Verdicts, receipts::check_evidence),
     (P1, "receipted_bid_is_on_signer_disks", Input::All, receipts::check_disks),
     (P1, "accepted_bid_is_counted", Input::Verdicts, receipts::check_accepted_bids),
@@ -173,6 +173,7 @@ const CHECKS: [(Promise, &str, Input, CheckFunction); 26] = [
     (P4, "archive_passes_the_audit", Input::All, result::check_audit),
     (P5, "result_equals_the_plaintext", Input::All, result::check_curves),
     (P5, "quorum_finishes_the_round", Input::All, result::check_liveness),
+    (P5, "set_closes_with_a_quorum", Input::Verdicts, outages::check_close_quorum),
     (P5, "outage_holds_the_result", Input::Verdicts, outages::check_hold),
     (P5, "claim_period_has_a_quorum", Input::Verdicts, outages::check_claim_period),
     (P6, "counted_bid_is_valid", Input::Verdicts, verdicts::check_validity),

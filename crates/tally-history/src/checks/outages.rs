@@ -1,5 +1,5 @@
-//! An outage shortens no period: it holds the result if it hits the close, and it suspends the
-//! claim period.
+//! An outage shortens no period: no set closes during one, it holds the result if it hits the
+//! close, and it suspends the claim period.
 
 use std::ops::RangeInclusive;
 
@@ -26,14 +26,17 @@ impl Run<'_> {
         self.committee.nodes().iter().filter(is_audible).count()
     }
 
+    /// Returns whether some node may hear a quorum in `period`.
+    fn has_quorum(&self, period: &Period) -> bool {
+        let mut nodes = self.committee.nodes().iter();
+        nodes.any(|node| self.count_audible_nodes(period, node) >= self.committee.threshold())
+    }
+
     /// Returns the most time in `interval` that a node can have counted as time with a quorum.
     fn measure_quorum_time_ms(&self, interval: &RangeInclusive<i64>) -> i64 {
         let (mut total_ms, mut undetected_until_ms) = (0, i64::MIN);
         for (times, period) in self.history.timeline.list_periods() {
-            let mut nodes = self.committee.nodes().iter();
-            if nodes
-                .any(|node| self.count_audible_nodes(period, node) >= self.committee.threshold())
-            {
+            if self.has_quorum(period) {
                 undetected_until_ms = times.end().saturating_add(DETECTION_TIMEOUT_MS);
             }
             let end_ms = undetected_until_ms.min(*times.end()).min(*interval.end());
@@ -63,6 +66,16 @@ impl Run<'_> {
         states.all(|state| {
             !state.is_malicious && state.clock_offset_ms.saturating_abs() <= grace_ms / 2
         }) && intervals.any(|interval| timeline.get_periods(&interval).all(is_out))
+    }
+}
+
+pub(super) fn check_close_quorum(run: &Run, check: &mut Check) {
+    if let Some(end_ms) = run.list_closed_set_times_ms().min() {
+        let interval = end_ms.min(-i64::from(run.options.clock_tolerance_ms))..=end_ms;
+        let mut periods = run.history.timeline.get_periods(&interval);
+        check.add_case(periods.any(|period| run.has_quorum(period)), || {
+            format!("the set was closed at {end_ms} ms, with no quorum since the close")
+        });
     }
 }
 

@@ -28,7 +28,7 @@ pub(super) struct OpenRequest {
 pub(super) struct Arrival {
     pub(super) node: NodeId,
     pub(super) time: Duration,
-    /// The close that the node knew of.
+    /// The latest close that the node had learned of, in any run.
     pub(super) close_time: Option<Timestamp>,
     /// Whether it came before the close on the node's clock, and the node did not decline it.
     pub(super) is_admitted: bool,
@@ -71,16 +71,15 @@ impl Checker<'_> {
             let (round, status) = (submission.header().round, replica.get_status());
             let is_admitted =
                 round == status.round && Some(host.read_clocks(now).wall) < status.close_time;
+            let record = &mut self.rounds[get_round_index(round)];
             let arrival = Arrival {
                 node,
                 time: now,
-                close_time: status.close_time,
+                close_time: record.known_close_times.get(&node).copied(),
                 is_admitted,
                 is_excused: false,
             };
-            self.rounds[get_round_index(round)]
-                .arrivals
-                .insert((open.client_index, id), arrival);
+            record.arrivals.insert((open.client_index, id), arrival);
         }
     }
 

@@ -21,6 +21,13 @@ impl Checker<'_> {
         let (round_id, round, result) =
             (replica.round(), replica.get_round(), replica.get_result());
         let round_index = get_round_index(round_id);
+        if let Some(time) = replica.get_pending_close() {
+            let times = &mut self.rounds[round_index].known_close_times;
+            times.insert(
+                node,
+                times.get(&node).map_or(time, |known| time.max(*known)),
+            );
+        }
         if let Some(round) = round {
             let known = self.rounds[round_index]
                 .round

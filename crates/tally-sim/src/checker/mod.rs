@@ -28,7 +28,7 @@ use tally_client::PreparedBid;
 use tally_history::Timeline;
 use tally_protocol::{
     Certificate, Checkpoint, Committee, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason,
-    RoundId, VerifiedRound,
+    RoundId, Timestamp, VerifiedRound,
 };
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
@@ -79,6 +79,8 @@ pub(crate) struct RoundRecord {
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
     /// The height of each node's log when it first served the round, since it last lost data.
     opening_heights: BTreeMap<NodeId, u64>,
+    /// The latest close that each honest node has learned of.
+    known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
     /// When a node first committed an extension.

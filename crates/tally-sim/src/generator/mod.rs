@@ -214,6 +214,7 @@ impl Generator {
     }
 
     fn choose_trigger(&mut self, round_index: usize) -> Trigger {
+        let grace_ms = i64::from(self.scenario.grace_ms);
         let (milestone, offsets_ms) = self.choose(&[
             (Milestone::Proposal, 0..=600),
             (Milestone::Dealing, 0..=800),
@@ -222,6 +223,7 @@ impl Generator {
             (Milestone::Close, -3_000..=0),
             (Milestone::Close, -300..=300),
             (Milestone::Close, 0..=4_500),
+            (Milestone::Close, grace_ms - 100..=grace_ms + 500),
             (Milestone::ExtendedClose, -500..=3_000),
             (Milestone::Seal, 0..=300),
             (Milestone::Shares, 0..=400),

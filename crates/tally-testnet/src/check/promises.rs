@@ -13,7 +13,7 @@ use tally_protocol::{
 use super::MAX_LISTED_VIOLATIONS;
 use crate::history::{convert_timeline, create_send};
 use crate::run::{RowOutcome, RunRecord};
-use crate::timeline::{Liveness, Timeline};
+use crate::timeline::Liveness;
 use crate::workload::{BidKind, Workload};
 
 /// The id of the counted bid of each carrier and lane, according to an audited archive.
@@ -201,23 +201,6 @@ impl Observations<'_> {
                 .as_deref()
                 .unwrap_or("no node reports a delay");
             findings.add_violation(Promise::P5, format!("no result was published ({reason})"));
-        }
-        if let Some(closed_at_ms) = record.close_to_closed_set_ms {
-            let close_time_ms = record.close_time.0 as f64;
-            let start_ms = close_time_ms + closed_at_ms.min(-f64::from(record.clock_skew_ms));
-            let had_quorum = |timeline: &Timeline| {
-                timeline.had_quorum(
-                    self.committee.threshold(),
-                    start_ms,
-                    close_time_ms + closed_at_ms,
-                )
-            };
-            if !record.timeline.as_ref().is_none_or(had_quorum) {
-                let message = format!(
-                    "decryption began at {closed_at_ms:.0} ms, with no quorum since the close"
-                );
-                findings.add_violation(Promise::P5, message);
-            }
         }
         if let Some(error) = record
             .archive_error

@@ -149,6 +149,17 @@ fn start_local_committee(workload: &Workload, options: &ReplayOptions) -> Result
     LocalCommittee::start(&local_options, &workload.faults, storage, &log_directory)
 }
 
+fn serves_result(status: &NodeStatus, round_id: RoundId) -> bool {
+    (status.round, status.phase) >= (round_id, Phase::Claiming)
+        && !status.missing_archives.contains(&round_id)
+}
+
+async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 struct Replay<'a> {
     workload: &'a Arc<Workload>,
     options: &'a ReplayOptions,
@@ -322,8 +333,12 @@ impl Replay<'_> {
                 .transpose()?
                 .unwrap_or_default();
             sleep_until_wall_time(close_time_ms).await;
-            self.wait_for_result(round.manifest(), || result.get().is_some())
-                .await;
+            let is_declaring = self.options.declarations.declare_ms.is_some();
+            tokio::select! {
+                () = self.wait_for_result(round.manifest(), || result.get().is_some()) => {}
+                // The remaining faults then hit the claim period.
+                () = wait_until(|| result.get().is_some()), if is_declaring => {}
+            }
             if result.get().is_some() {
                 while let Ok(Some(_)) = timeout(VERDICT_TIMEOUT, tasks.join_next()).await {}
             }
@@ -366,7 +381,7 @@ impl Replay<'_> {
             delay_reason: self
                 .progress
                 .update_state(|state| state.delay_reason.clone()),
-            timeline: self.injector.as_ref().map(FaultInjector::get_timeline),
+            timeline: None,
             archive_error: None,
             node_usage: Vec::new(),
             crowd,
@@ -377,7 +392,9 @@ impl Replay<'_> {
         {
             self.declare_bids(&round, result, &outcomes, &sender.clients, duration_ms)
                 .await?;
+            wait_until(|| *self.pending_fault_count.borrow() == 0).await;
         }
+        record.timeline = self.injector.as_ref().map(FaultInjector::get_timeline);
         if result.is_some() && !self.options.skip_archive && record.shard.number == 1 {
             let download = self.download_archive(round.id()).await;
             record.archive_error = download.err().map(|error| format!("{error:#}"));
@@ -390,17 +407,20 @@ impl Replay<'_> {
         };
         if self.options.records_history {
             if run.result.is_some() {
-                self.wait_for_lagging_nodes().await;
+                self.wait_for_lagging_nodes(run.round.id()).await;
             }
             let mut history =
                 create_history(self.workload, &run, &lock_mutex(&sender.evidence), stop_ms);
-            history.result_holders = self.find_result_holders().await;
+            let round_id = run.round.id();
+            history.result_holders = self.find_result_holders(round_id).await;
+            let end_time_ms = monitor.find_phase_time(round_id.next(), Phase::AwaitingManifest);
+            history.claim_period_end_ms = end_time_ms.map(|time| (time - close_time_ms) as i64);
             history.write(&self.options.output_directory.join(HISTORY_FILE_NAME))?;
         }
         Ok(run)
     }
 
-    async fn find_result_holders(&self) -> NodeSet {
+    async fn find_result_holders(&self, round_id: RoundId) -> NodeSet {
         let statuses = self
             .exchange
             .monitor
@@ -411,13 +431,13 @@ impl Replay<'_> {
         let holders = statuses.filter(|(_, status)| {
             status
                 .as_ref()
-                .is_ok_and(|status| status.phase >= Phase::Claiming)
+                .is_ok_and(|status| serves_result(status, round_id))
         });
         holders.map(|(node, _)| node).collect()
     }
 
     /// Gives every connected node the time to get the result and to erase its secrets.
-    async fn wait_for_lagging_nodes(&self) {
+    async fn wait_for_lagging_nodes(&self, round_id: RoundId) {
         let committee = &self.exchange.deployment.committee;
         let expected = self
             .injector
@@ -429,8 +449,9 @@ impl Replay<'_> {
                     .find_quorum(committee.threshold())
                     .unwrap_or_default()
             });
-        let is_lagging =
-            |status: &NodeStatus| expected.contains(status.node) && status.phase < Phase::Claiming;
+        let is_lagging = |status: &NodeStatus| {
+            expected.contains(status.node) && !serves_result(status, round_id)
+        };
         let deadline = Instant::now() + VERDICT_TIMEOUT;
         while self.exchange.monitor.get_statuses().iter().any(is_lagging)
             && Instant::now() < deadline

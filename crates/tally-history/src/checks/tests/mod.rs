@@ -308,7 +308,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 36] = [
+const VIOLATIONS: [(&str, Change); 37] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -397,6 +397,9 @@ const VIOLATIONS: [(&str, Change); 36] = [
     }),
     ("quorum_finishes_the_round", |run| {
         (run.history.result, run.archive) = (None, None)
+    }),
+    ("set_closes_with_a_quorum", |run| {
+        run.add_outage(-4_000, 6_000)
     }),
     ("outage_holds_the_result", |run| {
         Arc::make_mut(&mut run.history.manifest).outage_hold_ms = 10_000;
