@@ -19,7 +19,7 @@ pub type AcceptedItems = (BatchId, Vec<bool>);
 
 /// What an archive consists of. It is stored with
 /// [`encode_versioned`](tally_protocol::encoding::encode_versioned).
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ArchivePlan {
     /// The manifest and keys, unless the round was cancelled before they were certified.
     pub round: Option<CertifiedRound>,
@@ -35,29 +35,39 @@ pub struct ArchivePlan {
     pub claim_batches: Vec<AcceptedItems>,
     /// The accepted claims of a version 1 round, in ascending order.
     pub claims: Vec<Claim>,
-    /// The accepted declarations of a later round, once its claim period is over.
-    #[borsh(serialize_with = "write_suffix", deserialize_with = "read_suffix")]
+    /// The accepted declarations of a later round, once its claim period is over. The plan of a
+    /// version 1 round is encoded without this field.
     pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
 }
 
-/// Writes an optional last field. `None` has no bytes, as in the plans that version 1 stored.
-fn write_suffix<T: BorshSerialize>(value: &Option<T>, writer: &mut impl Write) -> io::Result<()> {
-    value.as_ref().map_or(Ok(()), |_| value.serialize(writer))
+impl BorshSerialize for ArchivePlan {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.round, &self.records, &self.bids, &self.shares).serialize(writer)?;
+        (&self.result, &self.claim_batches, &self.claims).serialize(writer)?;
+        if self.can_have_declarations() {
+            self.declarations.serialize(writer)?;
+        }
+        Ok(())
+    }
 }
 
-fn read_suffix<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
-    let mut tag = [0];
-    match (reader.read(&mut tag)?, tag) {
-        (0, _) => Ok(None),
-        (_, [1]) => T::deserialize_reader(reader).map(Some),
-        _ => Err(io::Error::new(
-            io::ErrorKind::InvalidData,
-            "the plan has trailing bytes",
-        )),
+impl BorshDeserialize for ArchivePlan {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut plan = Self::default();
+        (plan.round, plan.records, plan.bids, plan.shares) = <_>::deserialize_reader(reader)?;
+        (plan.result, plan.claim_batches, plan.claims) = <_>::deserialize_reader(reader)?;
+        if plan.can_have_declarations() {
+            plan.declarations = <_>::deserialize_reader(reader)?;
+        }
+        Ok(plan)
     }
 }
 
 impl ArchivePlan {
+    fn can_have_declarations(&self) -> bool {
+        (self.round.as_ref()).is_some_and(|round| round.manifest.format != Format::V1)
+    }
+
     /// Returns whether this is the plan that `checkpoint` certifies. A node that skipped to the
     /// checkpoint may have stored only the round, or the plan up to the result.
     pub fn is_final(&self, checkpoint: &Checkpoint) -> bool {

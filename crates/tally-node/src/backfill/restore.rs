@@ -143,7 +143,13 @@ impl Client {
                 tally_audit::audit_archive(&self.inventory.committee, BufReader::new(reader), 1);
             // An archive that stops after its result also passes the audit.
             let written = thread.join().expect("encoding an archive does not panic");
-            audit.context("the archive fails the audit").and(written)
+            let report = audit.context("the archive fails the audit")?;
+            // The archive has only the submissions from which the plan's declarations follow.
+            ensure!(
+                plan.declarations == report.declarations,
+                "the plan's declarations are not those of the archive"
+            );
+            written
         })
     }
 
