@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 use tally_audit::Report;
-use tally_client::{Client, Dispute, MAX_DOCUMENT_SIZE, RowEvidence, Subject, Verdict};
+use tally_client::{Client, Dispute, Evidence, MAX_DOCUMENT_SIZE, RowEvidence, Subject, Verdict};
 use tally_protocol::api::decode_base64;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::rows::ReceiptRow;
@@ -55,9 +55,17 @@ struct CheckedRow<'a> {
     status: &'a str,
     reason: Option<Reason>,
     bid_id: ItemId,
+    #[serde(flatten)]
+    finding: Finding<'a>,
+    error: Option<String>,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+struct Finding<'a> {
     /// The carrier that the receipt names. A signed refusal names only the bid's id.
     carrier_id: Option<&'a str>,
-    error: Option<String>,
+    /// Whether the refusal is one node's, which the carrier confirmed from the bid's bytes.
+    is_own_check: bool,
 }
 
 struct ReceiptChecker<'a> {
@@ -77,8 +85,8 @@ fn decode_evidence(row: &ReceiptRow) -> anyhow::Result<RowEvidence> {
 }
 
 impl<'a> ReceiptChecker<'a> {
-    /// Checks that the evidence proves what `row` says, and returns the carrier that it names.
-    fn check_row(&self, row: &ReceiptRow) -> anyhow::Result<Option<&'a str>> {
+    /// Checks that the evidence proves what `row` says.
+    fn check_row(&self, row: &ReceiptRow) -> anyhow::Result<Finding<'a>> {
         let (round, id) = (self.round.id(), row.bid_id);
         ensure!(
             row.round == round,
@@ -93,6 +101,7 @@ impl<'a> ReceiptChecker<'a> {
             submission: Digest([0; 32]),
         };
         let verdict = Verdict::from_row(
+            self.round.committee(),
             &subject,
             row.reason,
             [receipt, decode_evidence(row)?.first],
@@ -110,7 +119,17 @@ impl<'a> ReceiptChecker<'a> {
         verdict.verify(self.round.committee(), &subject)?;
         let lanes = &self.round.manifest().lanes;
         let Some(outcome) = verdict.receipt().map(|receipt| receipt.outcome) else {
-            return Ok(None);
+            let is_own_check = matches!(
+                verdict,
+                Verdict::Refused {
+                    evidence: Evidence::OwnCheck { .. },
+                    ..
+                }
+            );
+            return Ok(Finding {
+                carrier_id: None,
+                is_own_check,
+            });
         };
         let lane = lanes.get(outcome.lane.0 as usize);
         ensure!(
@@ -124,11 +143,11 @@ impl<'a> ReceiptChecker<'a> {
                 "the archive contradicts the receipt"
             );
         }
-        Ok(self
-            .round
-            .manifest()
-            .get_carrier(outcome.carrier)
-            .map(|carrier| &*carrier.id))
+        let carrier = self.round.manifest().get_carrier(outcome.carrier);
+        Ok(Finding {
+            carrier_id: carrier.map(|carrier| &*carrier.id),
+            is_own_check: false,
+        })
     }
 }
 
@@ -170,16 +189,17 @@ pub fn verify_receipts(
             status: &row.status,
             reason: row.reason,
             bid_id: row.bid_id,
-            carrier_id: result.as_ref().ok().copied().flatten(),
+            finding: result.as_ref().ok().copied().unwrap_or_default(),
             error: result.err().map(|error| error.to_string()),
         })
         .collect();
     let is_valid = items.iter().all(|item| item.error.is_none());
     output.print_result(&serde_json::json!({ "round": id, "is_valid": is_valid, "items": items }), || {
         let format_row = |item: &CheckedRow| {
-            let finding = match (&item.error, item.carrier_id, item.reason) {
+            let finding = match (&item.error, item.finding.carrier_id, item.reason) {
                 (Some(error), ..) => format!("INVALID: {error}"),
                 (None, Some(carrier_id), _) => format!("certified for {carrier_id}"),
+                (None, None, _) if item.finding.is_own_check => "signed by one node, which is no proof".to_owned(),
                 (None, None, Some(_)) => "signed for this bid_id".to_owned(),
                 (None, None, None) => "nothing to check".to_owned(),
             };
@@ -188,7 +208,7 @@ pub fn verify_receipts(
         };
         let table = format_table(["lane", "status", "reason", "finding"], items.iter().map(format_row));
         match is_valid {
-            true => format!("{table}\nThe committee signed every receipt and refusal of round {id} in the file."),
+            true => format!("{table}\nEvery receipt and refusal of round {id} in the file has valid signatures."),
             false => format!("{table}\nVerification FAILED."),
         }
     });

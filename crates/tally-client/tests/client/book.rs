@@ -273,3 +273,69 @@ fn merge_of_an_unproved_verdict_changes_nothing() -> TestResult {
     assert_eq!(list_states(&book), [(Some(5), "unknown")]);
     Ok(())
 }
+
+#[test]
+fn seven_refusals_of_160_bids_fit_in_spreadsheet_cells() -> TestResult {
+    let (round, mut book) = create_book(&[Some(1); 3])?;
+    let committee = round.committee();
+    book.release_submissions(&round, &get_carrier_key(), ItemKind::Bid)?;
+    let ids = [0, 1, 2].map(|lane| {
+        book.get_item_id(&round, ItemKind::Bid, LaneIndex(lane))
+            .unwrap()
+    });
+    let ids: Vec<_> = ids.into_iter().cycle().take(160).collect();
+    let refusals = (committee.nodes().iter().take(7))
+        .filter_map(|node| refuse_items(committee, node, &ids, Reason::Late).refusal);
+    let (reason, evidence) = (
+        Reason::Late,
+        Evidence::Refusals(refusals.map(Into::into).collect()),
+    );
+    record_verdict(
+        &round,
+        &mut book,
+        ids[0],
+        Verdict::Refused { reason, evidence },
+    );
+
+    let cells = (book.list_receipt_rows(&round).into_iter()).filter_map(|row| row.evidence);
+    let mut refusal_count = 0;
+    for cell in cells {
+        assert!(cell.len() <= 32_767);
+        refusal_count += api::decode_base64::<RowEvidence>(&cell)?.refusals.len();
+    }
+    assert_eq!(refusal_count, 7);
+    Ok(())
+}
+
+#[test]
+fn exported_row_restores_a_screened_refusal_with_its_one_signer() -> TestResult {
+    let (round, mut book, id) = create_single_bid(1, true)?;
+    let (committee, reason) = (round.committee(), Reason::InvalidProof);
+    let refusal = refuse_items(committee, NodeId(1), &[id], reason)
+        .refusal
+        .ok_or("no refusal")?;
+    let evidence = Evidence::OwnCheck {
+        refusal: refusal.into(),
+        first: None,
+    };
+    let expected = Verdict::Refused { reason, evidence };
+    record_verdict(&round, &mut book, id, expected.clone());
+
+    let row = book.list_receipt_rows(&round).remove(0);
+    let evidence: RowEvidence = api::decode_base64(&row.evidence.ok_or("no evidence")?)?;
+    let subject = Subject {
+        round: ROUND,
+        kind: ItemKind::Bid,
+        id,
+        submission: Digest([0; 32]),
+    };
+    let verdict = Verdict::from_row(
+        committee,
+        &subject,
+        row.reason,
+        [None, None],
+        &evidence.refusals,
+    );
+    assert_eq!(verdict, expected);
+    Ok(verdict.verify(committee, &subject)?)
+}
