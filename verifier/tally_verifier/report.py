@@ -21,7 +21,7 @@ class Tally:
         return sorted(self.claims, key=lambda each: (each.lane, compute_award_rank(seed, each)))
 
     def draw_winners(self) -> list[Claim]:
-        """protocol.md 10.2: the winning claims of a version 1 round."""
+        """protocol.md 12: the winning claims of a version 1 round."""
         ranked = self.rank_claims()
         return [
             claim

@@ -7,6 +7,7 @@ import pytest
 from tally_verifier.crypto.awards import AwardKeys, verify_declaration
 from tally_verifier.crypto.bids import BidKeys
 from tally_verifier.crypto.layout import Layout
+from tally_verifier.crypto.one_of_many import derive_generators
 from tally_verifier.crypto.ristretto import GENERATOR, FieldReader, decode_point, encode_points
 from tally_verifier.crypto.transcript import Transcript
 from tally_verifier.errors import InvalidProofError
@@ -39,16 +40,36 @@ def assert_equality_proof(transcript, pairs, proof):
     assert transcript.derive_coefficients("challenge", 1) == [challenge]
 
 
-def verify_opening(keys, context, sums, opening):
-    """Return the yes and cheaper counts of each of `sums`."""
-    counts, proof = opening[:-48], opening[-48:]
-    pairs = [(GENERATOR, keys.answer_key)]
-    for ciphertext, (plaintext,) in zip(sums, struct.iter_unpack("<Q", counts), strict=True):
-        ephemeral, masked = FieldReader(ciphertext, 2).read_points(2)
-        pairs.append((ephemeral, masked - plaintext * GENERATOR))
-    transcript = Transcript("tally v2 opening", keys.digest, context, b"".join(sums), counts)
-    assert_equality_proof(transcript, pairs, proof)
-    return list(struct.iter_unpack("<II", counts))
+def assert_loss_proof(keys, lane, context, sums, proof):
+    """awards.md 4.3."""
+    demand, supply = lane["demand"], lane["supply"]
+    excess_width, cheaper_width = (supply - demand - 1).bit_length(), (demand - 1).bit_length()
+    terms = [(excess_width, 1, 0)]
+    if keys.is_cheapest_first:
+        terms += [(excess_width, 0, 1), (cheaper_width, -1, 2**32 - 1), (cheaper_width, 2**32, 0)]
+    weights = [(left << bit, right << bit) for width, left, right in terms for bit in range(width)]
+    challenge = int.from_bytes(proof[:16], "little")
+    reader = FieldReader(proof[16:], 3 + len(weights))
+    (bit_commitment,) = reader.read_points(1)
+    blinding, secret, *responses = reader.read_scalars(2 + len(weights))
+    mask_commitment = blinding * GENERATOR - challenge * bit_commitment
+    for index, response in enumerate(responses):
+        first, second = derive_generators()[2 * index : 2 * index + 2]
+        mask_commitment += response * first + response * (challenge - response) * second
+    commitments = [
+        bit_commitment,
+        mask_commitment,
+        secret * GENERATOR - challenge * keys.answer_key,
+    ]
+    for index in range(1 + keys.is_cheapest_first):
+        ephemeral, masked = FieldReader(sums[index], 2).read_points(2)
+        value = sum(pair[index] * each for pair, each in zip(weights, responses, strict=True))
+        value += challenge * (demand + index)
+        commitments.append(secret * ephemeral + value * GENERATOR - challenge * masked)
+    bounds = struct.pack("<I", demand), struct.pack("<I", supply)
+    transcript = Transcript("tally v2 loss", keys.digest, context, *bounds, b"".join(sums))
+    transcript.append(*(point.encoding for point in commitments))
+    assert transcript.derive_coefficients("challenge", 1) == [challenge]
 
 
 def test_secrets_follow_from_the_seeds(lane):
@@ -80,8 +101,14 @@ def test_total_opens_to_the_counts(lane):
     total, opening = parse_fields(lane, "total", "opening")
     answers = [each["answer"] for each in lane["declarers"]]
     context = bytes.fromhex(VECTORS["lane_context"])
-    counts = verify_opening(build_keys(lane), context, [total], opening)
-    assert counts == [(answers.count(1), answers.count(2))]
+    keys, counts = build_keys(lane), opening[:8]
+    assert struct.unpack("<II", counts) == (answers.count(1), answers.count(2))
+    ephemeral, masked = FieldReader(total, 2).read_points(2)
+    mask = masked - int.from_bytes(counts, "little") * GENERATOR
+    transcript = Transcript("tally v2 opening", keys.digest, context, total, counts)
+    assert_equality_proof(
+        transcript, [(GENERATOR, keys.answer_key), (ephemeral, mask)], opening[8:]
+    )
 
 
 def test_disclosures_open_the_notices(lane):
@@ -102,12 +129,10 @@ def test_disclosures_open_the_notices(lane):
         assert_equality_proof(transcript, pairs, disclosure[33:])
 
         transcript = Transcript("tally v2 notice", *items, answer + ahead + total, shared_secret)
-        keystream = transcript.derive_bytes("keystream", 57 + 8 * lane["award_rule"])
+        keystream = transcript.derive_bytes("keystream", len(sealed))
         tag, *body = (left ^ right for left, right in zip(sealed, keystream, strict=True))
         assert DECISIONS[tag] == each["decision"]
         if each["decision"] == "outranked":
-            sums = [ahead, total][: 1 + lane["award_rule"]]
-            counts = verify_opening(keys, context, sums, bytes(body))
-            assert counts[0][0] + counts[-1][1] >= lane["demand"]
+            assert_loss_proof(keys, lane, context, [ahead, total], bytes(body))
         else:
             assert not any(body)

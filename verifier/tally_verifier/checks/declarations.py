@@ -66,14 +66,16 @@ def summarize_declarations(
         sums = [each.encode() for each in itertools.accumulate(ciphertexts)]
         count = encode(len(declarers), U32)
         totals.append(count + sums[-1])
+        step = result.lanes[lane].clearing_step
+        supply = encode(0 if step is None else result.lanes[lane].supply[step], U32)
         entries = []
         for rank, declarer in enumerate(declarers):
             answer = answers[declarer].encode()
             entries.append(encode(declarer.carrier, U32) + answer)
-            position = encode(lane, U32) + encode(rank, U32) + count
+            position = encode(lane, U32) + encode(rank, U32) + count + supply
             standings[declarer.carrier].append(position + answer + sums[rank] + sums[-1])
         non_declarers = [each.carrier for each in bidders[lane] if each not in answers]
-        encoding = _encode_list(entries) + encode(non_declarers, list[U32])
+        encoding = supply + _encode_list(entries) + encode(non_declarers, list[U32])
         lane_digests.append(compute_hash("tally v2 lane declarations", encoding))
     leaves = [
         compute_hash(

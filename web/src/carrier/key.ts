@@ -117,7 +117,10 @@ export class KeyCard {
   }
 
   #importKey(bytes: Uint8Array): void {
-    if (!Identity.isBackup(bytes)) return this.#showPassphraseForm(Identity.decode(bytes), true);
+    if (!Identity.isBackup(bytes)) {
+      this.#showPassphraseForm(Identity.decode(bytes), true);
+      return;
+    }
     const passphrase = createElement("input", {
       type: "password",
       autocomplete: "off",

@@ -173,7 +173,8 @@ export class Session extends Observable {
     this.#startedSteps.add(name);
     for (let intervalMs = MIN_RETRY_INTERVAL_MS; ; intervalMs *= 2) {
       try {
-        return await step();
+        await step();
+        return;
       } catch {
         await wakeup.wait(Math.min(intervalMs, MAX_RETRY_INTERVAL_MS) * (0.5 + Math.random()));
       }

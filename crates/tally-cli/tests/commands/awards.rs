@@ -1,29 +1,35 @@
 //! Private awards and recovery from the key, on a committee of four node processes.
 
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
 use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tally_client::{Awards, Client, Dispute};
-use tally_crypto::bid::award::{AnswerCounts, Decision};
-use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_crypto::bid::award::Decision;
+use tally_protocol::archive::{ArchivedSubmission, Entry, FrameReader};
+use tally_protocol::encoding::{decode, decode_versioned, encode_versioned};
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, LaneIndex, RoundId, VerifiedRound};
+use tally_protocol::{Committee, ItemKind, LaneIndex, RoundId, VerifiedRound};
 use tokio::runtime::Runtime;
 
 use crate::carrier::list_field;
 use crate::workspace::Workspace;
 
-const CARRIERS: [&str; 6] = ["A", "B", "C", "D", "E", "F"];
+const ROSTER: &[&str] = &[
+    "A", "B", "C", "D", "E", "F", "G", "H", "J", "K", "L", "M", "N",
+];
+const CARRIERS: &[&str] = ROSTER.split_at(6).0;
 const LANE_HEADER: &str = "lane_id,origin,destination,min_price,price_step,demand\n";
 
 /// A lane's id, its demand and each carrier's price, or 0 for no bid.
-type TestLane = (String, u32, [u32; 6]);
+type TestLane<const N: usize = 6> = (String, u32, [u32; N]);
 
 /// Opens a round on a grid from 1000 in steps of 100, and submits every carrier's prices.
-fn submit_bids(lanes: &[TestLane], options: &str) -> Workspace {
+fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspace {
+    let carriers = &ROSTER[..N];
     let mut workspace = Workspace::new();
-    CARRIERS.iter().for_each(|id| workspace.enrol_carrier(id));
+    carriers.iter().for_each(|id| workspace.enrol_carrier(id));
     let rows = lanes
         .iter()
         .map(|(id, demand, _)| format!("{id},x,y,1000,100,{demand}\n"));
@@ -31,7 +37,7 @@ fn submit_bids(lanes: &[TestLane], options: &str) -> Workspace {
         "lanes.csv",
         LANE_HEADER.to_owned() + &rows.collect::<String>(),
     );
-    for (index, id) in CARRIERS.iter().enumerate() {
+    for (index, id) in carriers.iter().enumerate() {
         let rows = lanes.iter().filter(|lane| lane.2[index] > 0);
         let rows: String = rows
             .map(|(id, _, prices)| format!("{id},{}\n", prices[index]))
@@ -42,7 +48,7 @@ fn submit_bids(lanes: &[TestLane], options: &str) -> Workspace {
     let create =
         "exchange create --lanes lanes.csv --step-count 16 --close +12s --claim-period 12s";
     workspace.run_command(&format!("{create}{options}"), 0);
-    run_as_carriers(&workspace, "submit %.csv", &CARRIERS);
+    run_as_carriers(&workspace, "submit %.csv", carriers);
     workspace
 }
 
@@ -238,7 +244,7 @@ fn cheapest_first_awards_every_lane_to_the_cheapest_bid() {
         0,
         "below, exactly at or above",
     );
-    run_as_carriers(&workspace, "claim --wait", &CARRIERS);
+    run_as_carriers(&workspace, "claim --wait", CARRIERS);
     workspace.assert_output(
         "exchange award --wait 2m",
         0,
@@ -278,14 +284,7 @@ fn exchange_can_neither_omit_a_notice_nor_pass_over_a_winner_unprovably() {
         let summaries = client.get_lane_summaries(&round).await.unwrap();
         let published = client.get_declarations(&round).await.unwrap();
         let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations).unwrap();
-        let ahead = AnswerCounts {
-            yes_count: 1,
-            cheaper_count: 0,
-        };
-        let lies = [
-            Decision::Outranked { ahead, total: None },
-            Decision::AbovePrice,
-        ];
+        let lies = [Decision::Outranked, Decision::AbovePrice];
         for (decisions, lie) in awards.decisions.iter_mut().zip(lies) {
             *decisions
                 .iter_mut()
@@ -342,4 +341,89 @@ fn exchange_can_neither_omit_a_notice_nor_pass_over_a_winner_unprovably() {
             "proves nothing",
         );
     }
+}
+
+#[test]
+fn winners_and_losers_have_the_same_sizes_and_public_content_at_demands_of_1_to_10() {
+    // A is always the cheapest and N is always above the price. Each other lane has ties, or mirrors
+    // the prices of B to M, so that the same curve has other winners.
+    let create_lanes = |demand: u32| {
+        let mut prices = [2000; 13];
+        prices[..demand as usize + 2 * (demand as usize % 2)].fill(1500);
+        prices[0] -= 100 * u32::from(demand > 1);
+        let mut mirrored = prices;
+        mirrored[1..12].reverse();
+        [
+            (format!("P{demand}"), demand, prices),
+            (format!("Q{demand}"), demand, mirrored),
+        ]
+    };
+    let lanes: Vec<_> = (1..=10).flat_map(create_lanes).collect();
+    let workspace = submit_bids(&lanes, "");
+    run_as_carriers(&workspace, "claim --wait", ROSTER);
+    workspace.assert_output(
+        "exchange award --wait 2m",
+        0,
+        "110 awarded, 20 lost the draw",
+    );
+    let outcomes: Vec<_> = ROSTER
+        .iter()
+        .map(|id| list_outcomes(&workspace, id, 0))
+        .collect();
+    assert_eq!(outcomes[12], json!(vec!["above_clearing_price"; 20]));
+    assert!(outcomes[0].to_string().matches("awarded").count() >= 10);
+    assert_eq!(json!(outcomes).to_string().matches("lost_draw").count(), 20);
+
+    let public_rows = export_awards(&workspace, " --public");
+    let select_rows = |prefix| -> Vec<_> {
+        public_rows
+            .lines()
+            .filter_map(|row| row.strip_prefix(prefix))
+            .collect()
+    };
+    assert_eq!(select_rows('P').len(), 15);
+    assert_eq!(select_rows('P'), select_rows('Q'));
+
+    workspace.run_command("round archive --require-checkpoint", 0);
+    let archive = File::open(workspace.get_path("round-1.archive")).unwrap();
+    let (mut reader, mut submission_sizes) = (
+        FrameReader::new(archive).unwrap(),
+        BTreeMap::<_, Vec<_>>::new(),
+    );
+    while let Some(frame) = reader.read_frame().unwrap() {
+        if let Entry::Submission(ArchivedSubmission { header, .. }) = decode(&frame).unwrap()
+            && header.kind == ItemKind::Claim
+        {
+            let sizes = submission_sizes.entry(header.carrier).or_default();
+            sizes.push(frame.len());
+            sizes.sort();
+        }
+    }
+    Runtime::new().unwrap().block_on(async {
+        let (client, round) = connect_client(&workspace).await;
+        let (mut sizes, mut sealed_notices) = (HashSet::new(), HashSet::new());
+        for carrier in round.manifest().carriers.listed() {
+            let published = client
+                .get_standing(&round, &carrier.public_key)
+                .await
+                .unwrap();
+            let notice = client
+                .get_notice(&round, &published)
+                .await
+                .unwrap()
+                .statement;
+            let parts = notice.split_lanes(&round, &published.standing);
+            sizes.insert((
+                submission_sizes[&carrier.public_key].clone(),
+                encode_versioned(&published.standing).len(),
+                parts.iter().map(|part| part.len()).collect::<Vec<_>>(),
+            ));
+            // Unencrypted padding would repeat.
+            for chunk in parts.iter().flat_map(|part| part.chunks_exact(16)) {
+                assert!(sealed_notices.insert(chunk.to_vec()));
+            }
+        }
+        assert_eq!(sizes.len(), 1, "{sizes:?}");
+        assert_eq!(sealed_notices.len(), 13 * 10 * 9);
+    });
 }

@@ -7,8 +7,6 @@ use tally_protocol::{
     PublishedStanding, RoundError, RoundId, VerifiedRound,
 };
 
-use super::get_lane_notice;
-
 /// Evidence that anyone can check with the committee file. It reveals the carrier's answer on one
 /// lane, and no price.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,7 +65,7 @@ impl Dispute {
             .iter()
             .position(|entry| entry.lane == self.lane);
         let index = index.ok_or(DisputeError::Disclosure)?;
-        let notice = get_lane_notice(&round, &self.standing, &self.notice, index);
+        let notice = self.notice.statement.split_lanes(&round, standing)[index];
         let verdict = (standing.lanes[index].to_position(&round, &standing.public_key))
             .verify_disclosure(&self.disclosure, notice)
             .ok_or(DisputeError::Disclosure)?;

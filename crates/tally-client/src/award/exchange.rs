@@ -22,7 +22,8 @@ pub struct Awards<'a> {
     secret: AwardSecret,
     summaries: &'a [LaneSummary],
     declarations: &'a Declarations,
-    counts: Vec<AnswerCounts>,
+    /// For each lane, the counts ahead of each rank, then those of all answers.
+    counts: Vec<Vec<AnswerCounts>>,
     /// For each lane of the manifest, the decision on each declarer, in the order of the draw.
     pub decisions: Vec<Vec<Decision>>,
 }
@@ -64,8 +65,8 @@ impl<'a> Awards<'a> {
             let answers =
                 (lane.declarers.par_iter()).map(|(_, answer)| secret.decrypt_answer(answer));
             let answers = answers.collect::<Option<Vec<_>>>()?;
-            let decisions = decide_lane(round.award_key().scheme(), terms.demand, &answers);
-            Some((AnswerCounts::from_answers(&answers), decisions))
+            let decisions = decide_lane(terms.demand, &answers);
+            Some((AnswerCounts::count_prefixes(&answers), decisions))
         });
         let (counts, decisions) = lanes.collect::<Option<_>>().ok_or(AwardKeyMismatch)?;
         Ok(Self {
@@ -87,7 +88,7 @@ impl<'a> Awards<'a> {
             for (&(carrier, _), decision) in declarers.iter().zip(&self.decisions[index]) {
                 match decision {
                     Decision::Awarded => winners.push(carrier),
-                    Decision::Outranked { .. } => unsuccessful.push(carrier),
+                    Decision::Outranked => unsuccessful.push(carrier),
                     Decision::AbovePrice => {}
                 }
             }
@@ -109,7 +110,12 @@ impl<'a> Awards<'a> {
     /// Returns how many of the bidders that did not declare on the cleared `lane` had said yes.
     pub fn count_undeclared_supply(&self, lane: LaneIndex) -> u32 {
         let supply = self.summaries[lane.0 as usize].supply.unwrap_or(0);
-        supply.saturating_sub(self.counts[lane.0 as usize].supply())
+        supply.saturating_sub(self.get_total_counts(lane).supply())
+    }
+
+    fn get_total_counts(&self, lane: LaneIndex) -> AnswerCounts {
+        let counts = &self.counts[lane.0 as usize];
+        counts[counts.len() - 1]
     }
 
     /// Returns the non-declarers of the short lanes, those with the most proven lanes first, then
@@ -155,7 +161,12 @@ impl<'a> Awards<'a> {
                     .get_lane_standing(lane, rank)
                     .to_position(round, key);
                 let decision = self.decisions[lane.0 as usize][rank as usize];
-                (position.seal_notice(&self.secret, decision)).expect("the answers were decrypted")
+                let counts = [
+                    self.counts[lane.0 as usize][rank as usize],
+                    self.get_total_counts(lane),
+                ];
+                (position.seal_notice(&self.secret, decision, counts))
+                    .expect("the answers were decrypted")
             };
             let sealed = ranking
                 .get_ranks(carrier)
@@ -178,13 +189,13 @@ impl<'a> Awards<'a> {
         let openings = (ranking.list_totals().into_par_iter().enumerate())
             .filter(|(index, total)| total.is_opened(&self.summaries[*index]))
             .map(|(index, total)| {
-                let context = round.get_lane_context(LaneIndex(index as u32));
+                let lane = LaneIndex(index as u32);
                 open_total(
                     round.award_key(),
                     &self.secret,
-                    &context,
+                    &round.get_lane_context(lane),
                     &total.sum,
-                    self.counts[index],
+                    self.get_total_counts(lane),
                 )
                 .expect("a sum is canonical")
             });

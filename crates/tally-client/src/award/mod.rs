@@ -70,19 +70,3 @@ pub fn decode_notice(
     standing.verify_notice(round, &notice)?;
     Ok(notice)
 }
-
-/// Returns the part of `notice` for element `index` of `standing`. A notice of the wrong length
-/// gives an empty part, which is malformed.
-fn get_lane_notice<'a>(
-    round: &VerifiedRound,
-    standing: &PublishedStanding,
-    notice: &'a ExchangeSigned<Notice>,
-    index: usize,
-) -> &'a [u8] {
-    let (size, sealed) = (round.award_key().notice_size(), &notice.statement.sealed);
-    if sealed.len() == size * standing.standing.lanes.len() {
-        &sealed[index * size..][..size]
-    } else {
-        &[]
-    }
-}

@@ -9,7 +9,7 @@ use tally_protocol::{
     LaneSummary, Notice, PublishedStanding, Reason, SigningKey, VerifiedRound,
 };
 
-use super::{Dispute, get_lane_notice};
+use super::Dispute;
 use crate::{BidBook, SavedLane, Verdict};
 
 /// How a bid has fared so far.
@@ -165,14 +165,19 @@ impl CarrierAwards {
                 self.get_claim_state(round, key, lane, saved),
             );
         }
+        let notices = (self.standing.as_ref().zip(self.notice.as_ref()))
+            .map(|(published, notice)| notice.statement.split_lanes(round, &published.standing));
         for (index, entry) in self.list_declared().iter().enumerate() {
             let Some(secret) = find_secret(round, key, book, entry) else {
                 continue;
             };
-            let kind = match self.open_notice(round, index, &secret) {
+            let verdict = notices.as_ref().and_then(|notices| {
+                (entry.to_position(round, &key.public_key())).open_notice(&secret, notices[index])
+            });
+            let kind = match verdict {
                 None => OutcomeKind::Claimed,
                 Some(Ok(Decision::Awarded)) => OutcomeKind::Awarded,
-                Some(Ok(Decision::Outranked { .. })) => OutcomeKind::LostDraw,
+                Some(Ok(Decision::Outranked)) => OutcomeKind::LostDraw,
                 Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
                 Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
             };
@@ -206,18 +211,6 @@ impl CarrierAwards {
 
     fn list_declared(&self) -> &[LaneStanding] {
         (self.standing.as_ref()).map_or(&[], |published| &published.standing.lanes)
-    }
-
-    fn open_notice(
-        &self,
-        round: &VerifiedRound,
-        index: usize,
-        secret: &BidSecret,
-    ) -> Option<Result<Decision, NoticeFault>> {
-        let published = self.standing.as_ref()?;
-        let notice = get_lane_notice(round, published, self.notice.as_ref()?, index);
-        let standing = &published.standing;
-        (standing.lanes[index].to_position(round, &standing.public_key)).open_notice(secret, notice)
     }
 
     /// Returns the outcome of a bid that is not in the standing, if it says yes at a clearing price.

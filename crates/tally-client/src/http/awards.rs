@@ -19,7 +19,7 @@ use crate::{
     decode_openings, decode_standing, decode_totals,
 };
 
-/// A request takes no further notice once it has this many bytes. The largest notice still fits.
+/// A request takes no further notice once it has this many bytes.
 const UPLOAD_SIZE: usize = 512 << 10;
 /// A node builds every standing before it answers the first request.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);

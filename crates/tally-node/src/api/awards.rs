@@ -105,8 +105,9 @@ impl Api {
         body: Body,
         store: StoreBody,
     ) -> HttpResult<()> {
-        let (bytes, reservation) = connection.read_body(body, Notice::MAX_UPLOAD_SIZE).await?;
         let awards = self.get_awards(round).await?;
+        let max_size = Notice::MAX_UPLOAD_SIZE + awards.store.max_notice_size;
+        let (bytes, reservation) = connection.read_body(body, max_size).await?;
         let result = run_blocking(move || {
             let (start, _reservation) = (Instant::now(), reservation);
             let result = store(&self.committee, &awards, &bytes);

@@ -41,6 +41,8 @@ pub(crate) struct AwardStore {
     file: File,
     path: PathBuf,
     carrier_count: u32,
+    /// The size in bytes of the largest signed notice.
+    pub max_notice_size: usize,
     /// Whether the openings are stored. From then on the notices are served, and never change.
     is_published: RwLock<bool>,
 }
@@ -55,12 +57,20 @@ impl Storage {
         if !path.exists() {
             return Ok(None);
         }
-        Ok(Some(AwardStore {
+        let mut store = AwardStore {
             file: open_or_create(&path)?,
+            max_notice_size: 0,
             carrier_count: round.manifest().carriers.len() as u32,
             is_published: RwLock::new(path.with_file_name(OPENINGS_FILE_NAME).exists()),
             path,
-        }))
+        };
+        for carrier in (0..store.carrier_count).map(CarrierIndex) {
+            let [_, range] = store.locate_sections(carrier)?;
+            store.max_notice_size = store
+                .max_notice_size
+                .max((range.end - range.start) as usize);
+        }
+        Ok(Some(store))
     }
 
     /// Writes every carrier's standing, with no notices, unless the round's bids have expired.
@@ -108,9 +118,9 @@ fn write_sections(
     file.set_len(0)?;
     writer.seek(SeekFrom::Start(end))?;
     for standing in ranking.list_standings() {
-        let notice_size = match standing.lanes.len() {
+        let notice_size = match standing.list_notice_sizes(round).sum() {
             0 => 0,
-            lane_count => lane_count * round.award_key().notice_size() + SIGNATURE_SIZE,
+            sealed_size => sealed_size + SIGNATURE_SIZE,
         };
         let path = tree.get_path(standing.carrier.0);
         for section in [encode(&(standing, path)), vec![0; notice_size]] {

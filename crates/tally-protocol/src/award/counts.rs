@@ -7,13 +7,10 @@ use super::{AwardError, DeclarationSummary, ExchangeSigned, LaneAward};
 use crate::encoding::hash;
 use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, Statement, VerifiedRound};
 
-/// An opened total includes at least this many answers of no. With none, its count would show that
-/// every declarer said yes. With one, it would show that to the carrier that said no.
+/// A total is opened only if the declarers and the non-declarers each include this many answers of
+/// no, whatever the count is. With none, the count could show that a whole group said yes. With one,
+/// it could show that to the carrier that said no.
 const MIN_NO_COUNT: u32 = 2;
-
-/// An opened total leaves out at least this many bidders. Its count, subtracted from the curve,
-/// gives the sum of their answers.
-const MIN_NON_DECLARER_COUNT: u32 = 3;
 
 /// The sum of a lane's encrypted answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,16 +27,19 @@ impl DeclaredTotal {
     }
 
     /// Returns whether the exchange opens this total of a lane with `summary`. The rule reads only
-    /// public numbers, so withholding an opening says nothing about the answers. If every bidder
-    /// declared, the curve already gives the count.
+    /// public numbers, so withholding an opening says nothing about the answers. If few bidders
+    /// are missing from either group, the curve already bounds the count closely.
     pub fn is_opened(&self, summary: &LaneSummary) -> bool {
-        get_clearing_supply(summary)
-            .is_some_and(|supply| self.declarer_count >= supply + MIN_NO_COUNT)
-            && self.declarer_count + MIN_NON_DECLARER_COUNT <= summary.bid_count
+        let group_size = self.declarer_count.min(self.count_non_declarers(summary));
+        get_clearing_supply(summary).is_some_and(|supply| group_size >= supply + MIN_NO_COUNT)
+    }
+
+    fn count_non_declarers(&self, summary: &LaneSummary) -> u32 {
+        summary.bid_count.saturating_sub(self.declarer_count)
     }
 }
 
-fn get_clearing_supply(summary: &LaneSummary) -> Option<u32> {
+pub(super) fn get_clearing_supply(summary: &LaneSummary) -> Option<u32> {
     summary.clearing_step.and(summary.supply)
 }
 
@@ -131,22 +131,25 @@ pub fn count_awards(
         let Some(clearing_supply) = get_clearing_supply(summary) else {
             continue;
         };
-        let supply = match &mut openings {
+        // The bounds on the number of declarers that would haul.
+        let (min_supply, max_supply) = match &mut openings {
             Some(openings) if total.is_opened(summary) => {
                 let (key, context) = (round.award_key(), round.get_lane_context(lane));
                 let answers = (openings.next())
                     .and_then(|opening| verify_total(key, &context, &total.sum, opening))
                     .ok_or_else(|| AwardError::Opening(terms.id.clone()))?;
-                Some(answers.supply())
+                (answers.supply(), answers.supply())
             }
-            _ => (total.declarer_count == summary.bid_count).then_some(clearing_supply),
+            _ => (
+                clearing_supply.saturating_sub(total.count_non_declarers(summary)),
+                clearing_supply.min(total.declarer_count),
+            ),
         };
-        let max_awarded = supply.unwrap_or(total.declarer_count).min(terms.demand);
-        let awarded = supply.map_or(0, |_| max_awarded);
+        let (awarded, max_awarded) = (min_supply.min(terms.demand), max_supply.min(terms.demand));
         counts.push(LaneCount {
             lane,
             awarded,
-            unsuccessful: supply.map_or(0, |supply| supply - awarded),
+            unsuccessful: min_supply - awarded,
             shortfall: terms.demand - max_awarded,
             undisclosed: max_awarded - awarded,
         });

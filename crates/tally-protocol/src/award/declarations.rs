@@ -5,17 +5,20 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, sum_prefixes};
 
+use super::counts::get_clearing_supply;
 use super::{AwardError, DeclaredTotal, LaneStanding, Standing, get_draw_key};
 use crate::encoding::hash;
 use crate::merkle::MerkleTree;
 use crate::{
-    CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, LaneIndex, PublishedResult,
-    VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, LaneIndex, LaneSummary,
+    PublishedResult, VerifiedRound,
 };
 
-/// The bidders of one lane after the claim period. Both lists are empty unless the lane cleared.
+/// The bidders of one lane after the claim period. It is the default value unless the lane cleared.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneDeclarations {
+    /// The number of bids that say yes at the clearing step.
+    pub supply: u32,
     /// The bidders that declared, with their encrypted answers, in the order of the draw.
     pub declarers: Vec<(CarrierIndex, Ciphertext)>,
     /// The other bidders, in ascending order.
@@ -54,6 +57,8 @@ impl Declarations {
         }
         let seed = &result.certificate.statement.seed;
         for (index, lane) in (0..).map(LaneIndex).zip(&mut lanes) {
+            let summary = LaneSummary::from(&result.lanes[index.0 as usize]);
+            lane.supply = get_clearing_supply(&summary).unwrap_or(0);
             lane.non_declarers.sort_unstable();
             (lane.declarers).sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0));
             lane.declarers.shrink_to_fit();
@@ -147,12 +152,15 @@ impl<'a> Ranking<'a> {
 
     /// Returns the standing of the declarer at `rank` of `lane`.
     pub fn get_lane_standing(&self, lane: LaneIndex, rank: u32) -> LaneStanding {
-        let declarers = &self.declarations.lanes[lane.0 as usize].declarers;
+        let LaneDeclarations {
+            supply, declarers, ..
+        } = &self.declarations.lanes[lane.0 as usize];
         let sums = &self.sums[lane.0 as usize];
         LaneStanding {
             lane,
             rank,
             declarer_count: declarers.len() as u32,
+            supply: *supply,
             answer: declarers[rank as usize].1,
             ahead: sums[rank as usize],
             total: sums[declarers.len()],

@@ -1,7 +1,7 @@
 //! What one carrier gets: its certified standing, and the exchange's notice (sections 6.3 and 7.1).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_crypto::bid::award::{Ciphertext, Position};
+use tally_crypto::bid::award::{Ciphertext, LaneBounds, Position};
 
 use super::{AwardError, DeclarationSummary, ExchangeSigned};
 use crate::encoding::hash;
@@ -19,6 +19,8 @@ pub struct LaneStanding {
     pub rank: u32,
     /// The number of declarers.
     pub declarer_count: u32,
+    /// The number of bids that say yes at the clearing step.
+    pub supply: u32,
     /// The declared answer.
     pub answer: Ciphertext,
     /// The sum of the answers that rank ahead.
@@ -28,6 +30,13 @@ pub struct LaneStanding {
 }
 
 impl LaneStanding {
+    fn get_bounds(&self, round: &VerifiedRound) -> LaneBounds {
+        LaneBounds {
+            demand: round.manifest().lanes[self.lane.0 as usize].demand,
+            supply: self.supply,
+        }
+    }
+
     /// Returns what seals and opens the notice of this declaration by `carrier`.
     ///
     /// # Panics
@@ -36,7 +45,7 @@ impl LaneStanding {
         Position {
             key: round.award_key(),
             context: round.get_claim_context(carrier, self.lane),
-            demand: round.manifest().lanes[self.lane.0 as usize].demand,
+            bounds: self.get_bounds(round),
             answer: self.answer,
             ahead: self.ahead,
             total: self.total,
@@ -56,6 +65,12 @@ pub struct Standing {
 }
 
 impl Standing {
+    /// Returns the size in bytes of the sealed notice of each of `lanes`. It is the same for every
+    /// declarer of a lane.
+    pub fn list_notice_sizes(&self, round: &VerifiedRound) -> impl Iterator<Item = usize> {
+        (self.lanes.iter()).map(|entry| round.award_key().get_notice_size(entry.get_bounds(round)))
+    }
+
     pub(super) fn get_leaf(&self) -> Digest {
         hash("tally v2 standing", self)
     }
@@ -116,9 +131,18 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// The longest request that posts notices or openings. It holds one of each at the largest
-    /// number of lanes.
+    /// The longest request that posts notices or openings, beyond the round's largest notice. It
+    /// holds the openings of the largest number of lanes.
     pub const MAX_UPLOAD_SIZE: usize = 4 << 20;
+
+    /// Returns the part of `sealed` for each lane of `standing`. If `sealed` has the wrong length,
+    /// every part is empty, which is malformed.
+    pub fn split_lanes(&self, round: &VerifiedRound, standing: &Standing) -> Vec<&[u8]> {
+        let mut rest = &self.sealed[..];
+        let parts = (standing.list_notice_sizes(round)).map(|size| rest.split_off(..size));
+        let parts: Option<Vec<_>> = parts.collect();
+        (parts.filter(|_| rest.is_empty())).unwrap_or_else(|| vec![&[][..]; standing.lanes.len()])
+    }
 }
 
 impl Statement for Notice {

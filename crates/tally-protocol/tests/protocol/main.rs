@@ -1,5 +1,6 @@
 //! Tests of the signed types against `docs/spec/protocol.md`.
 
+mod award_counts;
 mod certificates;
 mod committee;
 mod decoders;

@@ -11,8 +11,8 @@ use tally_crypto::bid::award::Decision;
 use tally_crypto::bid::derive_bid_secret;
 use tally_protocol::api::{ItemStatus, Phase};
 use tally_protocol::{
-    CarrierIndex, ItemId, ItemKind, LaneIndex, LaneSummary, PublishedResult, Reason, Submission,
-    VerifiedRound,
+    CarrierIndex, ItemId, ItemKind, LaneIndex, LaneSummary, PublishedDeclarations, PublishedResult,
+    Ranking, Reason, Submission, VerifiedRound,
 };
 use tokio::task::JoinSet;
 
@@ -49,6 +49,63 @@ struct Row<'a> {
     reason: Option<Reason>,
     send_at_ms: f64,
     answered_at_ms: Option<f64>,
+}
+
+/// What everyone can see of the declarations and notices that have one decision.
+#[derive(Default, Serialize)]
+struct DecisionSummary {
+    count: u64,
+    /// Of the 512 bits of each encrypted answer, those that are set. Four are always clear.
+    answer_set_bit_count: u64,
+    notice_bit_count: u64,
+    notice_set_bit_count: u64,
+}
+
+/// Seals the notices, and fails if two of one lane differ in size.
+fn summarize_decisions(
+    round: &VerifiedRound,
+    published: &PublishedDeclarations,
+    awards: &Awards,
+) -> Result<BTreeMap<&'static str, DecisionSummary>> {
+    let count_set_bits = |bytes: &[u8]| {
+        bytes
+            .iter()
+            .map(|byte| u64::from(byte.count_ones()))
+            .sum::<u64>()
+    };
+    let notices = awards
+        .create_publication(&published.checkpoint.statement)
+        .notices;
+    let ranking = Ranking::new(round, &published.declarations);
+    let standings = ranking
+        .list_standings()
+        .filter(|standing| !standing.lanes.is_empty());
+    let (mut summaries, mut sizes) = (BTreeMap::<_, DecisionSummary>::new(), HashMap::new());
+    for (standing, notice) in standings.zip(&notices) {
+        for (entry, sealed) in standing
+            .lanes
+            .iter()
+            .zip(notice.statement.split_lanes(round, &standing))
+        {
+            let expected = *sizes.entry(entry.lane).or_insert(sealed.len());
+            ensure!(
+                !sealed.is_empty() && sealed.len() == expected,
+                "the notices of lane {} differ in size",
+                entry.lane
+            );
+            let name = match awards.decisions[entry.lane.0 as usize][entry.rank as usize] {
+                Decision::AbovePrice => "above_price",
+                Decision::Awarded => "awarded",
+                Decision::Outranked => "outranked",
+            };
+            let summary = summaries.entry(name).or_default();
+            summary.count += 1;
+            summary.answer_set_bit_count += count_set_bits(entry.answer.as_flattened());
+            summary.notice_bit_count += 8 * sealed.len() as u64;
+            summary.notice_set_bit_count += count_set_bits(sealed);
+        }
+    }
+    Ok(summaries)
 }
 
 impl Replay<'_> {
@@ -173,7 +230,7 @@ impl Replay<'_> {
             .map(|time| get_wall_time_ms() - time);
         let latencies = answers.iter().map(|(_, _, start, end)| end - start);
         let [p50, p99, max] = compute_percentiles(latencies, [0.5, 0.99, 1.0]);
-        let summary = serde_json::json!({
+        let mut summary = serde_json::json!({
             "carrier_count": answers.len(),
             "declaration_count": statuses.len(),
             "accepted_count": statuses.values().filter(|status| **status == ItemStatus::Accepted).count(),
@@ -183,12 +240,17 @@ impl Replay<'_> {
             "receipt_max_ms": max,
             "concluding_ms": concluding_ms,
         });
-        std::fs::write(summary_path, format!("{summary:#}\n"))?;
+        std::fs::write(&summary_path, format!("{summary:#}\n"))?;
 
-        let declarations = clients[0].get_declarations(round).await?.declarations;
+        let published = clients[0].get_declarations(round).await?;
+        let declarations = &published.declarations;
         let key = &self.exchange.deployment.exchange_key;
         let awards =
-            tokio::task::block_in_place(|| Awards::derive(round, key, &summaries, &declarations))?;
+            tokio::task::block_in_place(|| Awards::derive(round, key, &summaries, declarations))?;
+        let decisions =
+            tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
+        summary["decisions"] = serde_json::to_value(decisions)?;
+        std::fs::write(summary_path, format!("{summary:#}\n"))?;
         for (index, (lane, decisions)) in
             declarations.lanes.iter().zip(&awards.decisions).enumerate()
         {

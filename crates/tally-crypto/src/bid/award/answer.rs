@@ -68,11 +68,15 @@ pub struct AnswerCounts {
 }
 
 impl AnswerCounts {
-    pub(super) const SIZE: usize = 8;
+    const SIZE: usize = 8;
 
-    /// Counts `answers`.
-    pub fn from_answers(answers: &[Answer]) -> Self {
-        (answers.iter().copied()).fold(Self::default(), Self::add_answer)
+    /// Counts the first `i` of `answers`, for each `i` from 0 to their number.
+    pub fn count_prefixes(answers: &[Answer]) -> Vec<Self> {
+        let mut counts = vec![Self::default()];
+        for (index, &answer) in answers.iter().enumerate() {
+            counts.push(counts[index].add_answer(answer));
+        }
+        counts
     }
 
     /// The number of carriers that would haul at the clearing price.
@@ -112,36 +116,18 @@ pub enum Decision {
     /// The carrier hauls at the clearing price.
     Awarded,
     /// The bid says yes, but others fill the demand first.
-    Outranked {
-        /// The answers that rank ahead of the carrier's.
-        ahead: AnswerCounts,
-        /// All answers of the lane, in [`AnswerScheme::Tiered`].
-        total: Option<AnswerCounts>,
-    },
-}
-
-/// Returns whether a carrier that answered [`Answer::Yes`] loses, given the counts of
-/// [`Decision::Outranked`].
-pub(super) fn is_outranked(ahead: AnswerCounts, total: Option<AnswerCounts>, demand: u32) -> bool {
-    let cheaper_count = total.map_or(0, |total| total.cheaper_count);
-    ahead.yes_count.saturating_add(cheaper_count) >= demand
+    Outranked,
 }
 
 /// Decides a lane whose `answers` are in the order of the draw. The clearing step is the lowest
 /// that meets `demand`, so fewer than `demand` answers are [`Answer::Cheaper`].
-pub fn decide_lane(scheme: AnswerScheme, demand: u32, answers: &[Answer]) -> Vec<Decision> {
-    let total = (scheme == AnswerScheme::Tiered).then(|| AnswerCounts::from_answers(answers));
-    let mut ahead = AnswerCounts::default();
-    let decide_answer = |&answer| {
-        let decision = match answer {
-            Answer::No => Decision::AbovePrice,
-            Answer::Yes if is_outranked(ahead, total, demand) => {
-                Decision::Outranked { ahead, total }
-            }
-            Answer::Yes | Answer::Cheaper => Decision::Awarded,
-        };
-        ahead = ahead.add_answer(answer);
-        decision
+pub fn decide_lane(demand: u32, answers: &[Answer]) -> Vec<Decision> {
+    let counts = AnswerCounts::count_prefixes(answers);
+    let drawn_count = demand.saturating_sub(counts[answers.len()].cheaper_count);
+    let decide_answer = |(answer, ahead): (&Answer, AnswerCounts)| match answer {
+        Answer::No => Decision::AbovePrice,
+        Answer::Yes if ahead.yes_count >= drawn_count => Decision::Outranked,
+        Answer::Yes | Answer::Cheaper => Decision::Awarded,
     };
-    answers.iter().map(decide_answer).collect()
+    answers.iter().zip(counts).map(decide_answer).collect()
 }

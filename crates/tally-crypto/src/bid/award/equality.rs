@@ -1,8 +1,7 @@
 //! A short proof that several discrete logarithms are equal (section 4.1).
 //!
 //! Unlike the proof of a decryption share, it carries the challenge in place of the commitments,
-//! and is deterministic. Every notice is padded to the size of one, and a notice that is sealed
-//! twice with one key must have the same plaintext both times.
+//! and is deterministic, so that the exchange posts the same bytes each time that it runs.
 
 use curve25519_dalek::constants::RISTRETTO_BASEPOINT_POINT;
 use curve25519_dalek::traits::VartimeMultiscalarMul;
@@ -12,7 +11,7 @@ use zeroize::Zeroizing;
 use crate::encoding::parse_scalar;
 use crate::transcript::Transcript;
 
-const CHALLENGE_SIZE: usize = 16;
+pub(super) const CHALLENGE_SIZE: usize = 16;
 
 /// The challenge and the response.
 pub(super) const PROOF_SIZE: usize = CHALLENGE_SIZE + 32;
@@ -60,7 +59,7 @@ pub(super) fn verify_equality(
     derive_challenge(transcript, commitments) == challenge
 }
 
-fn derive_challenge(
+pub(super) fn derive_challenge(
     mut transcript: Transcript,
     commitments: impl Iterator<Item = RistrettoPoint>,
 ) -> u128 {

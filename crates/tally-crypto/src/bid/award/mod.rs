@@ -2,7 +2,8 @@
 //!
 //! After the result, a carrier *declares*: it encrypts its [`Answer`] at the clearing price to the
 //! exchange, and proves that this is the answer of its bid. The ciphertexts add, so the exchange
-//! can prove how many carriers in a lane, or ahead of a loser, said yes, and name none of them.
+//! can prove how many carriers in a lane said yes, or that enough did ahead of a loser, and name
+//! none of them.
 //!
 //! | Party | Calls |
 //! |---|---|
@@ -16,6 +17,7 @@ mod declaration;
 mod equality;
 mod fold;
 mod key;
+mod loss;
 mod notice;
 mod opening;
 
@@ -25,6 +27,7 @@ pub use declaration::{
 };
 pub use fold::{fold_bids, fold_verified_bids};
 pub use key::{AwardKey, AwardKeyError, AwardSecret};
+pub use loss::LaneBounds;
 pub use notice::{DISCLOSURE_SIZE, NoticeFault, Position};
 pub use opening::{open_total, sum_prefixes, verify_total};
 

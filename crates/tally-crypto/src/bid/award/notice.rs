@@ -6,10 +6,9 @@
 use curve25519_dalek::RistrettoPoint;
 use zeroize::Zeroizing;
 
-use super::answer::is_outranked;
 use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
-use super::opening::{get_opening_size, open_sums, verify_sums};
-use super::{Answer, AnswerScheme, AwardKey, AwardSecret, Ciphertext, Decision};
+use super::loss::{prove_loss, verify_loss};
+use super::{Answer, AnswerCounts, AwardKey, AwardSecret, Ciphertext, Decision, LaneBounds};
 use crate::Context;
 use crate::bid::BidSecret;
 use crate::encoding::parse_point;
@@ -40,16 +39,9 @@ pub enum NoticeFault {
 }
 
 impl AwardKey {
-    /// The size in bytes of every sealed notice.
-    pub fn notice_size(&self) -> usize {
-        1 + get_opening_size(self.opened_sum_count())
-    }
-
-    fn opened_sum_count(&self) -> usize {
-        match self.scheme() {
-            AnswerScheme::Binary => 1,
-            AnswerScheme::Tiered => 2,
-        }
+    /// Returns the size in bytes of every sealed notice on a lane with `bounds`.
+    pub fn get_notice_size(&self, bounds: LaneBounds) -> usize {
+        1 + bounds.get_proof_size(self.scheme())
     }
 }
 
@@ -60,8 +52,8 @@ pub struct Position<'a> {
     pub key: &'a AwardKey,
     /// The context of the declaration.
     pub context: Context,
-    /// The lane's demand.
-    pub demand: u32,
+    /// The lane's demand and supply.
+    pub bounds: LaneBounds,
     /// The declared answer.
     pub answer: Ciphertext,
     /// The sum of the answers that rank ahead of it.
@@ -71,20 +63,24 @@ pub struct Position<'a> {
 }
 
 impl Position<'_> {
-    /// Encrypts `decision`, with its proof, to the carrier. The output is deterministic, and has
-    /// [`AwardKey::notice_size`] bytes. Returns `None` if a point of `self` is not canonical.
-    pub fn seal_notice(&self, secret: &AwardSecret, decision: Decision) -> Option<Vec<u8>> {
+    /// Encrypts `decision`, with its proof, to the carrier. `counts` are the plaintexts of `ahead`
+    /// and `total`. The output is deterministic, and has [`AwardKey::get_notice_size`] bytes.
+    /// Returns `None` if the answer is not canonical.
+    pub fn seal_notice(
+        &self,
+        secret: &AwardSecret,
+        decision: Decision,
+        counts: [AnswerCounts; 2],
+    ) -> Option<Vec<u8>> {
         let mut notice = match decision {
             Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
             Decision::Awarded => vec![AWARDED_TAG],
-            Decision::Outranked { ahead, total } => {
-                let counts: Vec<_> = [ahead].into_iter().chain(total).collect();
-                let opening =
-                    open_sums(self.key, secret, &self.context, &self.list_sums(), &counts)?;
-                [vec![OUTRANKED_TAG], opening].concat()
+            Decision::Outranked => {
+                let proof = prove_loss(self, secret, counts).unwrap_or_default();
+                [vec![OUTRANKED_TAG], proof].concat()
             }
         };
-        notice.resize(self.key.notice_size(), 0);
+        notice.resize(self.key.get_notice_size(self.bounds), 0);
         let shared_secret = Zeroizing::new(secret.notice_secret * parse_point(&self.answer[0])?);
         Some(self.apply_keystream(&shared_secret, &notice))
     }
@@ -129,10 +125,6 @@ impl Position<'_> {
             .then(|| self.check_notice(answer, &shared_secret, notice))
     }
 
-    fn list_sums(&self) -> Vec<Ciphertext> {
-        [self.ahead, self.total][..self.key.opened_sum_count()].to_vec()
-    }
-
     fn find_answer(&self, secret: &BidSecret) -> Option<Answer> {
         let plaintext = parse_point(&self.answer[1])? - secret.randomness * self.key.answer_key;
         Answer::from_point(&plaintext)
@@ -171,7 +163,7 @@ impl Position<'_> {
         shared_secret: &RistrettoPoint,
         notice: &[u8],
     ) -> Result<Decision, NoticeFault> {
-        if notice.len() != self.key.notice_size() {
+        if notice.len() != self.key.get_notice_size(self.bounds) {
             return Err(NoticeFault::Malformed);
         }
         let plaintext = self.apply_keystream(shared_secret, notice);
@@ -184,12 +176,8 @@ impl Position<'_> {
             (ABOVE_PRICE_TAG, _) => Err(NoticeFault::YesIgnored),
             (_, Answer::No) => Err(NoticeFault::NoIgnored),
             (AWARDED_TAG, _) => Ok(Decision::Awarded),
-            (_, Answer::Cheaper) => Err(NoticeFault::PassedOver),
-            (_, Answer::Yes) => verify_sums(self.key, &self.context, &self.list_sums(), body)
-                .map(|counts| (counts[0], counts.get(1).copied()))
-                .filter(|&(ahead, total)| is_outranked(ahead, total, self.demand))
-                .map(|(ahead, total)| Decision::Outranked { ahead, total })
-                .ok_or(NoticeFault::PassedOver),
+            (_, Answer::Yes) if verify_loss(self, body) => Ok(Decision::Outranked),
+            (_, Answer::Yes | Answer::Cheaper) => Err(NoticeFault::PassedOver),
         }
     }
 }

@@ -3,7 +3,7 @@
 use curve25519_dalek::RistrettoPoint;
 use tally_kernel::PointBatch;
 
-use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
+use super::equality::{prove_equality, verify_equality};
 use super::{AnswerCounts, AwardKey, AwardSecret, Ciphertext};
 use crate::Context;
 use crate::encoding::parse_point;
@@ -39,56 +39,17 @@ fn scan_points(points: PointBatch) -> PointBatch {
     sums.select((0..count).map(|index| index / 2 + (1 - index % 2) * pair_count))
 }
 
-/// Returns the size in bytes of an opening of `sum_count` sums.
-pub(super) fn get_opening_size(sum_count: usize) -> usize {
-    sum_count * AnswerCounts::SIZE + PROOF_SIZE
-}
-
 fn start_transcript(
     key: &AwardKey,
     context: &Context,
-    sums: &[Ciphertext],
-    counts: &[u8],
+    total: &Ciphertext,
+    counts: AnswerCounts,
 ) -> Transcript {
     let mut transcript = key.start_transcript("tally v2 opening", context);
     transcript
-        .append(sums.as_flattened().as_flattened())
-        .append(counts);
+        .append(total.as_flattened())
+        .append(&counts.to_bytes());
     transcript
-}
-
-/// Returns `counts` with the proof that they are the plaintexts of `sums`.
-pub(super) fn open_sums(
-    key: &AwardKey,
-    secret: &AwardSecret,
-    context: &Context,
-    sums: &[Ciphertext],
-    counts: &[AnswerCounts],
-) -> Option<Vec<u8>> {
-    let mut opening: Vec<u8> = counts.iter().flat_map(|counts| counts.to_bytes()).collect();
-    let transcript = start_transcript(key, context, sums, &opening);
-    let bases: Option<Vec<_>> = sums.iter().map(|sum| parse_point(&sum[0])).collect();
-    opening.extend(prove_equality(transcript, &secret.answer_secret, &bases?));
-    Some(opening)
-}
-
-/// Returns the plaintexts of `sums` if `opening` proves them.
-pub(super) fn verify_sums(
-    key: &AwardKey,
-    context: &Context,
-    sums: &[Ciphertext],
-    opening: &[u8],
-) -> Option<Vec<AnswerCounts>> {
-    let (counts, proof) = opening.split_at_checked(sums.len() * AnswerCounts::SIZE)?;
-    let transcript = start_transcript(key, context, sums, counts);
-    let counts = counts.as_chunks().0.iter().copied();
-    let counts: Vec<_> = counts.map(AnswerCounts::from_bytes).collect();
-    let get_pair = |([ephemeral, masked], counts): (&Ciphertext, &AnswerCounts)| {
-        let mask = parse_point(masked)? - RistrettoPoint::mul_base(&counts.to_plaintext());
-        Some([parse_point(ephemeral)?, mask])
-    };
-    let pairs: Option<Vec<_>> = sums.iter().zip(&counts).map(get_pair).collect();
-    verify_equality(transcript, key.answer_key, &pairs?, proof).then_some(counts)
 }
 
 /// Returns the public proof that a lane's `total` holds `counts`, or `None` if `total` is not
@@ -100,7 +61,13 @@ pub fn open_total(
     total: &Ciphertext,
     counts: AnswerCounts,
 ) -> Option<Vec<u8>> {
-    open_sums(key, secret, context, &[*total], &[counts])
+    let transcript = start_transcript(key, context, total, counts);
+    let proof = prove_equality(
+        transcript,
+        &secret.answer_secret,
+        &[parse_point(&total[0])?],
+    );
+    Some([&counts.to_bytes()[..], &proof].concat())
 }
 
 /// Returns what `total` holds, if `opening` is a valid output of [`open_total`].
@@ -110,5 +77,10 @@ pub fn verify_total(
     total: &Ciphertext,
     opening: &[u8],
 ) -> Option<AnswerCounts> {
-    verify_sums(key, context, &[*total], opening)?.pop()
+    let (counts, proof) = opening.split_first_chunk()?;
+    let counts = AnswerCounts::from_bytes(*counts);
+    let mask = parse_point(&total[1])? - RistrettoPoint::mul_base(&counts.to_plaintext());
+    let transcript = start_transcript(key, context, total, counts);
+    let pair = [parse_point(&total[0])?, mask];
+    verify_equality(transcript, key.answer_key, &[pair], proof).then_some(counts)
 }

@@ -32,10 +32,13 @@ const MAX_DIGIT_COUNT: usize = 3;
 /// The largest sum of radices of any layout.
 const MAX_BIT_COUNT: usize = 20;
 
-/// `G, U_0, V_0, U_1, V_1, …` (section 4).
-static GENERATORS: LazyLock<Vec<RistrettoPoint>> = LazyLock::new(|| {
+static GENERATORS: LazyLock<Vec<RistrettoPoint>> =
+    LazyLock::new(|| derive_generators(MAX_BIT_COUNT));
+
+/// Returns `G, U_0, V_0, U_1, V_1, …` for `bit_count` bits (section 4).
+pub(super) fn derive_generators(bit_count: usize) -> Vec<RistrettoPoint> {
     let mut stream = Transcript::new("tally v1 bid generators").derive_stream("generators");
-    let hashed = (0..2 * MAX_BIT_COUNT).map(|_| {
+    let hashed = (0..2 * bit_count).map(|_| {
         let mut uniform = [0; 64];
         stream.fill(&mut uniform);
         RistrettoPoint::from_uniform_bytes(&uniform)
@@ -44,7 +47,7 @@ static GENERATORS: LazyLock<Vec<RistrettoPoint>> = LazyLock::new(|| {
         .into_iter()
         .chain(hashed)
         .collect()
-});
+}
 
 /// The radices of the index's digits, most significant first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,7 @@
 //! Fixtures shared by the award tests.
 
 mod declarations;
+mod losses;
 mod notices;
 mod vectors;
 
@@ -109,13 +110,19 @@ impl TestRound {
         lane.iter().map(decrypt).collect::<Option<_>>().unwrap()
     }
 
-    fn list_positions(&self, lane: &[Declarer], demand: u32) -> Vec<Position<'_>> {
+    /// Returns the plaintexts of `ahead` and `total` at `rank`.
+    fn count_answers(&self, lane: &[Declarer], rank: usize) -> [AnswerCounts; 2] {
+        let counts = AnswerCounts::count_prefixes(&self.decrypt_lane(lane));
+        [counts[rank], counts[lane.len()]]
+    }
+
+    fn list_positions(&self, lane: &[Declarer], bounds: LaneBounds) -> Vec<Position<'_>> {
         let answers: Vec<_> = lane.iter().map(Declarer::get_ciphertext).collect();
         let sums = sum_prefixes(&self.key, &answers).unwrap();
         let create_position = |rank: usize| Position {
             key: &self.key,
             context: lane[rank].context,
-            demand,
+            bounds,
             answer: answers[rank],
             ahead: sums[rank],
             total: sums[lane.len()],

@@ -2,22 +2,30 @@ use super::*;
 
 /// With a demand of 3, this lane clears at step 5.
 const STEPS: [u16; 7] = [5, 9, 5, 5, 5, 7, 2];
-const DEMAND: u32 = 3;
+const BOUNDS: LaneBounds = LaneBounds {
+    demand: 3,
+    supply: 5,
+};
 
 #[test]
 fn honest_notices_have_one_size_and_open_to_the_decisions() {
     for (scheme, expected_winners) in SCHEMES.into_iter().zip([[0, 2, 3], [0, 2, 6]]) {
         let mut round = TestRound::new(16, 3, scheme);
         let lane = round.create_lane(&STEPS, 5);
-        let decisions = decide_lane(scheme, DEMAND, &round.decrypt_lane(&lane));
+        let decisions = decide_lane(BOUNDS.demand, &round.decrypt_lane(&lane));
         let winners = (0..lane.len()).filter(|&rank| decisions[rank] == Decision::Awarded);
         assert_eq!(winners.collect::<Vec<_>>(), expected_winners);
-        for (rank, position) in round.list_positions(&lane, DEMAND).iter().enumerate() {
+        for (rank, position) in round.list_positions(&lane, BOUNDS).iter().enumerate() {
             let (secret, decision) = (&lane[rank].secret, decisions[rank]);
-            let notice = position.seal_notice(&round.secret, decision).unwrap();
-            assert_eq!(notice.len(), round.key.notice_size());
+            let counts = round.count_answers(&lane, rank);
+            let notice = position
+                .seal_notice(&round.secret, decision, counts)
+                .unwrap();
+            assert_eq!(notice.len(), round.key.get_notice_size(BOUNDS));
             assert_eq!(
-                position.seal_notice(&round.secret, decision).unwrap(),
+                position
+                    .seal_notice(&round.secret, decision, counts)
+                    .unwrap(),
                 notice
             );
             assert_eq!(position.open_notice(secret, &notice), Some(Ok(decision)));
@@ -38,30 +46,34 @@ fn every_denial_to_a_winner_is_a_provable_fault() {
         let mut round = TestRound::new(16, 3, scheme);
         let lane = round.create_lane(&STEPS, 5);
         let answers = round.decrypt_lane(&lane);
-        let decisions = decide_lane(scheme, DEMAND, &answers);
-        let total = (scheme == AnswerScheme::Tiered).then(|| AnswerCounts::from_answers(&answers));
+        let decisions = decide_lane(BOUNDS.demand, &answers);
         let inflated = AnswerCounts {
-            yes_count: DEMAND,
-            cheaper_count: DEMAND,
+            yes_count: 3,
+            cheaper_count: 2,
         };
-        for (rank, position) in round.list_positions(&lane, DEMAND).iter().enumerate() {
+        for (rank, position) in round.list_positions(&lane, BOUNDS).iter().enumerate() {
             if decisions[rank] != Decision::Awarded {
                 continue;
             }
-            let seal = |decision| position.seal_notice(&round.secret, decision).unwrap();
-            let deny = |ahead, total| {
-                (
-                    seal(Decision::Outranked { ahead, total }),
-                    NoticeFault::PassedOver,
-                )
+            let seal = |decision, counts| {
+                position
+                    .seal_notice(&round.secret, decision, counts)
+                    .unwrap()
             };
-            let ahead = AnswerCounts::from_answers(&answers[..rank]);
+            let deny = |counts| (seal(Decision::Outranked, counts), NoticeFault::PassedOver);
+            let [ahead, total] = round.count_answers(&lane, rank);
             let cases = [
-                (seal(Decision::AbovePrice), NoticeFault::YesIgnored),
-                deny(ahead, total),
-                deny(inflated, total),
-                deny(ahead, Some(inflated)),
-                (vec![0; round.key.notice_size()], NoticeFault::Malformed),
+                (
+                    seal(Decision::AbovePrice, [ahead, total]),
+                    NoticeFault::YesIgnored,
+                ),
+                deny([ahead, total]),
+                deny([inflated, total]),
+                deny([ahead, inflated]),
+                (
+                    vec![0; round.key.get_notice_size(BOUNDS)],
+                    NoticeFault::Malformed,
+                ),
                 (Vec::new(), NoticeFault::Malformed),
             ];
             let disclosure = position.disclose_notice(&lane[rank].secret).unwrap();
@@ -83,9 +95,9 @@ fn every_denial_to_a_winner_is_a_provable_fault() {
 fn award_to_a_bid_above_the_price_is_a_fault() {
     let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
     let lane = round.create_lane(&STEPS, 5);
-    let position = round.list_positions(&lane, DEMAND)[1];
+    let position = round.list_positions(&lane, BOUNDS)[1];
     let notice = position
-        .seal_notice(&round.secret, Decision::Awarded)
+        .seal_notice(&round.secret, Decision::Awarded, Default::default())
         .unwrap();
     let verdict = position.open_notice(&lane[1].secret, &notice);
     assert_eq!(verdict, Some(Err(NoticeFault::NoIgnored)));
@@ -95,9 +107,9 @@ fn award_to_a_bid_above_the_price_is_a_fault() {
 fn changed_disclosure_cannot_accuse_an_honest_exchange() {
     let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
     let lane = round.create_lane(&STEPS, 5);
-    let positions = round.list_positions(&lane, DEMAND);
+    let positions = round.list_positions(&lane, BOUNDS);
     let notice = positions[1]
-        .seal_notice(&round.secret, Decision::AbovePrice)
+        .seal_notice(&round.secret, Decision::AbovePrice, Default::default())
         .unwrap();
     for index in 0..DISCLOSURE_SIZE {
         let mut disclosure = positions[1].disclose_notice(&lane[1].secret).unwrap();
@@ -125,7 +137,7 @@ fn every_prefix_sum_opens_to_its_counts_only() {
             sums[..=length]
         );
         let open = |counts| open_total(key, &round.secret, &LANE_CONTEXT, sum, counts).unwrap();
-        let counts = AnswerCounts::from_answers(&answers[..length]);
+        let counts = AnswerCounts::count_prefixes(&answers)[length];
         assert_eq!(
             verify_total(key, &LANE_CONTEXT, sum, &open(counts)),
             Some(counts)

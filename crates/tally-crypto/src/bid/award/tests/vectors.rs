@@ -9,7 +9,10 @@ const PATH: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/../../docs/spec/vectors/awards.json"
 );
-const DEMAND: u32 = 2;
+const BOUNDS: LaneBounds = LaneBounds {
+    demand: 2,
+    supply: 5,
+};
 const CLEARING_STEP: u16 = 5;
 
 #[test]
@@ -34,14 +37,14 @@ fn committed_vectors_are_current() {
 }
 
 fn describe_lane(mut round: TestRound) -> Value {
-    let lane = round.create_lane(&[5, 9, 5, 1], CLEARING_STEP);
+    let lane = round.create_lane(&[5, 9, 5, 1, 5], CLEARING_STEP);
     let (answers, positions) = (
         round.decrypt_lane(&lane),
-        round.list_positions(&lane, DEMAND),
+        round.list_positions(&lane, BOUNDS),
     );
-    let decisions = decide_lane(round.key.scheme(), DEMAND, &answers);
+    let decisions = decide_lane(BOUNDS.demand, &answers);
     let describe_declarer = |(rank, declarer): (usize, &Declarer)| {
-        let position = positions[rank];
+        let (position, counts) = (positions[rank], round.count_answers(&lane, rank));
         json!({
             "seed": hex::encode(declarer.context),
             "context": hex::encode(declarer.context),
@@ -55,13 +58,13 @@ fn describe_lane(mut round: TestRound) -> Value {
             "decision": match decisions[rank] {
                 Decision::AbovePrice => "above_price",
                 Decision::Awarded => "awarded",
-                Decision::Outranked { .. } => "outranked",
+                Decision::Outranked => "outranked",
             },
-            "notice": hex::encode(position.seal_notice(&round.secret, decisions[rank]).unwrap()),
+            "notice": hex::encode(position.seal_notice(&round.secret, decisions[rank], counts).unwrap()),
             "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),
         })
     };
-    let (total, counts) = (positions[0].total, AnswerCounts::from_answers(&answers));
+    let (total, counts) = (positions[0].total, round.count_answers(&lane, 0)[1]);
     let opening = open_total(&round.key, &round.secret, &LANE_CONTEXT, &total, counts).unwrap();
     json!({
         "step_count": round.key.layout.step_count(),
@@ -70,7 +73,8 @@ fn describe_lane(mut round: TestRound) -> Value {
         "public_keys": round.bid_keys.iter().map(hex::encode).collect::<Vec<_>>(),
         "award_rule": round.key.scheme() as u8,
         "award_key": hex::encode(round.secret.get_public_keys().as_flattened()),
-        "demand": DEMAND,
+        "demand": BOUNDS.demand,
+        "supply": BOUNDS.supply,
         "clearing_step": CLEARING_STEP,
         "declarers": lane.iter().enumerate().map(describe_declarer).collect::<Vec<_>>(),
         "total": hex::encode(total.as_flattened()),
