@@ -68,3 +68,40 @@ million short ones. Counting them in the layout pass gave 0.87 s and 10 MiB.
 177 mechanical variants of a price sheet, a lane sheet and a roster (encodings, delimiters, titles,
 number spellings) gave no wrong price. One ordinary form is still refused on purpose: `1.85E+03` in
 CSV, where the digits may be lost. Details are text, so `1 310` and `1310` stay different there.
+
+## A second look: word lists fail open
+
+The reader passed its twelve examples, so we wrote 528 new inputs of the same kinds, with the expected
+value fixed first, as CSV, with openpyxl and through LibreOffice. They aim at weak points, so the
+counts say nothing about how often real sheets fail.
+
+| Through the command | As expected | Silently read otherwise | Ordinary, but refused |
+|---|---|---|---|
+| Before | 318 | 139 | 71 |
+| After | 505 | 15 | 8 |
+
+Nearly all misreads had one cause. Each check began with a list of words, and **a word that was not
+listed turned the check off**: `Price (2026)` beside `Amount`, a route under `Pickup`, `CDN`, a roster
+column `Compliance: On hold`. Longer lists only move that edge, so the checks now use the values where
+they can.
+
+| Kind | Now | Rejected alternative |
+|---|---|---|
+| Price column | Another column competes if half of its numbers lie on their lanes' grids. Beside a plain `Price` or `Bid`, it also needs a title about prices. | Any column on the grid: a carrier's `Cost` and scratch columns always are. |
+| Routes | A cell in any column is compared if it names a city of the round, or has the form `City, ST`. | More aliases: `Pickup` as often holds a weekday. |
+| Unquoted comma in a record of the right length | A bare number in a column for notes, or a `price_step` above `min_price` that would join it as thousands | Requiring quotes: `1850,2` under `price,trucks` is valid. |
+| Currency | Any `[$symbol]` of a number format counts, known or not. Of several in a note, the one after `in` does. | All ISO 4217 codes in any text: `ALL`, `TOP` and `CUP` are words. |
+| Notes and totals | A row that names no lane and has no digit as its price cannot lose a bid, so it is ignored. | |
+
+That last rule had a fault of its own, which the same inputs caught. It skipped the header of a second
+table with another column order, and then bid its miles. Such a header is now an error.
+
+Of the 15 that remain, we consider 10 to be read as written: an untitled scratch column beside
+`price`, a `round` or `carrier_id` column, a comma that no rule can see, `Price (per mile)` or `(cents)`
+with a price on the grid, lane ids that differ in case, `Min price (2026)` beside `Floor`, and the
+carrier ids `100001` and `MC-1000-01` beside `MC-100001`. Five are real and rare: a strikethrough of
+part of a cell, which the library does not report, and from two writers each, text hidden by `;;;` and
+a number format with a condition.
+
+Searching every title for currency names made a 24 MB file of headers take 89 s in a debug build.
+Currencies are now found only for the columns that are used, by the first byte of each mark.

@@ -1,15 +1,20 @@
 //! Finds the header of a table, and decides which of its cells names which column.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use crate::Currency;
-use crate::grid::{Grid, GridRow};
+use crate::grid::{Cell, Grid, GridRow};
 
 /// How many rows, not counting blank ones, are searched for the header.
 pub(crate) const HEADER_SEARCH_ROW_COUNT: usize = 102;
+/// How many cells of each of those rows are searched.
+const HEADER_SEARCH_CELL_COUNT: usize = 500;
 
 /// A title with one of these words is about other data than the round's, as `Price (last week)` is.
-const REFERENCE_WORDS: &str = "last previous prev prior old former past historic historical incumbent target reference ref market benchmark average avg";
+const REFERENCE_WORDS: &str = "last previous prev prior old former past historic historical incumbent target reference ref market benchmark average avg lw suggested recommended estimated competitor clearing awarded winning example";
+/// After one of these words, as in `Origin market` or `Lane ref`, a word above has another meaning.
+const SUBJECT_WORDS: &str = "lane origin destination dest";
 
 /// Returns the indices of the headers that can be those of a column.
 type Selector = fn(&Column, &[Header]) -> Vec<usize>;
@@ -25,7 +30,7 @@ pub struct Column {
 }
 
 impl Column {
-    /// A column that the header must have. `aliases` apply only if no header matches `name`.
+    /// A column that the header must have. `aliases` apply only if no title is exactly `name`.
     pub const fn required(name: &'static str, aliases: &'static [&'static str]) -> Self {
         Self {
             name,
@@ -56,18 +61,15 @@ impl Column {
         header.has_name(self.name) || self.aliases.iter().any(|alias| header.has_name(alias))
     }
 
-    /// Prefers the name to an alias, and then a header without a note.
+    /// Prefers the name without a note. Otherwise `Demand (loads)` and `Carriers needed` both match.
     fn select_closest(&self, headers: &[Header]) -> Vec<usize> {
-        let get_distance = |index: &usize| {
-            (
-                !headers[*index].has_name(self.name),
-                headers[*index].has_note(),
-            )
-        };
-        let mut indices = filter_headers(headers, |header| self.is_named_by(header));
-        let closest = indices.iter().map(get_distance).min();
-        indices.retain(|index| Some(get_distance(index)) == closest);
-        indices
+        let exact = filter_headers(headers, |header| {
+            header.has_name(self.name) && !header.has_note()
+        });
+        if !exact.is_empty() {
+            return exact;
+        }
+        filter_headers(headers, |header| self.is_named_by(header))
     }
 
     pub(crate) fn select_headers(&self, headers: &[Header]) -> Vec<usize> {
@@ -85,7 +87,7 @@ pub(crate) fn filter_headers(
 }
 
 /// Returns the runs of letters and digits in `text`.
-pub(crate) fn split_words(text: &str) -> impl Iterator<Item = &str> {
+pub(crate) fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
     text.split(|character: char| !character.is_alphanumeric())
         .filter(|word| !word.is_empty())
 }
@@ -104,6 +106,15 @@ pub(crate) fn normalize_name(text: &str) -> impl Iterator<Item = char> {
         .flat_map(char::to_lowercase)
 }
 
+/// Returns whether a title of a worksheet, a table or a group of columns starts like `Last week`.
+/// [`REFERENCE_WORDS`] would also match `Last mile` and the names of firms.
+pub(crate) fn is_past_period(title: &str) -> bool {
+    let mut words = split_words(title);
+    let mut has_next = |expected| words.next().is_some_and(|word| is_listed(word, expected));
+    has_next("last previous prev prior")
+        && has_next("week weeks round month year bid bids price prices rate rates")
+}
+
 /// The title of one column.
 #[derive(Clone, Debug)]
 pub(crate) struct Header {
@@ -113,13 +124,12 @@ pub(crate) struct Header {
     pub title: String,
     /// Where the column's own title starts in `title`.
     own_offset: usize,
-    /// The currency that the title names.
-    pub currency: Option<Currency>,
+    currency: OnceLock<Option<Currency>>,
     pub is_hidden: bool,
 }
 
 impl Header {
-    fn new(row_number: u32, column_index: u32, group: &str, own: &str) -> Self {
+    pub fn new(row_number: u32, column_index: u32, group: &str, own: &str) -> Self {
         let [group, own] =
             [group, own].map(|text| Vec::from_iter(text.split_whitespace()).join(" "));
         let title = format!("{group} {own}").trim().to_owned();
@@ -127,10 +137,17 @@ impl Header {
             row_number,
             column_index,
             own_offset: title.len() - own.len(),
-            currency: Currency::find_in_texts([title.as_str()]),
+            currency: OnceLock::new(),
             title,
             is_hidden: false,
         }
+    }
+
+    /// Returns the currency that the title names.
+    pub fn get_currency(&self) -> Option<&Currency> {
+        self.currency
+            .get_or_init(|| Currency::find_in_texts([self.title.as_str()]))
+            .as_ref()
     }
 
     pub fn from_title(title: &str) -> Self {
@@ -149,7 +166,7 @@ impl Header {
             .any(|own| normalize_name(own).eq(normalize_name(name)))
     }
 
-    fn has_note(&self) -> bool {
+    pub fn has_note(&self) -> bool {
         self.title.contains(['(', '['])
     }
 
@@ -159,7 +176,13 @@ impl Header {
     }
 
     pub fn is_reference(&self) -> bool {
-        self.has_word(REFERENCE_WORDS)
+        let is_compound = matches!(Vec::from_iter(split_words(&self.title))[..], [first, second] if is_listed(first, SUBJECT_WORDS) && is_listed(second, "market ref reference"));
+        self.has_word(REFERENCE_WORDS) && !is_compound
+    }
+
+    /// Returns whether the column is for free text.
+    pub fn is_remark(&self) -> bool {
+        self.has_word("note notes comment comments remark remarks")
     }
 }
 
@@ -197,6 +220,7 @@ fn list_headers(upper: Option<&GridRow>, lower: &GridRow) -> Vec<Header> {
     let mut column_indices: Vec<_> = cells.map(|cell| cell.column_index).collect();
     column_indices.sort_unstable();
     column_indices.dedup();
+    column_indices.truncate(HEADER_SEARCH_CELL_COUNT);
     let create_header = |index| {
         let group = upper.and_then(|row| row.find_cell(index)?.as_text());
         let own = lower
@@ -223,7 +247,21 @@ fn list_headers(upper: Option<&GridRow>, lower: &GridRow) -> Vec<Header> {
 pub(crate) fn find_header(grid: &Grid, columns: &[Column]) -> HeaderMatch {
     let rows = &grid.rows[..grid.rows.len().min(HEADER_SEARCH_ROW_COUNT)];
     let match_row = |index: usize| {
-        HeaderMatch::new(index..index + 1, list_headers(None, &rows[index]), columns)
+        let (row, mut groups) = (&rows[index], GridRow::default());
+        // `Last week` above a title makes its column one for reference, whatever else that row has.
+        if let Some(upper) = rows[..index].last().filter(|upper| {
+            upper.number + 1 == row.number
+                && upper
+                    .find_single_cell()
+                    .is_none_or(|cell| cell.column_index > 0)
+        }) {
+            let is_group = |cell: &&Cell| cell.as_text().is_some_and(is_past_period);
+            groups.number = upper.number;
+            groups
+                .cells
+                .extend(upper.cells.iter().filter(is_group).cloned());
+        }
+        HeaderMatch::new(index..index + 1, list_headers(Some(&groups), row), columns)
     };
     let mut closest = HeaderMatch::new(0..0, Vec::new(), columns);
     for (index, row) in rows.iter().enumerate() {
@@ -237,7 +275,8 @@ pub(crate) fn find_header(grid: &Grid, columns: &[Column]) -> HeaderMatch {
             let has_groups = (2..row.cells.len()).contains(&title_count);
             // A CSV export has lost its merges, so each of its header rows is incomplete.
             if is_merged
-                || (!single.is_complete() && (has_groups || !match_row(index + 1).is_complete()))
+                || has_groups
+                || !(single.is_complete() || match_row(index + 1).is_complete())
             {
                 let pair =
                     HeaderMatch::new(index..index + 2, list_headers(Some(row), next), columns);

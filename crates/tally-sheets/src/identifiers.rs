@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use tally_protocol::Manifest;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::{Column, Errors, Row, SheetError, Table};
+use crate::{Column, Errors, MoneyError, Row, SheetError, Table, parse_money};
 
 /// Returns `text` if a manifest can hold it.
 pub(crate) fn check_manifest_text(text: String) -> Result<String, String> {
@@ -21,7 +21,14 @@ pub(crate) fn check_manifest_text(text: String) -> Result<String, String> {
 
 /// Returns the text of a cell if a manifest can hold it.
 pub(crate) fn get_manifest_text(row: Row, column: Column) -> Result<String, SheetError> {
-    check_manifest_text(row.get_text(column)?).map_err(|message| row.create_error(column, message))
+    let text = row.get_text(column)?;
+    // A spreadsheet writes a long numeric id to CSV as `1.23457E+11`.
+    if text.contains("E+")
+        && let Err(error @ MoneyError::Exponent(_)) = parse_money(&text, None)
+    {
+        return Err(row.create_error(column, error));
+    }
+    check_manifest_text(text).map_err(|message| row.create_error(column, message))
 }
 
 /// Gives one error for a subtitle, instead of one for each of its blank cells.

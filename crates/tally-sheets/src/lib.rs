@@ -21,6 +21,7 @@
 mod currency;
 mod error;
 mod escape;
+mod exclusion;
 mod grid;
 mod header;
 mod identifiers;

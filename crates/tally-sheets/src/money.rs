@@ -98,10 +98,7 @@ impl Amount {
         if value < 0.0 {
             return Err(MoneyError::Negative(value.to_string()));
         }
-        let mut amount = Self::from_plain(
-            &value.abs().to_string(),
-            Currency::find_in_texts(format.affixes()),
-        )?;
+        let mut amount = Self::from_plain(&value.abs().to_string(), format.currency.clone())?;
         if amount.is_rounded && format.decimal_places.is_some() {
             amount.displayed_price = format.round_value(value).to_string().parse().ok();
         }
@@ -198,6 +195,12 @@ pub(crate) fn split_currency(text: &str) -> (Option<Currency>, &str) {
 fn normalize_number(number: &str, decimal_mark: char, group_mark: char) -> Option<String> {
     let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
     let (whole, fraction) = number.split_once(decimal_mark).unwrap_or((number, ""));
+    // `1850,-` has no cents.
+    let fraction = if matches!(fraction, "-" | "--" | "–") {
+        ""
+    } else {
+        fraction
+    };
     let is_group_mark =
         |character| character == group_mark || GROUP_SEPARATORS.contains(&character);
     let groups: Vec<_> = whole.split(is_group_mark).collect();
@@ -260,6 +263,7 @@ mod tests {
             ("1\u{a0}850,25\u{a0}€", "1850.25"),
             ("CHF 1'850.25", "1850.25"),
             ("1850 usd", "1850"),
+            ("US $1.850,-", "1850"),
             ("1850,125", "1850.125"),
             ("0.125", "0.125"),
             (",5", "0.5"),

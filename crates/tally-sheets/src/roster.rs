@@ -3,7 +3,8 @@
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
-use crate::header::{Header, filter_headers, is_listed};
+use crate::exclusion::CARRIER_EXCLUSION;
+use crate::header::{Header, filter_headers};
 use crate::identifiers::{
     SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
 };
@@ -22,8 +23,8 @@ const STATUS: Column = Column::optional(
     ],
 )
 .with_selector(|column, headers| filter_headers(headers, |header| column.is_named_by(header)));
-/// In a title or as a value, these words show that a column may exclude carriers.
-const STATUS_WORDS: &str = "status standing active isactive inactive suspended suspension blocked banned enabled disabled revoked terminated eligible ineligible approved";
+/// A title with one of these parts, as `IsSuspended` or `Deactivated on`, may exclude carriers.
+const STATUS_STEMS: &str = "statu standing active activat suspen blocked banned blacklist enabled disabled revoked terminat eligib approved";
 
 /// Whether a carrier is put on the manifests of new rounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -92,12 +93,10 @@ fn check_other_status_columns(table: &Table) -> Result<(), SheetError> {
     if table.get_header(STATUS).is_some() {
         return Ok(());
     }
-    let indices = table.list_columns_with(|cell| {
-        cell.as_text()
-            .is_some_and(|text| is_listed(text, STATUS_WORDS))
-    });
-    let is_status =
-        |header: &&Header| header.has_word(STATUS_WORDS) || indices.contains(&header.column_index);
+    let is_status = |header: &&Header| {
+        let title = header.title.to_lowercase();
+        STATUS_STEMS.split(' ').any(|stem| title.contains(stem))
+    };
     table.other_headers().iter().find(is_status).map_or(Ok(()), |header| {
         let message = format!(
             "column {:?} may say which carriers are suspended; rename it to status, with the values active and suspended, or add such a column",
@@ -121,6 +120,7 @@ fn get_key(row: Row) -> Result<PublicKey, SheetError> {
 
 fn get_status(row: Row) -> Result<CarrierStatus, SheetError> {
     if row.is_blank(STATUS) {
+        CARRIER_EXCLUSION.check_cells(row, row.list_other_cells())?;
         return Ok(CarrierStatus::Active);
     }
     let text = row.get_text(STATUS)?;

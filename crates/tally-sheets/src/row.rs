@@ -63,8 +63,65 @@ impl<'a> Row<'a> {
 
     /// Returns the row's only value, as that of a subtitle.
     pub(crate) fn find_single_cell(&self) -> Option<&'a Cell> {
-        let mut cells = self.row.cells.iter().filter(|cell| !cell.is_merged_left);
-        cells.next().filter(|_| cells.next().is_none())
+        self.row.find_single_cell()
+    }
+
+    /// Returns every text in the row.
+    pub(crate) fn list_texts(&self) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.row.cells.iter().filter_map(Cell::as_text)
+    }
+
+    /// Returns the cells outside the requested columns and those for reference, with their headers.
+    pub(crate) fn list_other_cells(
+        &self,
+    ) -> impl Iterator<Item = (Option<&'a Header>, &'a Cell)> + use<'a> {
+        let table = self.table;
+        let cells = self
+            .row
+            .cells
+            .iter()
+            .filter(|cell| !cell.is_merged_left && !table.is_requested(cell.column_index));
+        cells
+            .map(|cell| (table.find_other_header(cell.column_index), cell))
+            .filter(|(header, _)| !header.is_some_and(Header::is_reference))
+    }
+
+    /// Returns whether an unquoted comma may have split the value of `column` from the next cell.
+    pub(crate) fn is_split_after(&self, column: Column) -> bool {
+        let next_index = self
+            .table
+            .get_header(column)
+            .map(|header| header.column_index + 1);
+        next_index.is_some()
+            && self.row.split_index == next_index
+            && self.list_other_cells().next().is_some()
+    }
+
+    /// Returns the cell into which an unquoted comma has shifted a number, in a record that omits
+    /// its blank last field and so has the expected length.
+    fn find_shifted_cell(&self) -> Option<&'a Cell> {
+        let [.., previous, last] = &self.row.cells[..] else {
+            return None;
+        };
+        let (table, index) = (self.table, last.column_index);
+        let is_number = |cell: &Cell, marks: &str| {
+            cell.as_text().is_some_and(|text| {
+                text.ends_with(|character: char| character.is_ascii_digit())
+                    && text
+                        .chars()
+                        .all(|character| character.is_ascii_digit() || marks.contains(character))
+            })
+        };
+        let is_fraction =
+            || is_number(previous, "$") && last.as_text().is_some_and(|text| text.len() <= 2);
+        let is_shifted = table.is_comma_delimited
+            && is_number(last, ".")
+            && (self.row.split_index.is_some() || is_fraction())
+            && previous.column_index + 1 == index
+            && table.is_requested(previous.column_index)
+            && !table.is_requested(index)
+            && table.find_other_header(index).is_none_or(Header::is_remark);
+        is_shifted.then_some(last)
     }
 
     /// Returns an error about the cell of `column`.
@@ -80,6 +137,18 @@ impl<'a> Row<'a> {
     /// shifted the later ones. The getters check this.
     pub fn check_width(&self) -> Result<(), SheetError> {
         let (table, count) = (self.table, self.row.field_count);
+        if let Some(cell) = self
+            .find_shifted_cell()
+            .filter(|_| count <= table.header_field_count || count == table.usual_field_count)
+            .filter(|cell| cell.column_index < table.header_field_count)
+        {
+            let message = "this number may be an extra field, split off by an unquoted comma; put quotes around a value that contains the delimiter, or add a word to this cell if it is a note";
+            return Err(SheetError::at_cell(
+                self.number(),
+                cell.column_index,
+                message,
+            ));
+        }
         let last_index = self.row.cells.last().map_or(0, |cell| cell.column_index);
         let (index, expected, source) = match self.row.split_index {
             // Some writers end every record but the header with a delimiter.
@@ -184,20 +253,22 @@ impl<'a> Row<'a> {
     }
 
     /// Returns the currency of the amounts with these columns and `marks`. The columns' titles and
-    /// the row's `currency_column` must agree with it. If none names one, the sheet's title may.
+    /// the row's `currency_column` must agree with it. If none names one, `default` applies.
     pub(crate) fn get_currency(
         &self,
         marks: impl IntoIterator<Item = (Column, Option<Currency>)>,
         currency_column: Column,
+        default: Option<&Currency>,
     ) -> Result<Option<Currency>, SheetError> {
         let stated = (!self.is_blank(currency_column))
             .then(|| self.convert_cell(currency_column, |_, text| text.parse()));
-        let mut currency: Option<Currency> = stated.transpose()?;
+        let find_remark = || {
+            self.list_other_cells()
+                .find_map(|(_, cell)| Currency::find_in_remark(cell.as_text()?))
+        };
+        let mut currency: Option<Currency> = stated.transpose()?.or_else(find_remark);
         for (column, own) in marks {
-            let in_title = self
-                .table
-                .get_header(column)
-                .and_then(|header| header.currency.as_ref());
+            let in_title = self.table.get_header(column).and_then(Header::get_currency);
             for mark in in_title.into_iter().chain(&own) {
                 let expected = currency.get_or_insert_with(|| mark.clone());
                 *expected = expected.unify(mark).ok_or_else(|| {
@@ -207,12 +278,9 @@ impl<'a> Row<'a> {
             }
         }
         let Some(currency) = currency else {
-            return Ok(self.table.stated_currency().cloned());
+            return Ok(default.cloned());
         };
-        let specific = self
-            .table
-            .stated_currency()
-            .and_then(|stated| stated.unify(&currency));
+        let specific = default.and_then(|stated| stated.unify(&currency));
         Ok(Some(specific.unwrap_or(currency)))
     }
 

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::format_cell_name;
 use crate::grid::{Cell, Grid, GridRow, MAX_FILE_SIZE, decode_text, read_delimited, read_workbook};
-use crate::header::{HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header};
+use crate::header::{
+    HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header, is_listed, is_past_period,
+    split_words,
+};
 use crate::money::detect_separator;
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError};
 
@@ -17,7 +20,10 @@ pub struct Table {
     rows: Vec<GridRow>,
     /// The currency that the titles above the table and the footnotes below it name.
     stated_currency: Option<Currency>,
+    /// The last title above the table that is one cell, such as `Week 12`.
+    pub(crate) title: Option<String>,
     footnote_numbers: Vec<u32>,
+    pub(crate) is_comma_delimited: bool,
     /// The number of fields in the header of a CSV file.
     pub(crate) header_field_count: u32,
     /// The most frequent number of fields in the other records, or the lowest such number.
@@ -41,7 +47,11 @@ fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch
         (grid, header)
     };
     if bytes.starts_with(b"PK\x03\x04") {
-        return Ok(read_workbook(bytes)?.into_iter().map(match_grid).collect());
+        let mut grids = read_workbook(bytes)?;
+        if grids.len() > 1 {
+            grids.retain(|grid| !is_past_period(&grid.name));
+        }
+        return Ok(grids.into_iter().map(match_grid).collect());
     }
     let (text, mut grids) = (decode_text(bytes), Vec::new());
     for delimiter in *b",;\t|" {
@@ -55,6 +65,22 @@ fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch
         grids.push((grid, header));
     }
     Ok(grids)
+}
+
+pub(crate) fn create_ambiguity_error(
+    column: Column,
+    first: &Header,
+    second: &Header,
+) -> SheetError {
+    let (name, first_cell) = (
+        column.name,
+        format_cell_name(first.row_number, first.column_index),
+    );
+    let message = format!(
+        "both {:?} and {:?} in {first_cell} can be the {name} column; title the right one {name:?}, and delete the other or add \"reference\" to its title",
+        second.title, first.title
+    );
+    SheetError::at_cell(second.row_number, second.column_index, message)
 }
 
 fn create_missing_header_error(grids: &[(Grid, HeaderMatch)], columns: &[Column]) -> SheetError {
@@ -87,20 +113,55 @@ fn create_missing_header_error(grids: &[(Grid, HeaderMatch)], columns: &[Column]
     SheetError::new(message)
 }
 
-/// Returns whether `row` is one sentence, and so cannot be an incomplete row of data.
-fn is_footnote(row: &GridRow) -> bool {
-    let mut cells = row.cells.iter().filter(|cell| !cell.is_merged_left);
-    let text = cells
+/// Returns whether `row` is one sentence or states the currency, and so cannot be an incomplete row of data.
+fn is_sentence(row: &GridRow) -> bool {
+    let text = row.find_single_cell().and_then(Cell::as_text);
+    let has_label = row.cells[0]
+        .as_text()
+        .is_some_and(|label| is_listed(label, "currency currency:"));
+    has_label
+        || text.is_some_and(|text| {
+            let word_count = text
+                .split_whitespace()
+                .filter(|word| word.contains(char::is_alphabetic))
+                .count();
+            word_count >= 3 || text.starts_with(['*', '†']) || text.contains(": ")
+        })
+}
+
+/// Returns whether `text` is the label of a row such as `Grand total`.
+pub(crate) fn is_total_label(text: &str) -> bool {
+    let mut words = split_words(text).skip_while(|word| is_listed(word, "grand sub"));
+    words
         .next()
-        .and_then(Cell::as_text)
-        .filter(|_| cells.next().is_none());
-    text.is_some_and(|text| {
-        let word_count = text
-            .split_whitespace()
-            .filter(|word| word.contains(char::is_alphabetic))
-            .count();
-        word_count >= 3 || text.starts_with(['*', '†']) || text.contains(": ")
-    })
+        .is_some_and(|word| is_listed(word, "total totals subtotal sum average count"))
+        && words.all(|word| !word.contains(|character: char| character.is_ascii_digit()))
+}
+
+/// Returns the index of the first of the footnotes that end `rows`. These are sentences, totals,
+/// and after a blank row, any rows with fewer cells than half the number of `required_indices`.
+fn find_footnotes(rows: &[GridRow], required_indices: &[u32]) -> usize {
+    let is_total = |row: &GridRow| {
+        let missing = required_indices
+            .iter()
+            .filter(|index| row.find_cell(**index).is_none());
+        row.cells[0].as_text().is_some_and(is_total_label) && missing.count() >= 2
+    };
+    let is_note = |row: &GridRow| is_sentence(row) || is_total(row);
+    let is_sparse = |row: &GridRow| {
+        2 * row.cells.iter().filter(|cell| !cell.is_merged_left).count() < required_indices.len()
+    };
+    let last_data_index = rows
+        .iter()
+        .rposition(|row| !is_note(row) && !is_sparse(row));
+    let first_index = last_data_index.map_or(0, |index| index + 1);
+    let is_separated =
+        |index: &usize| *index > 0 && rows[*index].number > rows[*index - 1].number + 1;
+    let end = (first_index..rows.len())
+        .find(is_separated)
+        .unwrap_or(rows.len());
+    let last_index = rows[..end].iter().rposition(|row| !is_note(row));
+    last_index.map_or(0, |index| index + 1)
 }
 
 impl Table {
@@ -165,27 +226,28 @@ impl Table {
                 [] => {}
                 [index] => columns.push((column.name, headers.remove(index))),
                 [first, second, ..] => {
-                    let (name, first, second) = (column.name, &headers[first], &headers[second]);
-                    let first_cell = format_cell_name(first.row_number, first.column_index);
-                    let message = format!(
-                        "both {:?} and {:?} in {first_cell} can be the {name} column; delete or rename the one that is not",
-                        second.title, first.title
-                    );
-                    errors.add(SheetError::at_cell(
-                        second.row_number,
-                        second.column_index,
-                        message,
+                    errors.add(create_ambiguity_error(
+                        *column,
+                        &headers[first],
+                        &headers[second],
                     ));
                 }
             }
         }
 
         rows.retain(|row| header_rows.iter().all(|header| row.cells != header.cells));
-        let footnotes = rows.split_off(
-            rows.iter()
-                .rposition(|row| !is_footnote(row))
-                .map_or(0, |index| index + 1),
+        let is_required = |name| {
+            requested
+                .iter()
+                .any(|column| column.is_required && column.name == name)
+        };
+        let required_indices = Vec::from_iter(
+            columns
+                .iter()
+                .filter(|(name, _)| is_required(*name))
+                .map(|(_, header)| header.column_index),
         );
+        let footnotes = rows.split_off(find_footnotes(&rows, &required_indices));
         let note_cells = title_rows
             .iter()
             .chain(&footnotes)
@@ -207,6 +269,12 @@ impl Table {
             .max_by_key(|(_, frequency)| *frequency);
         errors.into_result(Self {
             stated_currency: Currency::find_in_texts(note_cells.filter_map(Cell::as_text)),
+            title: title_rows
+                .iter()
+                .rev()
+                .find_map(|row| row.find_single_cell()?.as_text())
+                .map(str::to_owned),
+            is_comma_delimited: grid.is_comma_delimited,
             footnote_numbers: footnotes.iter().map(|row| row.number).collect(),
             header_field_count: header_rows
                 .iter()
@@ -235,14 +303,27 @@ impl Table {
         &self.other_headers
     }
 
-    /// Returns the indices of the columns in which a cell satisfies `predicate`.
-    pub(crate) fn list_columns_with(&self, predicate: impl Fn(&Cell) -> bool) -> BTreeSet<u32> {
+    pub(crate) fn is_requested(&self, column_index: u32) -> bool {
+        self.columns
+            .iter()
+            .any(|(_, header)| header.column_index == column_index)
+    }
+
+    /// Returns the header of a column that was not requested, unless it has no title.
+    pub(crate) fn find_other_header(&self, column_index: u32) -> Option<&Header> {
+        let index = self
+            .other_headers
+            .binary_search_by_key(&column_index, |header| header.column_index);
+        self.other_headers.get(index.ok()?)
+    }
+
+    /// Returns the indices of the columns that are not blank.
+    pub(crate) fn list_used_columns(&self) -> BTreeSet<u32> {
         let mut indices = BTreeSet::new();
         indices.extend(
             self.rows
                 .iter()
                 .flat_map(|row| &row.cells)
-                .filter(|cell| predicate(cell))
                 .map(|cell| cell.column_index),
         );
         indices

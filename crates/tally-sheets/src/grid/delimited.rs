@@ -45,6 +45,7 @@ pub(crate) fn read_delimited(
         .flexible(true)
         .from_reader(text.as_bytes().chain(END.as_bytes()));
     let (mut grid, mut budget) = (Grid::default(), Budget::default());
+    grid.is_comma_delimited = delimiter == b',';
     let (mut record, mut number) = (csv::StringRecord::new(), 0);
     let fail = |error: csv::Error| SheetError::new(error.to_string());
     while grid.rows.len() < row_limit && reader.read_record(&mut record).map_err(fail)? {

@@ -21,8 +21,10 @@ const MAX_ROW_COUNT: usize = 600_000;
 const MAX_CELL_COUNT: usize = 5_000_000;
 /// The width of an xlsx worksheet.
 const MAX_COLUMN_COUNT: u32 = 16_384;
-/// Longer text is of no use in any column.
-const MAX_TEXT_LENGTH: usize = 1_000;
+/// The longest text in a cell, as in Excel.
+const MAX_TEXT_LENGTH: usize = 32_767;
+/// Longer text is not trimmed, so that whitespace that many cells share is charged to the [`Budget`].
+const MAX_TRIMMED_LENGTH: usize = 1_000;
 
 /// What a cell that is not blank holds.
 #[derive(Clone, Debug, PartialEq)]
@@ -42,7 +44,10 @@ impl Content {
     fn from_text(text: &str) -> Option<Self> {
         // The length is checked first, since one shared string can fill millions of cells.
         if text.len() > MAX_TEXT_LENGTH {
-            return Some(Self::Unusable("more than 1,000 bytes of text"));
+            return Some(Self::Unusable("more than 32,767 bytes of text"));
+        }
+        if text.len() > MAX_TRIMMED_LENGTH {
+            return Some(Self::Text(text.into()));
         }
         let text = text.trim_matches(|character: char| {
             character.is_whitespace() || matches!(character, '\u{200b}' | '\u{feff}')
@@ -101,6 +106,12 @@ impl GridRow {
             .binary_search_by_key(&column_index, |cell| cell.column_index);
         self.cells.get(index.ok()?)
     }
+
+    /// Returns the row's only value, as that of a subtitle.
+    pub fn find_single_cell(&self) -> Option<&Cell> {
+        let mut cells = self.cells.iter().filter(|cell| !cell.is_merged_left);
+        cells.next().filter(|_| cells.next().is_none())
+    }
 }
 
 /// One worksheet, or a CSV file split at one delimiter.
@@ -110,6 +121,7 @@ pub(crate) struct Grid {
     /// In ascending order of number.
     pub rows: Vec<GridRow>,
     pub hidden_columns: Vec<std::ops::RangeInclusive<u32>>,
+    pub is_comma_delimited: bool,
     /// The row of a CSV file in which a quotation mark opens and is never closed.
     pub unclosed_quote_row: Option<u32>,
 }

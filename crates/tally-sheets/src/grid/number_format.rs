@@ -1,5 +1,7 @@
 //! The parts of a workbook's number format that change what a person reads in a cell.
 
+use crate::Currency;
+
 /// A format code such as `00000`, `"MC-"000000` or `[$€-407] #,##0.00`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NumberFormat {
@@ -9,6 +11,9 @@ pub(crate) struct NumberFormat {
     whole_pattern: Vec<Token>,
     /// The most decimal places that are shown, unless the format is `General`.
     pub decimal_places: Option<usize>,
+    /// The decimal places that are shown even if they are 0.
+    min_decimal_places: usize,
+    pub currency: Option<Currency>,
     pub is_percent: bool,
     /// Whether 0 is shown as a dash or as nothing, as in the accounting formats.
     pub hides_zero: bool,
@@ -78,6 +83,12 @@ fn join_literals(tokens: &[Token]) -> String {
     tokens.iter().filter_map(convert_token).collect()
 }
 
+fn find_locale_currency(code: &str) -> Option<Currency> {
+    let (mark, _) = code.split_once("[$")?.1.split_once(']')?;
+    let (symbol, locale) = mark.split_once('-').unwrap_or((mark, ""));
+    Currency::from_format(symbol, locale)
+}
+
 impl NumberFormat {
     pub fn parse(code: &str) -> Self {
         if code.is_empty() {
@@ -93,32 +104,40 @@ impl NumberFormat {
             .map_or(0, |index| index + 1);
         let mut parts = positive[start..end].split(|token| *token == Token::Point);
         let whole_pattern = parts.next().unwrap_or_default().to_vec();
-        let decimal_places = parts.next().unwrap_or_default().len();
+        let fraction_pattern = parts.next().unwrap_or_default();
+        let (prefix, suffix) = (
+            join_literals(&positive[..start]),
+            join_literals(&positive[end..]),
+        );
         // Exponents and fractions are read by their value.
         let is_general = positive[start..end]
             .iter()
             .any(|token| matches!(token, Token::General | Token::Literal('E' | 'e' | '/')));
         let shows_zero = |token: &Token| matches!(token, Token::Zero | Token::General);
         Self {
-            prefix: join_literals(&positive[..start]),
-            suffix: join_literals(&positive[end..]),
+            currency: find_locale_currency(code)
+                .or_else(|| Currency::find_in_texts([prefix.trim(), suffix.trim()])),
+            prefix,
+            suffix,
+            min_decimal_places: match is_general {
+                true => 0,
+                false => fraction_pattern
+                    .iter()
+                    .take_while(|token| **token == Token::Zero)
+                    .count(),
+            },
             whole_pattern: if is_general {
                 Vec::new()
             } else {
                 whole_pattern
             },
-            decimal_places: (!is_general).then_some(decimal_places),
+            decimal_places: (!is_general).then_some(fraction_pattern.len()),
             is_percent: positive.contains(&Token::Percent),
             hides_zero: sections
                 .nth(1)
                 .is_some_and(|zero| !zero.iter().any(shows_zero)),
             hides_value: end == 0,
         }
-    }
-
-    /// The text before and after the digits.
-    pub fn affixes(&self) -> [&str; 2] {
-        [self.prefix.trim(), self.suffix.trim()]
     }
 
     /// Returns `value` rounded as it is shown, without binary floating-point noise.
@@ -141,14 +160,17 @@ impl NumberFormat {
         }
     }
 
-    /// Returns the text of the cell, without thousands separators and trailing decimal zeros.
+    /// Returns the text of the cell, without thousands separators.
     pub fn format_value(&self, value: f64) -> String {
         let plain = self.round_value(value).abs().to_string();
-        let (whole, fraction) = plain.split_at(plain.find('.').unwrap_or(plain.len()));
+        let (whole, fraction) = plain.split_once('.').unwrap_or((&plain, ""));
+        let fraction = format!("{fraction:0<width$}", width = self.min_decimal_places);
+        let point = if fraction.is_empty() { "" } else { "." };
+        let is_grouped = self.whole_pattern.contains(&Token::OptionalDigit);
         let (mut digits, mut reversed) = (whole.chars().rev(), Vec::new());
         for token in self.whole_pattern.iter().rev() {
             reversed.extend(match token {
-                Token::Literal(' ' | '\u{a0}') => None,
+                Token::Literal(' ' | '\u{a0}') if is_grouped => None,
                 Token::Literal(character) => Some(*character),
                 Token::Zero => digits.next().or(Some('0')),
                 _ => digits.next(),
@@ -157,7 +179,7 @@ impl NumberFormat {
         let whole: String = reversed.into_iter().chain(digits).rev().collect();
         let sign = if value < 0.0 { "-" } else { "" };
         format!(
-            "{sign}{}{whole}{fraction}{}",
+            "{sign}{}{whole}{point}{fraction}{}",
             self.prefix.trim_start(),
             self.suffix.trim_end()
         )
@@ -178,7 +200,9 @@ mod tests {
             ("00000\\-0000", 21_101_234.0, "02110-1234"),
             ("\"MC-\"000000", 4233.0, "MC-004233"),
             ("#,##0\" mi\"", 1234.5, "1235 mi"),
-            ("0.00", 7.0, "7"),
+            ("0.00", 7.1, "7.10"),
+            ("0.##", 7.0, "7"),
+            ("000 000", 7.0, "000 007"),
             ("0.0%", 0.125, "12.5%"),
             ("0.00E+00", 1850.0, "1850"),
             (

@@ -110,7 +110,7 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
             name: sheet.name,
             rows,
             hidden_columns: layout.hidden_columns,
-            unclosed_quote_row: None,
+            ..Grid::default()
         });
     }
     Ok(grids)

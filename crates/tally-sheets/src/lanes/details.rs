@@ -44,7 +44,7 @@ pub(super) fn select_details<'a>(
             )));
         }
     }
-    let used_indices = table.list_columns_with(|_| true);
+    let used_indices = table.list_used_columns();
     for header in table.other_headers() {
         let title = &header.title;
         let is_among = |titles: &[String]| titles.iter().any(|title| has_title(header, title));
@@ -72,9 +72,10 @@ pub(super) fn select_details<'a>(
             )
         } else if selected.iter().any(|other| has_title(other, title)) {
             "appears twice; rename it".to_owned()
-        } else if !PRICE
-            .select_headers(&[Header::from_title(title)])
-            .is_empty()
+        } else if PRICE
+            .select_headers(&[PRICE.name, title].map(Header::from_title))
+            .len()
+            > 1
         {
             "would be taken for the carriers' price column; rename it".to_owned()
         } else {

@@ -5,13 +5,25 @@ mod details;
 use tally_protocol::{Lane, Manifest, Price};
 
 use self::details::select_details;
+use crate::exclusion::LANE_EXCLUSION;
 use crate::header::Header;
 use crate::identifiers::{
     UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count, get_manifest_text,
 };
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError, Table};
 
-pub(crate) const LANE: Column = Column::required("lane_id", &["lane", "lane number", "lane no"]);
+pub(crate) const LANE: Column = Column::required(
+    "lane_id",
+    &[
+        "lane",
+        "lane number",
+        "lane no",
+        "lane code",
+        "lane ref",
+        "lane reference",
+        "lane identifier",
+    ],
+);
 pub(crate) const CURRENCY: Column = Column::optional(
     "currency",
     &[
@@ -23,13 +35,34 @@ pub(crate) const CURRENCY: Column = Column::optional(
         "bid currency",
     ],
 );
-pub(crate) const ORIGIN: Column = Column::required("origin", &["from", "origin city"]);
+pub(crate) const ORIGIN: Column = Column::required(
+    "origin",
+    &["from", "orig", "origin city", "orig city", "origin market"],
+);
 pub(crate) const DESTINATION: Column = Column::required(
     "destination",
-    &["to", "dest", "destination city", "dest city"],
+    &[
+        "to",
+        "dest",
+        "destination city",
+        "dest city",
+        "destination market",
+    ],
 );
-const MIN_PRICE: Column = Column::required("min_price", &["minimum price", "lowest price"]);
-const PRICE_STEP: Column = Column::required("price_step", &["step", "increment"]);
+const MIN_PRICE: Column = Column::required(
+    "min_price",
+    &["minimum price", "lowest price", "min rate", "minimum rate"],
+);
+const PRICE_STEP: Column = Column::required(
+    "price_step",
+    &[
+        "step",
+        "increment",
+        "rate step",
+        "step size",
+        "price increment",
+    ],
+);
 const DEMAND: Column = Column::required("demand", &["carriers needed"]);
 const MAX_PRICE: Column = Column::optional("max_price", &["maximum price", "highest price"]);
 
@@ -106,7 +139,7 @@ pub fn read_lanes(
         let demand = errors.record(row.get_count(DEMAND, options.separator));
         errors.record(require_positive(DEMAND, demand != Some(0)));
         let currency = errors
-            .record(get_currency(row, options, separator))
+            .record(get_currency(&table, row, options, separator))
             .flatten();
         let details = detail_headers
             .iter()
@@ -128,6 +161,8 @@ pub fn read_lanes(
         };
         if let Some(lane) = create_lane() {
             errors.record(check_max_price(row, &lane, step_count, separator));
+            errors.record(check_not_split(row, &lane));
+            errors.record(LANE_EXCLUSION.check_cells(row, row.list_other_cells()));
             lanes.push(lane);
         }
     }
@@ -179,6 +214,7 @@ fn get_detail(row: Row, header: &Header) -> Result<String, SheetError> {
 
 /// Returns the currency on which the options and all of the row's valid amounts agree.
 fn get_currency(
+    table: &Table,
     row: Row,
     options: &LaneOptions,
     separator: Option<DecimalSeparator>,
@@ -191,7 +227,18 @@ fn get_currency(
     row.get_currency(
         marks.chain([(MIN_PRICE, options.currency.clone())]),
         CURRENCY,
+        table.stated_currency(),
     )
+}
+
+/// Refuses `1,850.00` that was read as a `min_price` of 1 and a `price_step` of 850, in a record that
+/// omits a blank last field and so has the expected length.
+fn check_not_split(row: Row, lane: &Lane) -> Result<(), SheetError> {
+    if row.is_split_after(MIN_PRICE) && lane.price_step > lane.min_price {
+        let message = "price_step may be an extra field, split from min_price by an unquoted comma; put quotes around the amount, or write min_price with decimal places";
+        return Err(row.create_error(PRICE_STEP, message));
+    }
+    Ok(())
 }
 
 fn check_max_price(

@@ -1,7 +1,18 @@
 //! Decides which column holds the carrier's prices. It never chooses between two that could.
+//!
+//! Titles select a column. No list of words is complete, so the values then decide whether another
+//! column could be meant: one whose amounts also lie on their lanes' grids.
 
-use crate::header::{Header, filter_headers, is_listed, split_words};
-use crate::{Column, Currency};
+use std::collections::BTreeMap;
+
+use tally_protocol::{LaneIndex, Manifest};
+
+use super::{LANE, create_offer};
+use crate::grid::{Cell, Content};
+use crate::header::{Header, filter_headers, is_listed, normalize_name, split_words};
+use crate::money::{Amount, parse_amount};
+use crate::table::create_ambiguity_error;
+use crate::{Column, Currency, DecimalSeparator, Row, SheetError, Table};
 
 pub(crate) const PRICE: Column =
     Column::required("price", &["bid price", "my price", "your price"])
@@ -9,38 +20,156 @@ pub(crate) const PRICE: Column =
 
 const PRICE_WORDS: &str = "price bid rate offer quote";
 /// These words leave a title's meaning as it is: `Our bid amount` is `Bid`.
-const NEUTRAL_WORDS: &str = "my our your carrier new final proposed amount all in this week";
+const NEUTRAL_WORDS: &str =
+    "my our ours your carrier new final proposed revised updated amount all in this week required";
+/// With these words, a title is used only if no plainer one exists: `Linehaul rate per load`.
+const QUALIFIER_WORDS: &str =
+    "per load truck shipment trip mile km flat linehaul line haul total unit quoted offered asking";
 /// With one of these words, a title is about a price and does not hold one: `Rate basis`.
-const ATTRIBUTE_WORDS: &str =
-    "min max minimum maximum highest lowest step basis type unit currency date id note notes fuel";
+const ATTRIBUTE_WORDS: &str = "min max minimum maximum highest lowest floor ceiling step basis type currency date id note notes cost";
+/// A column with one of these words holds another quantity, even if its numbers fit the grids.
+const QUANTITY_WORDS: &str = "miles mileage distance weight lbs kg zip loads volume days hours";
 
-fn is_neutral(word: &str) -> bool {
-    is_listed(word, NEUTRAL_WORDS) || Currency::find_in_texts([word]).is_some()
+/// Returns whether each word of `title` is neutral, a currency, or in one of `lists`.
+fn has_only_words(title: &str, lists: &[&str]) -> bool {
+    split_words(title).all(|word| {
+        lists
+            .iter()
+            .chain([&NEUTRAL_WORDS])
+            .any(|words| is_listed(word, words))
+            || Currency::find_in_texts([word]).is_some()
+    })
 }
 
-/// Returns whether `title` has one of the space-separated `words`, and otherwise only neutral ones.
-fn consists_of(title: &str, words: &str) -> bool {
-    split_words(title).any(|word| is_listed(word, words))
-        && split_words(title).all(|word| is_listed(word, words) || is_neutral(word))
+fn has_price_word(title: &str) -> bool {
+    split_words(title).any(|word| is_listed(word, PRICE_WORDS))
 }
 
 fn select_price_headers(column: &Column, headers: &[Header]) -> Vec<usize> {
-    let is_candidate = |header: &Header| {
-        column.is_named_by(header)
-            || header
+    let select_headers = |lists: &[&str]| {
+        filter_headers(headers, |header| {
+            let is_match = |name: &&str| has_price_word(name) && has_only_words(name, lists);
+            column.is_named_by(header) || header.list_names().iter().any(is_match)
+        })
+    };
+    match select_headers(&[PRICE_WORDS]) {
+        // Beside a surcharge, a `Linehaul rate` is only a part of the price.
+        indices
+            if indices.is_empty()
+                && !headers
+                    .iter()
+                    .any(|header| header.has_word("fuel fsc surcharge")) =>
+        {
+            select_headers(&[PRICE_WORDS, QUALIFIER_WORDS])
+        }
+        indices => indices,
+    }
+}
+
+/// Refuses the header of a second table whose prices are in another column than the first's.
+pub(super) fn check_repeated_header(table: &Table, row: Row) -> Result<(), SheetError> {
+    let is_price_title = |text: &str| !PRICE.select_headers(&[Header::from_title(text)]).is_empty();
+    let is_header = row
+        .list_texts()
+        .any(|text| LANE.is_named_by(&Header::from_title(text)) || is_price_title(text));
+    let title = row.find_cell(PRICE).and_then(Cell::as_text);
+    let is_same = title
+        .zip(table.get_header(PRICE))
+        .is_some_and(|(title, header)| {
+            header
                 .list_names()
                 .iter()
-                .any(|name| consists_of(name, PRICE_WORDS))
-    };
-    match filter_headers(headers, is_candidate)[..] {
-        // `Rate` or `Price (week 11)` may be for reference beside a title such as `Bid for week 12`.
-        [index] if !consists_of(&headers[index].title, "price bid") => {
-            filter_headers(headers, |header| {
-                let has_price_word =
-                    split_words(header.list_names()[0]).any(|word| is_listed(word, PRICE_WORDS));
-                is_candidate(header) || (has_price_word && !header.has_word(ATTRIBUTE_WORDS))
-            })
+                .any(|name| normalize_name(name).eq(normalize_name(title)))
+                || normalize_name(&header.title).eq(normalize_name(title))
+        });
+    if is_header && !is_same && row.find_single_cell().is_none() {
+        let message =
+            "this header has another price column than the first; use one table, with one header";
+        return Err(row.create_error(PRICE, message));
+    }
+    Ok(())
+}
+
+/// Returns whether the carrier may mean the column of `other`, which is `None` without a title.
+fn is_alternative(selected: &Header, other: Option<&Header>) -> bool {
+    // `Rate`, `Price (week 11)` or a hidden column may be for reference, whatever the other is called.
+    let is_plain = !selected.is_hidden && has_only_words(&selected.title, &["price bid"]);
+    let Some(other) = other else { return !is_plain };
+    let is_baseline =
+        other.has_word("current spot contract") && selected.has_word("bid new proposed");
+    if other.has_word(ATTRIBUTE_WORDS) || other.has_word(QUANTITY_WORDS) || is_baseline {
+        return false;
+    }
+    !is_plain || has_price_word(&other.title) || has_only_words(&other.title, &[])
+}
+
+fn is_on_grid(manifest: &Manifest, lane: LaneIndex, cell: &Cell) -> bool {
+    DecimalSeparator::ALL.into_iter().any(|separator| {
+        let amount = match &cell.content {
+            Content::Number(value, format) => Amount::from_number(*value, format),
+            Content::Text(text) => parse_amount(text, Some(separator)),
+            _ => return false,
+        };
+        amount.is_ok_and(|amount| create_offer(manifest, lane, Some(amount.price)).is_ok())
+    })
+}
+
+/// Counts, for each other column that may be meant, the cells that would be valid prices.
+pub(super) struct AlternativeFinder<'a> {
+    manifest: &'a Manifest,
+    table: &'a Table,
+    /// By column index, the number of cells on their lane's grid minus the number of others. It is
+    /// `None` for a column that cannot be meant.
+    balances: BTreeMap<u32, Option<i64>>,
+}
+
+impl<'a> AlternativeFinder<'a> {
+    pub fn new(manifest: &'a Manifest, table: &'a Table) -> Self {
+        Self {
+            manifest,
+            table,
+            balances: BTreeMap::new(),
         }
-        ref indices => indices.to_vec(),
+    }
+
+    pub fn add_cell(&mut self, lane: LaneIndex, header: Option<&Header>, cell: &Cell) {
+        let selected = self.table.get_header(PRICE);
+        let create_balance = || {
+            selected
+                .is_some_and(|selected| is_alternative(selected, header))
+                .then_some(0)
+        };
+        let is_numeric = cell
+            .as_text()
+            .is_none_or(|text| text.contains(|character: char| character.is_ascii_digit()));
+        if is_numeric
+            && let Some(balance) = self
+                .balances
+                .entry(cell.column_index)
+                .or_insert_with(create_balance)
+        {
+            *balance += if is_on_grid(self.manifest, lane, cell) {
+                1
+            } else {
+                -1
+            };
+        }
+    }
+
+    /// Fails if at least half of the numbers of another column would be valid prices.
+    pub fn finish(self) -> Result<(), SheetError> {
+        let found = self
+            .balances
+            .iter()
+            .find(|(_, balance)| balance.is_some_and(|balance| balance >= 0));
+        let Some(((&column_index, _), selected)) = found.zip(self.table.get_header(PRICE)) else {
+            return Ok(());
+        };
+        let untitled = Header::new(selected.row_number, column_index, "", "");
+        let other = self
+            .table
+            .find_other_header(column_index)
+            .unwrap_or(&untitled);
+        Err(create_ambiguity_error(PRICE, selected, other))
     }
 }

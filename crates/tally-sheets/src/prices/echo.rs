@@ -1,13 +1,13 @@
 //! Checks the terms that a price sheet repeats, since lane ids can mean other lanes in each round.
-//!
-//! The comparisons allow for what a spreadsheet changes when it opens and saves the download.
 
 use tally_protocol::{Lane, Manifest, Price};
-use unicode_normalization::UnicodeNormalization;
 
+use super::comparison::{is_same_location, is_same_value, parse_date};
 use super::get_max_price;
-use crate::header::{Header, normalize_name, split_words};
-use crate::{Column, DecimalSeparator, Row, SheetError, Table, parse_money};
+use super::route::RouteChecker;
+use crate::grid::Cell;
+use crate::header::{Header, normalize_name};
+use crate::{Column, DecimalSeparator, Row, SheetError, Table};
 
 const ORIGIN: Column = crate::lanes::ORIGIN.to_optional();
 const DESTINATION: Column = crate::lanes::DESTINATION.to_optional();
@@ -25,58 +25,6 @@ pub(super) const ECHOED_COLUMNS: [Column; 6] = [
 ];
 
 const ADVICE: &str = "if the sheet is of another round, download this round's; otherwise correct the cell or delete its column";
-
-/// Returns the words of `text` without case and accents.
-fn fold_words(text: &str) -> Vec<String> {
-    let text: String = text
-        .nfkd()
-        .filter(|character| !unicode_normalization::char::is_combining_mark(*character))
-        .collect();
-    split_words(&text).map(str::to_lowercase).collect()
-}
-
-/// Returns the words of both texts. If a legacy encoding has lost the characters outside ASCII in
-/// `actual`, they are left out of both.
-fn fold_texts(actual: &str, expected: &str) -> [Vec<String>; 2] {
-    let is_lossy = actual.contains([char::REPLACEMENT_CHARACTER, '?']);
-    let is_lost = |character: char| is_lossy && (character == '?' || !character.is_ascii());
-    [actual, expected].map(|text| fold_words(&text.replace(is_lost, "")))
-}
-
-fn is_same_text(actual: &str, expected: &str) -> bool {
-    actual == expected || matches!(fold_texts(actual, expected), [first, second] if first == second)
-}
-
-/// A carrier's own sheet may say `Chicago` for `Chicago, IL`, or the reverse.
-fn is_same_location(actual: &str, expected: &str) -> bool {
-    let is_abbreviation = || {
-        let [first, second] = fold_texts(actual, expected);
-        !first.is_empty()
-            && !second.is_empty()
-            && (first.starts_with(&second) || second.starts_with(&first))
-    };
-    is_same_value(actual, expected) || is_abbreviation()
-}
-
-/// Returns the numbers of a date such as `2027-03-04` or `3/4/27`, in ascending order.
-fn parse_date(text: &str) -> Option<[u32; 3]> {
-    let numbers = text
-        .split(['-', '/', '.'])
-        .map(|part| Some(part.parse::<u32>().ok()? % 100));
-    let mut numbers: [u32; 3] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
-    numbers.sort_unstable();
-    Some(numbers)
-}
-
-fn is_same_value(actual: &str, expected: &str) -> bool {
-    let list_readings =
-        |text| DecimalSeparator::ALL.map(|separator| parse_money(text, Some(separator)).ok());
-    is_same_text(actual, expected)
-        || list_readings(actual)
-            .iter()
-            .any(|reading| reading.is_some() && list_readings(expected).contains(reading))
-        || parse_date(actual).is_some_and(|date| parse_date(expected) == Some(date))
-}
 
 /// Returns the row's origin and destination, which are empty if they are blank or unreadable.
 fn get_route(row: Row) -> [String; 2] {
@@ -96,7 +44,9 @@ pub(super) fn find_route_difference(row: Row, lane: &Lane) -> Option<Column> {
         (DESTINATION, destination, &lane.destination),
     ]
     .into_iter()
-    .find(|(_, actual, expected)| !actual.is_empty() && !is_same_location(actual, expected))
+    .find(|(_, actual, expected)| {
+        !actual.is_empty() && parse_date(actual).is_none() && !is_same_location(actual, expected)
+    })
     .map(|(column, ..)| column)
 }
 
@@ -106,6 +56,7 @@ pub(super) struct EchoChecker<'a> {
     details: Vec<(usize, &'a Header)>,
     /// Whether the sheet derives from a download, and not from the carrier's own list.
     is_download: bool,
+    route_checker: RouteChecker,
 }
 
 impl<'a> EchoChecker<'a> {
@@ -125,8 +76,28 @@ impl<'a> EchoChecker<'a> {
                 .enumerate()
                 .filter_map(find_header)
                 .collect(),
-            is_download: table.get_header(PRICE_STEP).is_some(),
+            is_download: table.get_header(PRICE_STEP).is_some()
+                || [MIN_PRICE, MAX_PRICE].iter().all(|column| {
+                    table
+                        .get_header(*column)
+                        .is_some_and(|header| header.title == column.name)
+                }),
+            route_checker: RouteChecker::new(manifest),
         }
+    }
+
+    /// Returns the cells of `row` in the columns that the carrier has added.
+    pub fn list_own_cells<'b>(
+        &self,
+        row: Row<'b>,
+    ) -> impl Iterator<Item = (Option<&'b Header>, &'b Cell)> {
+        let is_detail = |cell: &Cell| {
+            self.details
+                .iter()
+                .any(|(_, header)| header.column_index == cell.column_index)
+        };
+        row.list_other_cells()
+            .filter(move |(_, cell)| !is_detail(cell))
     }
 
     /// Returns the first difference between `row` and `lane`.
@@ -140,6 +111,22 @@ impl<'a> EchoChecker<'a> {
             );
             return Err(row.create_error(column, message));
         }
+        for (header, cell) in self.list_own_cells(row) {
+            if let Some(text) = cell
+                .as_text()
+                .filter(|text| self.route_checker.is_other_route(header, text, lane))
+            {
+                let message = format!(
+                    "the row's route, {text:?}, differs from that of lane {id:?}, {:?} to {:?}; {ADVICE}",
+                    lane.origin, lane.destination
+                );
+                return Err(SheetError::at_cell(
+                    row.number(),
+                    cell.column_index,
+                    message,
+                ));
+            }
+        }
         let describe_difference = |name: &str, actual: &str, expected: &str| {
             format!(
                 "the row's {name}, {actual:?}, differs from that of lane {id:?}, {expected:?}; {ADVICE}"
@@ -151,10 +138,8 @@ impl<'a> EchoChecker<'a> {
                 continue;
             };
             // Carriers keep notes of their own, and add to the exchange's.
-            let is_own_note = || {
-                header.has_word("note notes comment comments remark remarks")
-                    && (!self.is_download || actual.contains(expected))
-            };
+            let is_own_note =
+                || header.is_remark() && (!self.is_download || actual.contains(expected));
             let is_omitted = actual.is_empty() && !self.is_download;
             if !(is_omitted || is_same_value(&actual, expected) || is_own_note()) {
                 let message = describe_difference(&header.title, &actual, expected);

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 
 use tally_protocol::{Lane, LaneIndex, Manifest};
-use unicode_normalization::UnicodeNormalization;
 
 use super::LANE;
+use super::comparison::fold_text;
 use super::echo::find_route_difference;
+use crate::grid::Cell;
 use crate::{Row, SheetError};
 
 /// Finds lanes by identifiers that a spreadsheet or a person may have altered.
@@ -14,33 +15,59 @@ pub(super) struct LaneFinder<'a> {
     lanes: HashMap<String, Vec<(LaneIndex, &'a Lane)>>,
 }
 
-/// Removes what is lost when `007` is stored as a number or `chi-dal` is typed for `CHI-DAL`.
+/// Removes what is lost when `007` is stored as a number, or `montreal - quebec` is typed for
+/// `Montréal-Québec`.
 fn normalize_id(id: &str) -> String {
-    let id = id.trim();
-    // Data frames export a numeric column that has blanks as `7.0`.
-    let digits = id.strip_suffix(".0").unwrap_or(id);
-    let is_number = digits.bytes().all(|byte| byte.is_ascii_digit());
-    if is_number {
-        digits.trim_start_matches('0').to_owned()
-    } else {
-        id.nfc().flat_map(char::to_lowercase).collect()
+    // `="007"` and `'007` keep a spreadsheet from reading a number.
+    let unquoted = id.strip_prefix("=\"").and_then(|id| id.strip_suffix('"'));
+    let id = unquoted.unwrap_or(id).trim_start_matches('\'').trim();
+    let (whole, fraction) = id.split_once('.').unwrap_or((id, ""));
+    if whole
+        .bytes()
+        .chain(fraction.bytes())
+        .all(|byte| byte.is_ascii_digit())
+    {
+        return format!(
+            "{}.{}",
+            whole.trim_start_matches('0'),
+            fraction.trim_end_matches('0')
+        );
     }
+    let parts = id
+        .split(['-', '‐', '‑', '–', '—'])
+        .map(|part| fold_text(part.trim()));
+    Vec::from_iter(parts).join("-")
+}
+
+/// Returns `id` as it is read from a file in an encoding with one byte per character.
+fn replace_non_ascii(id: &str) -> String {
+    id.replace(|character: char| !character.is_ascii(), "\u{fffd}")
 }
 
 impl<'a> LaneFinder<'a> {
     pub fn new(manifest: &'a Manifest) -> Self {
         let mut lanes = HashMap::<_, Vec<_>>::new();
         for (lane, index) in manifest.lanes.iter().zip(0..) {
-            lanes
-                .entry(normalize_id(&lane.id))
-                .or_default()
-                .push((LaneIndex(index), lane));
+            let lossy_id = (!lane.id.is_ascii()).then(|| replace_non_ascii(&lane.id));
+            for id in lossy_id.iter().chain([&lane.id]) {
+                lanes
+                    .entry(normalize_id(id))
+                    .or_default()
+                    .push((LaneIndex(index), lane));
+            }
         }
         Self { lanes }
     }
 
     pub fn find_lane(&self, row: Row) -> Result<LaneIndex, SheetError> {
-        let id = row.get_text(LANE)?;
+        let id = row.get_text(LANE).or_else(|error| {
+            let text = row.find_cell(LANE).and_then(Cell::as_text);
+            let is_lossy_id = |text: &&str| {
+                text.contains(char::REPLACEMENT_CHARACTER)
+                    && self.lanes.contains_key(&normalize_id(text))
+            };
+            text.filter(is_lossy_id).map(str::to_owned).ok_or(error)
+        })?;
         let candidates = self
             .lanes
             .get(&normalize_id(&id))

@@ -1,20 +1,25 @@
 //! The carrier's lane sheet: written from the manifest, and read back with one price per lane.
 
 mod column;
+mod comparison;
 mod echo;
 mod finder;
+mod route;
 
 use std::collections::HashMap;
 
 use tally_protocol::{Lane, LaneIndex, Manifest, Price};
 
 pub(crate) use self::column::PRICE;
+use self::column::{AlternativeFinder, check_repeated_header};
 use self::echo::{ECHOED_COLUMNS, EchoChecker};
 use self::finder::LaneFinder;
+use crate::exclusion::PRICE_EXCLUSION;
 use crate::grid::{Cell, Content};
-use crate::header::{is_listed, normalize_name};
+use crate::header::{is_listed, is_past_period, normalize_name};
 use crate::lanes::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
+use crate::table::is_total_label;
 use crate::write::write_rows;
 use crate::{
     Currency, DecimalSeparator, Errors, Format, MoneyError, Row, SheetError, Table, Value,
@@ -25,8 +30,7 @@ use crate::{
 pub const DECOY: &str = "decoy";
 
 /// What carriers write for no bid, without spaces and punctuation.
-const NO_BID_WORDS: &str =
-    "nobid nb na no none pass skip decline declined noquote nq nooffer norate notbidding";
+const NO_BID_WORDS: &str = "nobid nb dnb na no none nil null blank pass skip decline declined noquote nq nooffer norate noprice notbidding donotbid dontbid notoffered notinterested nothanks nocapacity noservice notavailable notapplicable unavailable";
 
 /// What a carrier wants to bid on one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,13 +107,18 @@ fn create_offer(
     })
 }
 
+fn has_digit(text: &str) -> bool {
+    text.contains(|character: char| character.is_ascii_digit())
+}
+
 fn is_no_bid(text: &str) -> bool {
     let is_dash = |character| matches!(character, '-' | '–' | '—' | '−');
     let (_, rest) = split_currency(text);
+    let name = String::from_iter(normalize_name(text));
     // `#N/A` is a failed lookup, and not a decision.
     (!rest.is_empty() && rest.chars().all(is_dash))
-        || (text.starts_with(char::is_alphabetic)
-            && is_listed(&String::from_iter(normalize_name(text)), NO_BID_WORDS))
+        || (!text.starts_with('#') && is_listed(&name, NO_BID_WORDS))
+        || (name.starts_with("nobid") && !has_digit(text))
 }
 
 /// Returns the only separator with which `text` is a price on the grid of `lane`.
@@ -232,18 +241,30 @@ pub fn read_offers(
         manifest,
         separator: separator.or_else(|| table.detect_separator(&[PRICE])),
         assumed_currency: None,
+        stated_currency: table.stated_currency().cloned(),
+        past_title: table.title.as_deref().filter(|title| is_past_period(title)),
     };
     let (mut offers, mut errors, mut row_numbers) = (Vec::new(), Errors::default(), HashMap::new());
+    let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
-        if errors.is_full() || errors.record(row.check_width()).is_none() {
+        if errors.is_full() {
+            break;
+        }
+        let found = finder.find_lane(row);
+        if found.is_err() && is_note(row) {
+            errors.record(check_repeated_header(&table, row));
+            reader.read_note(row);
+            continue;
+        }
+        if errors.record(row.check_width()).is_none() {
             continue;
         }
         let is_subtitle = |cell: &Cell| cell.is_merged_left && row.find_single_cell().is_some();
         let has_price = row
             .find_cell(PRICE)
             .is_some_and(|cell| !is_subtitle(cell) && !cell.as_text().is_some_and(is_no_bid));
-        // Without a price, a row that names no lane is a note, a subtitle or last week's lane.
-        let lane = match finder.find_lane(row) {
+        // Without a price, a row that names no lane is a subtitle or last week's lane.
+        let lane = match found {
             Ok(lane) => lane,
             Err(_) if !has_price => continue,
             Err(error) => {
@@ -265,11 +286,30 @@ pub fn read_offers(
                 ),
             ));
         }
-        if has_price && errors.record(echo_checker.check_row(row, terms)).is_some() {
-            offers.extend(errors.record(reader.read_offer(row, lane)));
+        for (header, cell) in echo_checker.list_own_cells(row) {
+            alternatives.add_cell(lane, header, cell);
+        }
+        if has_price {
+            let mut read_offer = || {
+                echo_checker.check_row(row, terms)?;
+                PRICE_EXCLUSION.check_cells(row, echo_checker.list_own_cells(row))?;
+                reader.read_offer(row, lane)
+            };
+            offers.extend(errors.record(read_offer()));
         }
     }
+    // If the wrong column was read, the errors in its cells would mislead.
+    alternatives.finish()?;
     errors.into_result(offers)
+}
+
+/// Returns whether `row`, which names no lane, is a total, or has only words where a price would be.
+fn is_note(row: Row) -> bool {
+    let is_total = row.list_texts().next().is_some_and(is_total_label);
+    let is_prose =
+        |cell: &Cell| cell.is_merged_left || cell.as_text().is_some_and(|text| !has_digit(text));
+    let has_extra_field = row.check_width().is_err() && row.list_texts().skip(1).any(has_digit);
+    is_total || (row.find_cell(PRICE).is_none_or(is_prose) && !is_decoy(row) && !has_extra_field)
 }
 
 fn is_decoy(row: Row) -> bool {
@@ -282,10 +322,32 @@ struct PriceReader<'a> {
     separator: Option<DecimalSeparator>,
     /// The currency of the earlier prices on lanes for which the exchange named none.
     assumed_currency: Option<Currency>,
+    /// The currency that the sheet's title or footnotes, or the last note above the row, names.
+    stated_currency: Option<Currency>,
+    /// The last title above the row, if it is one such as `Last week`.
+    past_title: Option<&'a str>,
 }
 
-impl PriceReader<'_> {
+impl<'a> PriceReader<'a> {
+    /// Applies a subtitle or a row of units to the rows below it.
+    fn read_note(&mut self, row: Row<'a>) {
+        let subtitle = row.find_single_cell().and_then(Cell::as_text);
+        if let Some(subtitle) = subtitle {
+            self.past_title = is_past_period(subtitle).then_some(subtitle);
+        }
+        let unit = row.find_cell(PRICE).and_then(Cell::as_text);
+        if let Some(currency) = Currency::find_in_texts(subtitle.or(unit)) {
+            self.stated_currency = Some(currency);
+        }
+    }
+
     fn read_offer(&mut self, row: Row, lane: LaneIndex) -> Result<Offer, SheetError> {
+        if let Some(title) = self.past_title {
+            let message = format!(
+                "price is below the title {title:?}, so it may not be for this round; delete the row, or change the title"
+            );
+            return Err(row.create_error(PRICE, message));
+        }
         let cell = row.find_cell(PRICE);
         if cell.is_some_and(|cell| cell.is_merged_up) {
             let message = "price is merged with the cell above, so it may be for each lane or for all together; unmerge the cells, and enter one price per lane";
@@ -315,7 +377,7 @@ impl PriceReader<'_> {
         let amount = row
             .get_amount(PRICE, separator)
             .map_err(|error| match text {
-                Some(text) if text.contains(|character: char| character.is_ascii_digit()) => error,
+                Some(text) if has_digit(text) => error,
                 _ => row.create_error(PRICE, format!("{}; {NO_BID_ADVICE}", error.message)),
             })?;
         if amount.price.0 == 0
@@ -326,7 +388,11 @@ impl PriceReader<'_> {
             );
             return Err(row.create_error(PRICE, message));
         }
-        if let Some(currency) = row.get_currency([(PRICE, amount.currency)], CURRENCY)? {
+        if let Some(currency) = row.get_currency(
+            [(PRICE, amount.currency)],
+            CURRENCY,
+            self.stated_currency.as_ref(),
+        )? {
             self.check_currency(row, terms, currency)?;
         }
         // A carrier that sees 1850.00 does not expect 1850.004 to bid a whole step more.

@@ -17,10 +17,15 @@ fn unquoted_comma_is_found_although_the_last_cell_is_blank() {
     for rows in [
         "A,x,y,2,400.00,5.00,3,",
         "A,x,y,2,400.00,5.00,3,\nB,x,y,1,400.00,5.00,3,",
+        "A,x,y,2,400.00,5.00,3",
         "A,x,y,900.00,5.00,3\nB,x,y,2,400.00,5.00,3",
     ] {
         assert_error_contains(read_sheet(format!("{HEADER},notes\n{rows}")), "extra field");
     }
+    assert_error_contains(
+        read_sheet(format!("{HEADER},stops\nA,x,y,2,400.00,5.00,3")),
+        "extra field",
+    );
     assert_errors(
         "lane,miles,price\n007,1,200,\nL3,900,1850",
         &["cell D2: this is an extra field"],
@@ -41,6 +46,24 @@ fn footnote_is_ignored_but_an_incomplete_lane_is_not() -> TestResult {
         sheet.warnings,
         ["rows ignored as footnotes: 1, from row 4 on"]
     );
+    for rows in [
+        "Total,,,900,5,3",
+        "\nNotes:\n1. Fuel\n2. Tolls",
+        "\nNo fuel, no tolls",
+        "\n,,,,,3",
+    ] {
+        assert_eq!(
+            read_sheet(format!("{HEADER}\nA,x,y,900,5,3\n{rows}"))?
+                .lanes
+                .len(),
+            1,
+            "{rows}"
+        );
+    }
+    assert_error_contains(
+        read_sheet(format!("{HEADER}\nA,x,y,900,5,3\n\nB,x,y")),
+        "min_price is blank",
+    );
     let errors = read_sheet(format!("{HEADER}\nA,x,y,900,5,3\nSEA - PDX,,,,,"))
         .map_err(|errors| errors.to_string());
     assert_eq!(
@@ -48,6 +71,26 @@ fn footnote_is_ignored_but_an_incomplete_lane_is_not() -> TestResult {
         Err("cell A3: the row has no other cell; complete it, or delete the row".to_owned())
     );
     Ok(())
+}
+
+#[test]
+fn lane_with_two_readings_is_refused() {
+    for (text, expected) in [
+        (
+            format!("{HEADER},Status\nA,x,y,900,5,3,Cancelled"),
+            "seems to exclude the row",
+        ),
+        (
+            format!("{HEADER}\n1.23457E+11,x,y,900,5,3"),
+            "scientific notation",
+        ),
+        (
+            format!("{HEADER} (loads),Carriers needed\nA,x,y,900,5,40,3"),
+            "can be the demand column",
+        ),
+    ] {
+        assert_error_contains(read_sheet(text), expected);
+    }
 }
 
 #[test]
@@ -162,6 +205,10 @@ fn roster_never_activates_a_suspended_carrier() {
         ("State", "Suspended"),
         ("Active?", "N"),
         ("is_blocked", "1"),
+        ("IsSuspended", "1"),
+        ("Can bid?", "no"),
+        ("Compliance", "On hold"),
+        ("Notes", "suspended since March"),
     ] {
         assert_error_contains(
             read_status(title, value, "MC-8"),

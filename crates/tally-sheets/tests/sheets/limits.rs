@@ -2,7 +2,9 @@
 
 use std::io::{Cursor, Write};
 
-use tally_sheets::Errors;
+use tally_protocol::RoundId;
+use tally_protocol::rows::ReceiptRow;
+use tally_sheets::{Errors, Format, read_receipts, write_receipts};
 use zip::write::SimpleFileOptions;
 
 use crate::fixture::*;
@@ -43,11 +45,28 @@ fn expanding_part_is_refused_before_it_is_parsed() -> TestResult {
 
 #[test]
 fn rows_and_errors_are_limited() {
-    let create_sheet = |row_count| format!("lane,price\n{}", "x,y\n".repeat(row_count));
+    let create_sheet = |row_count| format!("lane,price\n{}", "x,1\n".repeat(row_count));
     let error_count = read_steps(create_sheet(20_000)).map_err(|errors| errors.len());
     assert_eq!(error_count, Err(Errors::MAX_COUNT + 1));
     assert_errors(
         create_sheet(600_000),
         &["the file exceeds the limit of 600000 rows"],
     );
+}
+
+#[test]
+fn receipts_of_a_large_committee_fit_a_cell() -> TestResult {
+    let rows = [ReceiptRow {
+        lane_id: "007".to_owned(),
+        status: "accepted".to_owned(),
+        reason: None,
+        bid_id: "ab".repeat(32).parse()?,
+        receipt: Some("r".repeat(1_700)),
+        round: RoundId(7),
+        evidence: Some("e".repeat(32_767)),
+    }];
+    for format in [Format::Csv, Format::Xlsx] {
+        assert_eq!(read_receipts(&write_receipts(format, &rows)?)?, rows);
+    }
+    Ok(())
 }

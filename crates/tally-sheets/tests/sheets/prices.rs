@@ -34,14 +34,14 @@ fn grid_bounds_are_inclusive_and_decoy_bids_no() {
 
 #[test]
 fn all_errors_are_reported_by_cell() {
-    let file = "title\r\n\r\nlane_id;price\r\n007;9,850\r\n\r\nL3;999.99\r\nL3;3550.01\r\nL9;call\r\n;1200\r\nL4;-5";
+    let file = "title\r\n\r\nlane_id;price\r\n007;9,850\r\n\r\nL3;999.99\r\nL3;3550.01\r\nL9;call 5\r\n;1200\r\nL4;-5";
     let expected = [
         "cell B4: price 9850.00 is outside",
         "cell B6: price 999.99 is outside the lane's grid of 1000.00 to 3550.00",
         "cell A7: lane \"L3\" is already in row 6",
         "cell B7: price 3550.01 is outside",
         "cell A8: the round has no lane \"L9\"",
-        "cell B8: price \"call\" is not an amount",
+        "cell B8: price \"call 5\" is not an amount",
         "cell A9: lane_id is blank",
         "cell B10: price \"-5\" is negative",
     ];
@@ -84,7 +84,19 @@ fn other_prices_or_the_grid_resolve_ambiguity() {
 
 #[test]
 fn markers_mean_no_bid() {
-    for marker in ["-", "—", " $-   ", "- €", "No Bid", "no-bid", "N/A", "pass"] {
+    for marker in [
+        "-",
+        "—",
+        " $-   ",
+        "- €",
+        "No Bid",
+        "no-bid",
+        "N/A",
+        "pass",
+        "NULL",
+        "(no bid)",
+        "no bid: no trucks",
+    ] {
         assert_eq!(
             read_steps(format!("lane,price\n007,{marker}\nL3,1850")),
             Ok(vec![(2, Some(85))]),
@@ -102,7 +114,10 @@ fn reference_price_is_never_bid() {
     for titles in [
         "Price (last week),Bid",
         "Previous rate,Our rate (USD)",
-        "Rate per mile,Price",
+        "Miles,Price",
+        "Cost,Price",
+        "Current rate,Bid",
+        "Miles,Flat rate per load",
         "Target price,Bid amount",
     ] {
         assert_eq!(
@@ -116,10 +131,96 @@ fn reference_price_is_never_bid() {
         "Price (2026),Bid",
         "Rate,New rate",
         "Price (wk 11),Bid for wk 12",
+        "Price,Price v2",
+        "Price,Final",
+        "Price (2026),Amount",
+        "Rate,Week 12",
+        "Price (list),",
     ] {
         assert_errors(create_sheet(titles), &["cell C1: both"]);
     }
     assert_errors(create_sheet("Price (last week),Ours"), &["no header row"]);
+    assert_errors(create_sheet("Linehaul rate,Fuel"), &["no header row"]);
+    assert_errors(
+        ",Last week,This week\nLane,Price,Amount\n007,1700,1850",
+        &["no header row"],
+    );
+    assert_eq!(
+        read_steps("Lane,Rate per mile,Rate\n007,2.10,1850"),
+        Ok(vec![(0, Some(85))])
+    );
+}
+
+#[test]
+fn notes_totals_and_repeated_headers_are_ignored() {
+    for row in [
+        "Grand total,3750",
+        "Note:,Fuel is extra",
+        "No fuel, tolls, or lumpers",
+        "LANE,Price",
+        ",USD",
+        "Midwest,",
+    ] {
+        let steps = read_steps(format!("lane,price\n007,1850\n{row}\nL3,1900\n{row}"));
+        assert_eq!(steps, Ok(vec![(0, Some(85)), (2, Some(90))]), "{row}");
+    }
+}
+
+#[test]
+fn second_table_is_not_read_as_the_first() {
+    for (rows, expected) in [
+        (
+            "lane,miles,price\nL3,1300,1900",
+            "cell B4: this header has another price column",
+        ),
+        (
+            "lane,Price (last week),miles\nL3,1300,1900",
+            "cell B4: this header has another price column",
+        ),
+        (
+            "Last week\nlane,price,miles\nL3,1300,1900",
+            "cell B6: price is below the title",
+        ),
+    ] {
+        assert_errors(
+            format!("lane,price,miles\n007,1850,900\n\n{rows}"),
+            &[expected],
+        );
+    }
+    assert_errors(
+        "Previous round\nlane,price\n007,1850",
+        &["cell B3: price is below the title"],
+    );
+}
+
+#[test]
+fn price_in_a_row_that_another_cell_excludes_is_refused() {
+    for (title, value) in [("Include?", "N"), ("Skip", "x"), ("Status", "No bid")] {
+        assert_errors(
+            format!("lane,price,{title}\n007,1850,{value}"),
+            &["cell C2: column"],
+        );
+    }
+    assert_eq!(
+        read_steps("lane,price,Team,Last week\n007,1850,no,no bid"),
+        Ok(vec![(0, Some(85))])
+    );
+}
+
+#[test]
+fn lane_id_is_found_as_people_and_spreadsheets_alter_it() {
+    let manifest = create_manifest(&["Montréal-Québec", "007", "7.10"]);
+    let ids: [(&[u8], _); 5] = [
+        ("montreal – quebec".as_bytes(), 0),
+        (b"Montr\xe9al-Qu\xe9bec", 0),
+        (b"=\"007\"", 1),
+        (b"'007", 1),
+        (b"7.1", 2),
+    ];
+    for (id, expected) in ids {
+        let offers = read_offers(&manifest, &[b"lane,price\n", id, b",1850"].concat(), None);
+        assert_eq!(offers.map(|offers| offers[0].lane.0), Ok(expected));
+    }
 }
 
 #[test]
@@ -127,6 +228,16 @@ fn damaged_structure_is_never_read_silently() {
     assert_errors(
         "lane_id,price\n007,1850,50",
         &["cell C2: this is an extra field"],
+    );
+    for title in ["notes", ""] {
+        assert_errors(
+            format!("lane_id,price,{title}\n007,1850,50"),
+            &["cell C2: this number may be an extra field"],
+        );
+    }
+    assert_eq!(
+        read_steps("lane_id,price,trucks\n007,1850,50"),
+        Ok(vec![(0, Some(85))])
     );
     assert_errors(
         "lane_id,price,note\n007,1850,\"oops\nL3,1900,",

@@ -90,6 +90,17 @@ fn download_is_accepted_as_spreadsheets_save_it_but_not_with_other_terms() -> Te
 }
 
 #[test]
+fn detail_that_a_spreadsheet_took_for_a_date_is_accepted() {
+    let mut manifest = create_detailed_manifest();
+    manifest.lanes[0].details[2] = "10-12".to_owned();
+    assert_eq!(
+        count_offers(&manifest, "lane,miles,price\nA,10/12/2027,1850"),
+        Ok(1)
+    );
+    assert!(count_offers(&manifest, "lane,miles,price\nA,10/14/2027,1850").is_err());
+}
+
+#[test]
 fn another_currency_is_refused_wherever_it_is_named() {
     let manifest = create_detailed_manifest();
     for template in [
@@ -100,6 +111,12 @@ fn another_currency_is_refused_wherever_it_is_named() {
         "lane,price,Ccy\nA,1850,XXX",
         "All prices in XXX\nlane,price\nA,$1850",
         "lane,price\nA,1850\n\nRates are in XXX.",
+        "lane,price\nA,1850\n\nCurrency,XXX",
+        "Prices in XXX at 1 USD = 1.35 CAD\nlane,price\nA,1850",
+        "lane,price\n,XXX\nA,1850",
+        "lane,price\nNorthern lanes (XXX)\nA,1850",
+        "lane,price,\nA,1850,XXX",
+        "lane,price,Memo\nA,1850,quoted in XXX",
     ] {
         assert_eq!(
             count_offers(&manifest, &template.replace("XXX", "USD")),
@@ -114,6 +131,66 @@ fn another_currency_is_refused_wherever_it_is_named() {
         parse_offer(&manifest, tally_protocol::LaneIndex(0), "1850 €", None),
         "price is in EUR",
     );
+}
+
+#[test]
+fn currency_is_recognized_by_name_symbol_or_number_format() -> TestResult {
+    let manifest = create_detailed_manifest();
+    for (mark, code) in [
+        ("Canadian dollars", "CAD"),
+        ("$CDN", "CAD"),
+        ("in euros", "EUR"),
+        ("zł", "PLN"),
+        ("RON", "RON"),
+        ("pesos", "pesos"),
+    ] {
+        let result = count_offers(&manifest, &format!("lane,Price ({mark})\nA,1850"));
+        assert_error_contains(result, &format!("price is in {code}"));
+    }
+    let text = "Euro Freight, by Ron\nlane,price,Memo\nA,1850 US dollars,tolls are paid in CAD";
+    assert_eq!(count_offers(&manifest, text), Ok(1));
+    for (code, expected) in [
+        ("[$$-409]0", Ok(1)),
+        ("[$$-1009]0", Err(())),
+        ("[$₴-422]0", Err(())),
+        ("0 \"kr\"", Err(())),
+    ] {
+        let format = rust_xlsxwriter::Format::new().set_num_format(code);
+        let bytes = create_workbook(|sheet| {
+            sheet
+                .write_row(0, 0, ["lane", "price"])?
+                .write(1, 0, "A")?
+                .write_with_format(1, 1, 1850, &format)
+        })?;
+        let result = read_offers(&manifest, &bytes, None);
+        assert_eq!(
+            result.map(|offers| offers.len()).map_err(|_| ()),
+            expected,
+            "{code}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn route_is_checked_in_the_columns_of_a_carrier() {
+    let mut manifest = create_manifest(&["A", "B"]);
+    manifest.lanes[0].origin = "Portland, OR".to_owned();
+    manifest.lanes[1].origin = "Reno, NV".to_owned();
+    for (titles, valid, stale) in [
+        ("Pickup", "Portland", "Reno"),
+        ("Pickup", "Monday", "\"Boise, ID\""),
+        ("From city", "Portland OR", "Boise"),
+        ("Origin city,Origin state", "Portland,OR", "Portland,ME"),
+        ("Route", "Portland to Dallas", "Boise to Tulsa"),
+        ("Route", "PDX - DFW", "Dallas → Portland"),
+        ("Hours", "Mon to Fri", "Reno - Dallas"),
+    ] {
+        let read_cells =
+            |cells| count_offers(&manifest, &format!("lane,{titles},price\nA,{cells},1850"));
+        assert_eq!(read_cells(valid), Ok(1));
+        assert_error_contains(read_cells(stale), "the row's route");
+    }
 }
 
 #[test]

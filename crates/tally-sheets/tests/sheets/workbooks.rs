@@ -178,3 +178,35 @@ fn files_of_other_writers_are_read_or_refused_with_their_cause() {
     assert_errors(include_bytes!("../data/openpyxl.xlsx"), &expected);
     assert_errors(include_bytes!("../data/xlsxwriter.xlsx"), &expected);
 }
+
+#[test]
+fn group_title_that_also_names_a_column_is_not_the_header() -> TestResult {
+    let bytes = create_workbook(|sheet| {
+        sheet
+            .merge_range(0, 0, 0, 1, "Lane", &Format::new())?
+            .merge_range(0, 2, 0, 3, "Bid", &Format::new())?;
+        sheet
+            .write_row(1, 0, ["ID", "Miles", "Price", "Days"])?
+            .write(2, 0, "L3")?
+            .write_row(2, 1, [1200, 1850, 2])
+    })?;
+    assert_eq!(read_steps(bytes), Ok(vec![(2, Some(85))]));
+    Ok(())
+}
+
+#[test]
+fn worksheet_of_last_week_is_ignored() -> TestResult {
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    for (name, price) in [("Last week", 1700), ("Bids", 1850)] {
+        let sheet = workbook.add_worksheet().set_name(name)?;
+        sheet
+            .write_row(0, 0, ["lane", "price"])?
+            .write(1, 0, "L3")?
+            .write(1, 1, price)?;
+    }
+    assert_eq!(
+        read_steps(workbook.save_to_buffer()?),
+        Ok(vec![(2, Some(85))])
+    );
+    Ok(())
+}

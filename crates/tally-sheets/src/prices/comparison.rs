@@ -1,0 +1,71 @@
+//! Comparisons that allow for what a spreadsheet changes when it opens and saves a download.
+
+use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::is_combining_mark;
+
+use crate::header::split_words;
+use crate::{DecimalSeparator, parse_money};
+
+/// Returns `text` without case and accents.
+pub(super) fn fold_text(text: &str) -> String {
+    text.nfkd()
+        .filter(|character| !is_combining_mark(*character))
+        .flat_map(char::to_lowercase)
+        .collect()
+}
+
+pub(super) fn fold_words(text: &str) -> Vec<String> {
+    split_words(&fold_text(text)).map(str::to_owned).collect()
+}
+
+/// Returns the words of both texts. If a legacy encoding has lost the characters outside ASCII in
+/// `actual`, they are left out of both.
+fn fold_texts(actual: &str, expected: &str) -> [Vec<String>; 2] {
+    let is_lossy = actual.contains([char::REPLACEMENT_CHARACTER, '?']);
+    let is_lost = |character: char| is_lossy && (character == '?' || !character.is_ascii());
+    [actual, expected].map(|text| fold_words(&text.replace(is_lost, "")))
+}
+
+fn is_same_text(actual: &str, expected: &str) -> bool {
+    actual == expected || matches!(fold_texts(actual, expected), [first, second] if first == second)
+}
+
+/// A carrier's own sheet may say `Chicago` for `Chicago, IL`, or the reverse.
+pub(super) fn is_same_location(actual: &str, expected: &str) -> bool {
+    let is_abbreviation = || {
+        let [first, second] = fold_texts(actual, expected);
+        !first.is_empty()
+            && !second.is_empty()
+            && (first.starts_with(&second) || second.starts_with(&first))
+    };
+    is_same_value(actual, expected) || is_abbreviation()
+}
+
+/// Returns the numbers of a date such as `2027-03-04` or `3/4/27`, in ascending order.
+pub(super) fn parse_date(text: &str) -> Option<[u32; 3]> {
+    let numbers = text
+        .split(['-', '/', '.'])
+        .map(|part| Some(part.parse::<u32>().ok()? % 100));
+    let mut numbers: [u32; 3] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    numbers.sort_unstable();
+    Some(numbers)
+}
+
+/// Returns whether a spreadsheet can have made `date` of a `text` such as `1/2` or `10-12`.
+fn is_mistaken_date(date: [u32; 3], text: &str) -> bool {
+    let is_in_date = |part: &str| part.parse().is_ok_and(|number| date.contains(&number));
+    text.split_once(['-', '/', '.'])
+        .is_some_and(|(first, second)| is_in_date(first) && is_in_date(second))
+}
+
+pub(super) fn is_same_value(actual: &str, expected: &str) -> bool {
+    let list_readings =
+        |text| DecimalSeparator::ALL.map(|separator| parse_money(text, Some(separator)).ok());
+    is_same_text(actual, expected)
+        || list_readings(actual)
+            .iter()
+            .any(|reading| reading.is_some() && list_readings(expected).contains(reading))
+        || parse_date(actual).is_some_and(|date| {
+            parse_date(expected) == Some(date) || is_mistaken_date(date, expected)
+        })
+}
