@@ -79,7 +79,7 @@ pub(super) fn check_close_quorum(run: &Run, check: &mut Check) {
     }
 }
 
-/// It applies if every quorum has a blocking minority of nodes with an outage.
+/// It applies if no weak quorum can have been free of an outage.
 pub(super) fn check_hold(run: &Run, check: &mut Check) {
     let (history, committee) = (run.history, run.committee);
     let start_ms = history
@@ -94,7 +94,7 @@ pub(super) fn check_hold(run: &Run, check: &mut Check) {
         .iter()
         .filter(|node| !run.had_outage(*node, start_ms))
         .count();
-    if able_count + committee.blocking_minority() <= committee.threshold()
+    if able_count < committee.weak_quorum()
         && history.manifest.outage_hold_ms > 0
         && run.list_closed_set_times_ms().next().is_some()
         && history

@@ -78,6 +78,22 @@ fn split_into_three_parts_holds_the_result() {
     assert_sealed_after(&run_to_result(&scenario), Close, 5_000 + HOLD_MS);
 }
 
+/// The first group resumes without a quorum, and reads what the second sent before its own pause.
+#[test]
+fn queued_heartbeats_do_not_shorten_the_hold() {
+    let mut scenario = Scenario::new(15, 9, 6);
+    (scenario.grace_ms, scenario.delay_ms) = (1_000, 1..=120);
+    scenario.rounds[0].outage_hold_ms = HOLD_MS;
+    for (nodes, start_ms, end_ms) in [(1..=4, -5_000, 7_000), (5..=9, -4_500, 19_000)] {
+        scenario = scenario.with_fault(
+            Close.offset_by(start_ms),
+            FaultEnd::At(Close.offset_by(end_ms)),
+            Fault::Pause(select_nodes(nodes)),
+        );
+    }
+    assert_sealed_after(&run_to_result(&scenario), Close, 19_000 + HOLD_MS - 200);
+}
+
 #[test]
 fn restarts_do_not_renew_the_hold() {
     let scenario = crash_committee(create_held_round(4), 25_000, 26_000);
