@@ -81,6 +81,11 @@ pub(crate) enum Answer {
         receipt: CompactReceipt,
         first: Option<CompactReceipt>,
     },
+    /// The client has checked one node's refusal against the bid's bytes, or against `first`.
+    OwnCheck {
+        reason: Reason,
+        first: Option<CompactReceipt>,
+    },
     /// Indices into [`History::refusals`].
     Refusals(Reason, Vec<usize>),
     /// An acceptance or a refusal that the client verified, and whose evidence it did not keep.
@@ -99,7 +104,7 @@ impl Answer {
         match self {
             Self::Unknown => None,
             Self::Receipt { receipt, .. } => receipt.outcome.refusal,
-            Self::Refusals(reason, _) => Some(*reason),
+            Self::OwnCheck { reason, .. } | Self::Refusals(reason, _) => Some(*reason),
             Self::WithoutEvidence(refusal) => *refusal,
         }
     }
@@ -178,11 +183,13 @@ impl History {
                 evidence: Evidence::Receipt { receipt, first },
                 ..
             } => self.add_receipts(receipt, first.as_ref()),
-            // The evidence is the bid itself, whose defect the record gives.
             Verdict::Refused {
                 reason,
-                evidence: Evidence::OwnCheck { .. },
-            } => Answer::WithoutEvidence(Some(*reason)),
+                evidence: Evidence::OwnCheck { first, .. },
+            } => Answer::OwnCheck {
+                reason: *reason,
+                first: first.as_ref().map(|first| self.add_receipt(first)),
+            },
             Verdict::Refused {
                 reason,
                 evidence: Evidence::Refusals(refusals),
@@ -208,27 +215,23 @@ impl History {
     }
 
     fn add_receipts(&mut self, receipt: &Receipt, first: Option<&Receipt>) -> Answer {
-        let mut compact = |Receipt {
-                               outcome,
-                               index,
-                               path,
-                               certificate,
-                           }: &Receipt| {
-            let key = tally_protocol::encoding::hash("tally history root", certificate);
-            let root_index = *self.root_indices.entry(key).or_insert_with(|| {
-                self.roots.push(certificate.clone());
-                self.roots.len() - 1
-            });
-            CompactReceipt {
-                outcome: *outcome,
-                index: *index,
-                path: path.clone(),
-                root_index,
-            }
-        };
         Answer::Receipt {
-            receipt: compact(receipt),
-            first: first.map(compact),
+            receipt: self.add_receipt(receipt),
+            first: first.map(|first| self.add_receipt(first)),
+        }
+    }
+
+    fn add_receipt(&mut self, receipt: &Receipt) -> CompactReceipt {
+        let key = tally_protocol::encoding::hash("tally history root", &receipt.certificate);
+        let root_index = *self.root_indices.entry(key).or_insert_with(|| {
+            self.roots.push(receipt.certificate.clone());
+            self.roots.len() - 1
+        });
+        CompactReceipt {
+            outcome: receipt.outcome,
+            index: receipt.index,
+            path: receipt.path.clone(),
+            root_index,
         }
     }
 
@@ -247,6 +250,11 @@ impl History {
                 Answer::Unknown | Answer::WithoutEvidence(_) => {}
                 Answer::Receipt { receipt, first } => {
                     for receipt in first.iter_mut().chain([receipt]) {
+                        receipt.root_index += self.roots.len();
+                    }
+                }
+                Answer::OwnCheck { first, .. } => {
+                    if let Some(receipt) = first {
                         receipt.root_index += self.roots.len();
                     }
                 }
@@ -295,6 +303,9 @@ impl History {
             Answer::Receipt { receipt, first } => first
                 .iter()
                 .chain([receipt])
+                .all(|receipt| receipt.root_index < history.roots.len()),
+            Answer::OwnCheck { first, .. } => first
+                .iter()
                 .all(|receipt| receipt.root_index < history.roots.len()),
             Answer::Refusals(_, indices) => indices.iter().all(|i| *i < history.refusals.len()),
         });

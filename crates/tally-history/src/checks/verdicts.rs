@@ -56,7 +56,7 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             continue;
         };
         let is_justified = match (answer, reason) {
-            (Answer::Receipt { .. } | Answer::WithoutEvidence(_), _)
+            (Answer::Receipt { .. } | Answer::OwnCheck { .. } | Answer::WithoutEvidence(_), _)
                 if send.defect == Some(reason) =>
             {
                 true
@@ -66,6 +66,9 @@ pub(super) fn check_refusals(run: &Run, check: &mut Check) {
             (Answer::WithoutEvidence(_), reason) => means_absent(reason),
             (
                 Answer::Receipt {
+                    first: Some(first), ..
+                }
+                | Answer::OwnCheck {
                     first: Some(first), ..
                 },
                 Reason::Duplicate,

@@ -308,7 +308,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 37] = [
+const VIOLATIONS: [(&str, Change); 38] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -329,6 +329,12 @@ const VIOLATIONS: [(&str, Change); 37] = [
     }),
     ("refusal_is_justified", |run| {
         run.history.sends[LATE].1 = Answer::Refusals(Reason::Late, vec![0, 0])
+    }),
+    ("refusal_is_justified", |run| {
+        run.history.sends[DUPLICATE].1 = Answer::OwnCheck {
+            reason: Reason::Duplicate,
+            first: None,
+        }
     }),
     ("refused_bid_is_not_counted", |run| run.count_bid(LATE)),
     ("bid_has_one_verdict", |run| {
