@@ -83,6 +83,7 @@ fn split_into_three_parts_holds_the_result() {
 fn queued_heartbeats_do_not_shorten_the_hold() {
     let mut scenario = Scenario::new(15, 9, 6);
     (scenario.grace_ms, scenario.delay_ms) = (1_000, 1..=120);
+    scenario.rounds[0].bidding_period_ms = 20_000;
     scenario.rounds[0].outage_hold_ms = HOLD_MS;
     for (nodes, start_ms, end_ms) in [(1..=4, -5_000, 7_000), (5..=9, -4_500, 19_000)] {
         scenario = scenario.with_fault(
