@@ -9,5 +9,7 @@ mod http;
 mod link;
 mod model;
 mod prepare;
+#[cfg(feature = "http")]
+mod transport;
 mod uplink;
 mod watch;
