@@ -19,7 +19,11 @@ pub fn get_crypto_provider() -> rustls::crypto::CryptoProvider {
         deprecated,
         reason = "post-quantum key exchange would not protect published ciphertexts"
     )]
-    rustls::crypto::ring::default_provider()
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A rustls server selects P-384 whenever the client supports it, whatever either side's order.
+    // That costs a second ClientHello and four times the CPU time of X25519 (journal/crowd.md).
+    (provider.kx_groups).retain(|group| group.name() != rustls::NamedGroup::secp384r1);
+    provider
 }
 
 /// Listens on `address`, which is the value of `setting`.

@@ -5,7 +5,9 @@
 mod committee;
 mod config;
 mod documents;
+mod handshake;
 mod http;
 mod limits;
 mod openapi;
+mod progress;
 mod rounds;
