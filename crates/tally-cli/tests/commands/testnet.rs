@@ -143,6 +143,28 @@ fn replay_declares_every_bid_and_checks_the_awards() {
 }
 
 #[test]
+fn separate_clients_get_the_same_outcomes_and_the_result_after_a_node_fails() {
+    let workspace = Workspace::new();
+    write_workload(&workspace, "-5500,kill,1,\n");
+    let clients = "--clients separate --uplink-kbit 1000-5000 --idle-pages 14";
+    let summary = workspace.run_json(
+        &format!("testnet replay . --output run {LOCAL_COMMITTEE} {clients}"),
+        0,
+    );
+    assert_expected_outputs(&workspace);
+    assert!(
+        workspace
+            .read_text("run/committee.toml")
+            .contains("https://")
+    );
+    let crowd = &summary["crowd"];
+    assert_eq!(crowd["page_count"], 6 + 14);
+    assert_eq!(crowd["pages_without_result"], 0);
+    assert!(crowd["connections_per_page"].as_f64() >= Some(1.0));
+    assert!(crowd["sent_to_payload_ratio"].as_f64() > Some(1.0));
+}
+
+#[test]
 fn rolled_back_node_completes_the_quorum() {
     let workspace = Workspace::new();
     let faults = "-5500,snapshot,1,\n-5500,slow,3,100\n-1000,kill,1,\n-900,rollback,1,\n\
