@@ -17,6 +17,7 @@ use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
@@ -26,6 +27,11 @@ use super::{Connection, HttpMetrics, REQUEST_OVERHEAD};
 use crate::config::ApiConfig;
 use crate::network::accept_connection;
 
+/// An evicted connection keeps its file descriptor until its task runs.
+const MAX_CLOSING_SOCKETS: usize = 256;
+/// Open connections get their turn after this many new ones, so a wave of handshakes waits in the
+/// listen queue instead of delaying bids.
+const ACCEPTS_PER_TURN: usize = 8;
 const MAX_STREAMS: u32 = 1024;
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 const CONNECTION_WINDOW_SIZE: u32 = 16 << 20;
@@ -73,7 +79,18 @@ impl Server {
 
     /// Serves for ever. A connection that is refused or evicted is closed, and its client fails over.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
-        loop {
+        let sockets = Arc::new(Semaphore::new(
+            (self
+                .config
+                .max_connections
+                .saturating_add(MAX_CLOSING_SOCKETS))
+            .min(Semaphore::MAX_PERMITS),
+        ));
+        for index in (0..ACCEPTS_PER_TURN).cycle() {
+            if index == 0 {
+                tokio::task::yield_now().await;
+            }
+            let permit = sockets.clone().acquire_owned().await;
             let (socket, address) = accept_connection(&listener).await;
             if let Some((connection, eviction)) = self.admit_connection(address.ip()) {
                 let server = self.clone();
@@ -84,6 +101,7 @@ impl Server {
                         () = server.serve_socket(socket, &connection) => connection.close(),
                     }
                     connection.release_blocked_bytes();
+                    drop(permit);
                 });
             }
         }
