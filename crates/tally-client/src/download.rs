@@ -45,7 +45,7 @@ struct Source {
     trial: Option<(Duration, usize)>,
 }
 
-/// Finishes with an unverified body, or when every node has failed.
+/// Finishes with an unverified body, or when every node has failed or most time out.
 #[derive(Debug)]
 pub struct Download {
     document: Document,
@@ -121,7 +121,7 @@ impl Download {
         self.failures.values().filter(is_denial).count() >= committee.weak_quorum()
     }
 
-    /// Asks one more node, and returns whether there was one.
+    /// Asks one more node, and returns whether there was one and pacing allowed it.
     fn start_attempt(&mut self, now: Duration, health: &mut HealthTable) -> bool {
         let pending: NodeSet = self
             .requests
@@ -129,6 +129,9 @@ impl Download {
             .values()
             .map(|attempt| attempt.node)
             .collect();
+        if health.take_request_permit(now).is_err() {
+            return false;
+        }
         let excluded = self.excluded.union(pending);
         let choice = health
             .choose_node(now, excluded.union(self.asked))
@@ -146,12 +149,13 @@ impl Download {
         };
         self.requests
             .send_request(now, node, Call::Document(self.document.clone()), attempt);
-        self.next_request_at = now
-            + if condition == Condition::Healthy {
-                health.add_jitter(HEALTHY_HEDGE_DELAY)
-            } else {
-                HEDGE_DELAY
-            };
+        let delay = if condition == Condition::Healthy {
+            health.add_jitter(HEALTHY_HEDGE_DELAY)
+        } else {
+            HEDGE_DELAY
+        };
+        // The more nodes are slow to answer, the likelier it is that the crowd is the cause.
+        self.next_request_at = now + delay * (1 << pending.len().min(4));
         true
     }
 
@@ -224,7 +228,8 @@ impl Operation for Download {
             }
             Some(self.next_request_at)
         } else {
-            (!self.requests.pending.is_empty()).then_some(now + HEDGE_DELAY)
+            let can_retry = self.retry_until.is_some() && self.excluded != health.committee.nodes();
+            (can_retry || !self.requests.pending.is_empty()).then_some(now + HEDGE_DELAY)
         };
         self.requests.take_commands()
     }

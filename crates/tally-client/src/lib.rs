@@ -54,4 +54,4 @@ pub use prepare::{
 };
 pub use request::{Call, Failure, Request, Response};
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
-pub use watch::{Activity, WARM_UP_LEAD, Watch};
+pub use watch::{Activity, MAX_WARM_UP_LEAD, WARM_UP_LEAD, Watch};

@@ -152,6 +152,7 @@ impl HealthTable {
         };
         self.mark_heard(now, request);
         self.comparison_count = 0;
+        self.count_reply();
         for record in &mut self.nodes {
             let since = record.liveness.get_awaited_since();
             if since.is_some_and(|since| since <= request.sent_at && since + PROBE_INTERVAL <= now)
@@ -172,6 +173,9 @@ impl HealthTable {
             || liveness.answered_request_at > Some(request.sent_at)
             || is_recent(liveness.heard_at, now, REFRESH_INTERVAL);
         liveness.has_failed |= !(is_timeout && is_explained);
+        if is_timeout && !is_explained {
+            self.count_timeout();
+        }
     }
 
     pub(super) fn record_round_trip(&mut self, now: Duration, request: &Request) {

@@ -4,10 +4,12 @@
 //! crowd of clients spreads evenly, each costs the committee about one connection, and none moves to
 //! a node because it has just returned.
 //!
-//! `liveness` decides whether a node answers, and `summary` what the nodes' statuses say. Statuses
-//! are unsigned, so they only steer requests and never decide a verdict.
+//! `liveness` decides whether a node answers, `pacing` how often to try when none does, and
+//! `summary` what the nodes' statuses say. Statuses are unsigned, so they only steer requests and
+//! never decide a verdict.
 
 mod liveness;
+mod pacing;
 mod summary;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -18,6 +20,7 @@ use tally_protocol::{Committee, NodeId, NodeSet};
 
 use self::liveness::Liveness;
 pub(crate) use self::liveness::{PROBE_INTERVAL, ProbeScope};
+use self::pacing::Pacing;
 use self::summary::{Medians, Summary};
 pub use self::summary::{get_median, is_status_usable};
 use crate::{Call, Request, Response};
@@ -89,6 +92,7 @@ impl NodeHealth {
             comparison_count: 0,
             upload_delay: Duration::ZERO,
             medians: Medians::default(),
+            pacing: Pacing::default(),
         };
         for index in 1..table.order.len() {
             let other_index = table.draw_index(index + 1);
@@ -144,6 +148,7 @@ pub(crate) struct HealthTable {
     /// How long the last acknowledged submission occupied the uplink. Replies can be delayed as much.
     pub upload_delay: Duration,
     medians: Medians,
+    pacing: Pacing,
 }
 
 impl HealthTable {

@@ -6,6 +6,7 @@
 //! every few minutes otherwise (journal/crowd.md).
 
 mod schedule;
+mod survey;
 mod table;
 
 use std::collections::BTreeMap;
@@ -15,6 +16,7 @@ use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, NodeId, NodeSet, Timestamp, VerifiedRound};
 
 use self::schedule::{Assessment, CLOCK_TOLERANCE, Schedule, assess_report};
+use self::survey::{SURVEY_DELAY, Survey};
 pub use self::table::Activity;
 use self::table::StatusTable;
 use crate::health::{Condition, HealthTable};
@@ -31,30 +33,17 @@ const RECONNECT_DELAY: Duration = Duration::from_secs(2);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// The delay of a survey that all open clients start at once. It doubles after one without news.
-const SURVEY_DELAY: Duration = Duration::from_secs(3);
-
-/// How long a survey waits for a node before it asks another, and for a quorum once a weak one has
-/// answered.
-const SURVEY_HEDGE_DELAY: Duration = Duration::from_millis(400);
-
-/// A carrier that still has bids to send connects to a weak quorum this long before the close.
+/// A carrier that still has bids to send connects to a weak quorum at least this long before the
+/// close.
 pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
+/// It does so at a random time up to this long before the close, within the nodes' idle timeout.
+pub const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
     Poll,
     Check,
     Survey,
-}
-
-#[derive(Debug)]
-struct Survey {
-    started_at: Duration,
-    asked: NodeSet,
-    /// The number of nodes that are to have answered or be pending.
-    width: usize,
-    widens_at: Duration,
 }
 
 /// Follows the committee's progress. As an [`Operation`] it never finishes.
@@ -82,6 +71,7 @@ pub struct Watch {
     failures: BTreeMap<NodeId, Failure>,
     has_survey_failed: bool,
     has_unsent_bids: bool,
+    warm_up_lead: Option<Duration>,
     /// The close for which further connections have been opened.
     prepared_close_time: Option<Timestamp>,
     next_wakeup: Duration,
@@ -110,6 +100,7 @@ impl Watch {
             failures: BTreeMap::new(),
             has_survey_failed: false,
             has_unsent_bids: false,
+            warm_up_lead: None,
             prepared_close_time: None,
             next_wakeup: now,
         }
@@ -171,7 +162,7 @@ impl Watch {
     /// Has a weak quorum confirm the status, unless one has. Call it when a document that the status
     /// implies cannot be had.
     pub fn confirm_status(&mut self, now: Duration) {
-        if !self.is_surveyed {
+        if !self.is_surveyed && !self.has_survey_failed {
             (self.next_survey_at, self.next_wakeup) = (Some(now), now);
         }
     }
@@ -183,13 +174,14 @@ impl Watch {
     }
 
     /// Opens those connections when they are due, and otherwise returns that time.
-    fn poll_warm_up(&mut self, now: Duration, health: &HealthTable) -> Option<Duration> {
+    fn poll_warm_up(&mut self, now: Duration, health: &mut HealthTable) -> Option<Duration> {
+        let lead = *self.warm_up_lead.get_or_insert_with(|| {
+            WARM_UP_LEAD + (MAX_WARM_UP_LEAD - WARM_UP_LEAD).mul_f64(health.draw_fraction())
+        });
         let status = self
             .accepted
             .filter(|status| self.has_unsent_bids && status.phase == Phase::Bidding)?;
-        let due_at = self
-            .convert_time(status.close_time?)
-            .saturating_sub(WARM_UP_LEAD);
+        let due_at = self.convert_time(status.close_time?).saturating_sub(lead);
         if now >= due_at
             && std::mem::replace(&mut self.prepared_close_time, status.close_time)
                 != status.close_time
@@ -243,17 +235,6 @@ impl Watch {
         }
     }
 
-    fn schedule_survey(&mut self, now: Duration, health: &mut HealthTable) {
-        let delay = match self.accepted {
-            None if !self.has_survey_failed => Duration::ZERO,
-            _ if self.fruitless_survey_count == 0 && !self.has_survey_failed => {
-                SURVEY_DELAY.mul_f64(health.draw_fraction())
-            }
-            _ => health.add_jitter(SURVEY_DELAY * (1 << self.fruitless_survey_count.min(5))),
-        };
-        self.next_survey_at.get_or_insert(now + delay);
-    }
-
     fn handle_status(
         &mut self,
         now: Duration,
@@ -275,8 +256,12 @@ impl Watch {
             report,
             self.get_wall_time(now),
         );
-        if assessment == Assessment::Unpredicted || !self.is_clock_plausible(offset_ms) {
-            self.schedule_survey(now, health);
+        // Once the clock is confirmed, an earlier reading only shows that the reply was delayed.
+        let is_delayed = self.accepted.is_some() && offset_ms < self.clock_offset_ms;
+        if !is_delayed && !self.is_clock_plausible(offset_ms) {
+            self.schedule_survey(now, health, SURVEY_DELAY);
+        } else if assessment == Assessment::Unpredicted {
+            self.schedule_survey(now, health, self.get_crowd_spread());
         } else if assessment == Assessment::Predicted && self.next_survey_at.is_none() {
             (self.survey, self.is_surveyed) = (None, false);
             self.accept_status(now, health, report);
@@ -289,95 +274,6 @@ impl Watch {
             && *home == node
         {
             *known = Some(report);
-        }
-    }
-
-    /// Advances the survey, and returns when to do so next.
-    fn poll_survey(&mut self, now: Duration, health: &mut HealthTable) -> Option<Duration> {
-        let (weak_quorum, threshold) = (self.committee.weak_quorum(), self.committee.threshold());
-        if self.next_survey_at.is_some_and(|time| now >= time) {
-            let survey = self.survey.get_or_insert(Survey::new(now, weak_quorum));
-            if survey.width < weak_quorum {
-                (survey.width, survey.widens_at) = (weak_quorum, now + SURVEY_HEDGE_DELAY);
-            }
-        }
-        let Some(survey) = &mut self.survey else {
-            return self.next_survey_at;
-        };
-        let reports: Vec<_> = self
-            .table
-            .list_statuses(survey.started_at)
-            .map(|(_, status)| RoundStatus::from(status))
-            .collect();
-        let summary = self.table.summarize(&self.committee, survey.started_at);
-        let matching_count = reports
-            .iter()
-            .filter(|report| Some(**report) == summary)
-            .count();
-        let is_overdue = now >= survey.widens_at;
-        let is_decided = matching_count >= weak_quorum
-            || reports.len() >= threshold
-            || (summary.is_some() && is_overdue && survey.width >= threshold);
-        if !is_decided {
-            if is_overdue || reports.len() >= survey.width {
-                survey.width = (2 * survey.width).min(self.committee.node_count());
-                survey.widens_at = now + SURVEY_HEDGE_DELAY;
-            }
-            let is_survey = |(_, purpose): &&(NodeId, Purpose)| *purpose == Purpose::Survey;
-            let pending_count = self.requests.pending.values().filter(is_survey).count();
-            for _ in pending_count + reports.len()..survey.width {
-                if let Some((node, _)) = health.choose_node(now, survey.asked) {
-                    survey.asked.insert(node);
-                    self.requests
-                        .send_request(now, node, Call::Status, (node, Purpose::Survey));
-                }
-            }
-            if self
-                .requests
-                .pending
-                .values()
-                .any(|value| is_survey(&value))
-            {
-                return Some(survey.widens_at);
-            }
-        }
-        let started_at = survey.started_at;
-        self.finish_survey(now, health, started_at, summary);
-        self.next_survey_at
-    }
-
-    fn finish_survey(
-        &mut self,
-        now: Duration,
-        health: &mut HealthTable,
-        started_at: Duration,
-        summary: Option<RoundStatus>,
-    ) {
-        self.requests
-            .cancel_requests(|(_, purpose)| *purpose == Purpose::Survey);
-        (self.survey, self.next_survey_at) = (None, None);
-        self.has_survey_failed = summary.is_none();
-        let Some(summary) = summary else {
-            return self.schedule_survey(now, health);
-        };
-        self.table.remove_older_statuses(started_at);
-        self.clock_offset_ms = self
-            .table
-            .get_clock_offset_ms()
-            .unwrap_or(self.clock_offset_ms);
-        self.fruitless_survey_count += 1;
-        self.is_surveyed = true;
-        self.accept_status(now, health, summary);
-        let is_contradicted = |(_, known): &mut (NodeId, Option<RoundStatus>)| {
-            known.is_some_and(|known| {
-                (known.round, known.phase, known.close_time)
-                    != (summary.round, summary.phase, summary.close_time)
-            })
-        };
-        if let Some((node, _)) = self.home.take_if(is_contradicted) {
-            health.penalize_node(now, node);
-            self.requests
-                .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
         }
     }
 
@@ -394,6 +290,9 @@ impl Watch {
         }
         if now < self.next_poll_at {
             return Some(self.next_poll_at);
+        }
+        if let Err(time) = health.take_request_permit(now) {
+            return Some(time);
         }
         // A backlog passes, and a crowd that moved because of one would only cause handshakes.
         self.home
@@ -430,23 +329,14 @@ impl Watch {
         if self.checked.union(home) == self.committee.nodes() {
             self.checked = NodeSet::default();
         }
-        if let Some((node, _)) = health.choose_node(now, self.checked.union(home)) {
+        if let Some((node, _)) = health.choose_node(now, self.checked.union(home))
+            && health.take_request_permit(now).is_ok()
+        {
             self.checked.insert(node);
             self.requests
                 .send_request(now, node, Call::Status, (node, Purpose::Check));
         }
         self.schedule_check(now, health);
-    }
-}
-
-impl Survey {
-    fn new(now: Duration, width: usize) -> Self {
-        Self {
-            started_at: now,
-            asked: NodeSet::default(),
-            width,
-            widens_at: now + SURVEY_HEDGE_DELAY,
-        }
     }
 }
 
@@ -457,6 +347,7 @@ fn get_clock_offset_ms(wall_time: Timestamp, now: Duration) -> i64 {
 impl Operation for Watch {
     fn poll_commands(&mut self, now: Duration, health: &NodeHealth) -> Vec<Command> {
         let health = &mut *health.lock();
+        self.advance_urgent_survey(now, health);
         let timers = [
             self.poll_survey(now, health),
             self.poll_home(now, health),

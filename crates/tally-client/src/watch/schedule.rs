@@ -16,6 +16,7 @@ pub(super) struct Schedule {
     pub round: RoundId,
     pub close_time: Timestamp,
     claim_period: Duration,
+    pub carrier_count: usize,
 }
 
 impl From<&VerifiedRound> for Schedule {
@@ -24,6 +25,7 @@ impl From<&VerifiedRound> for Schedule {
             round: round.id(),
             close_time: round.manifest().close_time,
             claim_period: Duration::from_millis(round.manifest().claim_period_ms),
+            carrier_count: round.manifest().carriers.len(),
         }
     }
 }
@@ -85,23 +87,22 @@ fn is_next_step(
             && has_passed(accepted.claim_deadline);
     }
     let is_closed = report.close_time == accepted.close_time && has_passed(accepted.close_time);
+    let is_plausible = |(schedule, deadline): (Schedule, Timestamp)| {
+        let period = schedule.claim_period;
+        schedule.round == report.round
+            && (schedule.close_time + period..=now + period + CLOCK_TOLERANCE).contains(&deadline)
+    };
+    // A node learns the result and the claim deadline separately, in either order.
+    let is_deadline_predicted = match (accepted.claim_deadline, report.claim_deadline) {
+        (_, None) => true,
+        (None, deadline) => schedule.zip(deadline).is_some_and(is_plausible),
+        (Some(known), Some(deadline)) => deadline <= known + CLOCK_TOLERANCE,
+    };
     match report.phase {
         Phase::AwaitingManifest | Phase::KeyGeneration | Phase::Bidding => {
             accepted.phase < Phase::Bidding
         }
-        Phase::Closing | Phase::Decrypting => is_closed,
-        Phase::Claiming => {
-            let schedule = schedule.filter(|schedule| schedule.round == report.round);
-            let is_plausible = |(schedule, deadline): (Schedule, Timestamp)| {
-                let period = schedule.claim_period;
-                (schedule.close_time + period..=now + period + CLOCK_TOLERANCE).contains(&deadline)
-            };
-            is_closed
-                && accepted.phase < Phase::Claiming
-                && schedule
-                    .zip(report.claim_deadline)
-                    .is_some_and(is_plausible)
-        }
+        Phase::Closing | Phase::Decrypting | Phase::Claiming => is_closed && is_deadline_predicted,
         Phase::Concluding => is_closed && has_passed(accepted.claim_deadline),
         Phase::Cancelled => false,
     }

@@ -61,6 +61,18 @@ pub fn certify<T: Statement>(committee: &Committee, statement: T) -> Certificate
 
 /// Returns a round with three lanes whose demand is 2, and the carrier of [`get_carrier_key`].
 pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
+    let carrier = Carrier {
+        id: "C".to_owned(),
+        public_key: get_carrier_key().public_key(),
+    };
+    create_round_with_roster(committee, round, Roster::Complete(vec![carrier]))
+}
+
+pub fn create_round_with_roster(
+    committee: &Committee,
+    round: RoundId,
+    carriers: Roster,
+) -> VerifiedRound {
     let create_lane = |index| Lane {
         id: format!("L{index}"),
         origin: String::new(),
@@ -79,10 +91,7 @@ pub fn create_round(committee: &Committee, round: RoundId) -> VerifiedRound {
         step_count: 256,
         steps_per_element: 4,
         lanes: (0..3).map(create_lane).collect(),
-        carriers: tally_protocol::Roster::Complete(vec![Carrier {
-            id: "C".to_owned(),
-            public_key: get_carrier_key().public_key(),
-        }]),
+        carriers,
         ..Manifest::default()
     };
     let mut rng = create_rng();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_client::*;
 use tally_protocol::api::{EndedRound, NodeStatus, Phase};
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, Timestamp};
+use tally_protocol::{Committee, Digest, NodeId, NodeSet, Roster, RoundId, Timestamp};
 
 use crate::fixture::*;
 use crate::model::ms;
@@ -34,8 +34,12 @@ struct Harness<T> {
 
 impl<T: Operation> Harness<T> {
     fn new(create_operation: impl FnOnce(&Committee) -> T) -> Self {
+        Self::with_seed(1, create_operation)
+    }
+
+    fn with_seed(seed: u64, create_operation: impl FnOnce(&Committee) -> T) -> Self {
         let committee = create_offline_committee();
-        let health = NodeHealth::new(&committee, 1);
+        let health = NodeHealth::new(&committee, seed);
         Self {
             operation: create_operation(&committee),
             first_node: health.rank_nodes(ms(0))[0],
@@ -145,6 +149,132 @@ fn undisturbed_round_is_followed_at_one_node() {
     );
     assert_eq!(harness.contacted.len(), 1);
     assert!(harness.request_count < 16, "{}", harness.request_count);
+}
+
+#[test]
+fn result_and_claim_deadline_may_appear_in_either_order_without_a_survey() {
+    for (result_at, deadline_at) in [(3_000, 4_000), (4_000, 3_000)] {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        let status = harness.open_round(CLOSE + ms(5_000), |now, status| {
+            if (CLOSE + ms(2_000)..CLOSE + ms(result_at)).contains(&now) {
+                status.phase = Phase::Decrypting;
+            }
+            status
+                .claim_deadline
+                .take_if(|_| now < CLOSE + ms(deadline_at));
+        });
+        let expected = (Phase::Claiming, Some(CLOSE_TIME + ms(3_000)));
+        assert_eq!((status.phase, status.claim_deadline), expected);
+        assert!(harness.contacted.len() == 1 && !harness.operation.is_surveying());
+    }
+}
+
+#[test]
+fn delayed_reply_starts_no_survey() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let status = harness.open_round(CLOSE + ms(3_100), |now, status| {
+        if now >= CLOSE {
+            status.time = Timestamp(status.time.0 - 5_000);
+        }
+    });
+    assert_eq!(
+        (status.phase, harness.contacted.len()),
+        (Phase::Claiming, 1)
+    );
+}
+
+/// Returns how many of 100 pages in a round of 40,000 carriers know of an extension at each of
+/// `delays` after it. It is adopted 20 s before the close.
+fn count_informed_pages<const N: usize>(
+    has_unsent_bids: bool,
+    delays: [Duration; N],
+) -> [usize; N] {
+    let (adopted_at, close_time) = (CLOSE - ms(20_000), CLOSE_TIME + CLOSE);
+    let extend_round = |now, status: &mut NodeStatus| {
+        (status.phase, status.claim_deadline) = (Phase::Bidding, None);
+        if now >= adopted_at {
+            status.close_time = Some(close_time);
+        }
+    };
+    let roster = Roster::Omitted {
+        count: 40_000,
+        root: Digest([0; 32]),
+    };
+    let round = create_round_with_roster(&create_offline_committee(), ROUND, roster);
+    let mut counts = [0; N];
+    for seed in 0..100 {
+        let mut harness =
+            Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
+        harness.watch_until(ms(200), NodeSet::default(), extend_round);
+        harness.operation.add_round(harness.now, &round);
+        harness.operation.set_has_unsent_bids(has_unsent_bids);
+        for (count, delay) in counts.iter_mut().zip(delays) {
+            harness.watch_until(adopted_at + delay, NodeSet::default(), extend_round);
+            let known_time = harness
+                .operation
+                .status()
+                .and_then(|status| status.close_time);
+            *count += usize::from(known_time == Some(close_time));
+        }
+    }
+    counts
+}
+
+#[test]
+fn crowd_spreads_its_surveys_but_unsent_bids_do_not_wait_past_the_old_close() {
+    let [early_count, final_count] = count_informed_pages(false, [ms(7_000), ms(68_000)]);
+    assert!(
+        early_count < 25 && final_count == 100,
+        "{early_count}, {final_count}"
+    );
+    assert_eq!(count_informed_pages(true, [ms(18_000)]), [100]);
+}
+
+fn time_out(now: Duration, request: &Request) -> Reply {
+    if now < request.sent_at + request.timeout() {
+        Reply::Nothing
+    } else {
+        Reply::Complete(Response::Failed("timeout".into()))
+    }
+}
+
+#[test]
+fn watch_slows_down_while_every_request_times_out_and_then_recovers() {
+    for is_open in [false, true] {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        if is_open {
+            harness.open_round(ms(1_000), |_, _| {});
+            harness.operation.confirm_status(harness.now);
+        }
+        harness.run_until(ms(60_000), time_out);
+        harness.request_count = 0;
+        harness.run_until(ms(300_000), time_out);
+        assert!(harness.operation.is_unavailable());
+        assert!(
+            (7..=15).contains(&harness.request_count),
+            "{}",
+            harness.request_count
+        );
+        harness.watch_until(ms(340_000), NodeSet::default(), |_, _| {});
+        assert!(!harness.operation.is_unavailable());
+    }
+}
+
+#[test]
+fn repeated_download_slows_down_while_every_request_times_out() {
+    let create_download =
+        |committee: &Committee, now| Download::new(Document::new(committee, ROUND, ""), now, None);
+    let mut harness = Harness::new(|committee| create_download(committee, ms(0)));
+    while harness.now < ms(300_000) {
+        harness.run_until(ms(300_000), time_out);
+        harness.now += ms(5_000);
+        harness.operation = create_download(&harness.committee, harness.now);
+    }
+    assert!(
+        (15..=35).contains(&harness.request_count),
+        "{}",
+        harness.request_count
+    );
 }
 
 #[test]

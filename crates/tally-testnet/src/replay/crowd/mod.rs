@@ -12,7 +12,7 @@ use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tally_client::{Client, WARM_UP_LEAD};
+use tally_client::{Client, MAX_WARM_UP_LEAD};
 use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
 use tokio::task::JoinSet;
 
@@ -161,7 +161,7 @@ impl Crowd {
         let closing_rows = workload
             .rows
             .iter()
-            .filter(|row| row.send_at_ms >= -(WARM_UP_LEAD.as_millis() as i64));
+            .filter(|row| row.send_at_ms >= -(MAX_WARM_UP_LEAD.as_millis() as i64));
         let closing_carriers: HashSet<_> = closing_rows.map(|row| row.carrier).collect();
         let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
         let mut rng = ChaCha8Rng::seed_from_u64(shard.number.into());

@@ -15,7 +15,7 @@ pub(super) struct Page {
     /// Each page downloads and verifies its own copy of the terms, and drops it to save memory.
     pub round: Arc<VerifiedRound>,
     pub carrier: Option<PublicKey>,
-    /// Whether the carrier has a bid to send within [`tally_client::WARM_UP_LEAD`] of the close.
+    /// Whether the carrier has a bid to send within [`tally_client::MAX_WARM_UP_LEAD`] of the close.
     pub has_closing_bid: bool,
 }
 
