@@ -50,13 +50,18 @@ pub(super) fn summarize_crowd(
     let upload_times: std::collections::HashMap<_, _> =
         row_counts.into_iter().map(get_upload_ms).collect();
     let get_upload_ms = |row: &BidRow| upload_times[&(row.send_at_ms, row.carrier)];
-    let get_excess =
-        |sent: &SentRow<'_>| Some((get_latency(sent)? - get_upload_ms(sent.0)).max(0.0));
+    let is_uploadable =
+        |row: &BidRow| row.send_at_ms as f64 + get_upload_ms(row) <= -ARRIVAL_MARGIN_MS;
+    // The answer to a late row waits for the closed set, and is no receipt.
+    let get_excess = |sent: &SentRow<'_>| {
+        let latency = get_latency(sent).filter(|_| is_uploadable(sent.0))?;
+        Some((latency - get_upload_ms(sent.0)).max(0.0))
+    };
     let [beyond_upload_p50_ms, beyond_upload_p99_ms] =
         compute_percentiles(on_time.iter().filter_map(get_excess), [0.5, 0.99]);
     let is_uncounted = |(row, outcome): &&SentRow<'_>| {
         row.kind == BidKind::Valid
-            && row.send_at_ms as f64 + get_upload_ms(row) <= -ARRIVAL_MARGIN_MS
+            && is_uploadable(row)
             && !outcome
                 .answer
                 .is_some_and(|answer| matches!(answer.refusal, None | Some(Reason::Duplicate)))
