@@ -2,8 +2,8 @@
 //! every rule of replication.md, section 5, for bids and for claims.
 //!
 //! ```text
-//!      deadline    + grace          quiet        quorum's clocks,     frozen batches
-//!         |           |               |          and no hold          are ordered
+//!      deadline    + grace     all is ordered,   quorum's clocks,     frozen batches
+//!         |           |           or quiet       and no hold          are ordered
 //! Open ---+-> Grace --+-> Draining ---+-> Drained ---+-> Frozen ----------+-> Sealed
 //! ```
 //!
@@ -93,6 +93,8 @@ struct OpenSet {
     timing: CloseTiming,
     state: State,
     monitor: OutageMonitor,
+    /// See [`Observation::connected_since`].
+    connected_since: Option<Duration>,
     /// Whether this node has found an outage hold, and published that.
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
@@ -186,10 +188,9 @@ impl Close {
         let voters = peers.get_voters().intersection(peers.get_reachable());
         let has_quorum = environment.is_ready && voters.len() + 1 >= committee.threshold();
         let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
-        self.is_synchronized = has_quorum
-            && ledger.is_idle()
-            && peers_ahead.len() < committee.weak_quorum()
-            && context.get_quorum_time().is_some();
+        let is_connected = has_quorum && context.get_quorum_time().is_some();
+        self.is_synchronized =
+            is_connected && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
         if self.is_synchronized {
             self.synchronized_at = context.get_time();
         }
@@ -198,6 +199,8 @@ impl Close {
         if ledger.is_released() && ledger.deadline() == Some(set.deadline()) {
             set.monitor.release_hold();
         }
+        set.connected_since =
+            is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
         set.monitor.update(context, peers, has_quorum);
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
@@ -252,6 +255,7 @@ impl Close {
                 stored.copied().unwrap_or(uptime),
                 Duration::from_millis(period_ms),
             ),
+            connected_since: None,
             was_held: false,
             frozen_batches: Vec::new(),
             relay: Relay::default(),
@@ -265,6 +269,7 @@ impl OpenSet {
     }
 
     fn observe(&self, context: &Context, environment: &Environment) -> Observation {
+        let silent_peers = context.peers().difference(environment.peers.live());
         Observation {
             now: context.now.monotonic,
             deadline: self.monitor.effective_deadline(),
@@ -273,6 +278,9 @@ impl OpenSet {
             is_current: environment.is_ready && environment.ledger.is_idle(),
             last_timely_sync: environment.mempool.last_timely_sync(),
             last_delayed_send: environment.mempool.last_delayed_send(),
+            connected_since: self.connected_since,
+            may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind)
+                || silent_peers.len() >= context.committee().weak_quorum(),
             is_released: self.monitor.hold() == Hold::Released,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }

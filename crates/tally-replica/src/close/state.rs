@@ -38,6 +38,11 @@ pub(super) struct Observation {
     pub is_current: bool,
     pub last_timely_sync: Duration,
     pub last_delayed_send: Option<Duration>,
+    /// Since when the node has had a quorum and its clocks without interruption.
+    pub connected_since: Option<Duration>,
+    /// Whether the node knows of a batch that is not ordered, or misses so many peers that they
+    /// could have certified one.
+    pub may_have_unordered_batch: bool,
     /// Whether there is no outage hold, or it has ended.
     pub is_released: bool,
     pub are_frozen_batches_ordered: bool,
@@ -81,6 +86,14 @@ impl State {
         let quiet_end = start.max(observation.last_timely_sync) + timing.quiet_period;
         let send_end = (observation.last_delayed_send)
             .map_or(start, |time| time + timing.delayed_send_timeout);
-        Some(quiet_end.max(send_end).min(start + timing.max_drain))
+        let timeout_end = quiet_end.max(send_end).min(start + timing.max_drain);
+        // No batch becomes timely after the expiry, so with all of them ordered none is left to
+        // wait for. A node that has just connected must first hear its peers' acknowledgements.
+        Some(match observation.connected_since {
+            Some(time) if !observation.may_have_unordered_batch => {
+                timeout_end.min(time + timing.quiet_period)
+            }
+            _ => timeout_end,
+        })
     }
 }

@@ -19,19 +19,24 @@ const DEADLINE: Deadline = Deadline {
     time: Timestamp(CLOSE_MS),
 };
 
-/// Runs the state machine in steps of 10 ms from the close, on an undisturbed observation that
-/// `disturb` then changes. Returns the milliseconds from the close to the seal.
+/// The monotonic time of the close.
+const START: Duration = Duration::from_secs(100);
+
+/// Runs the state machine in steps of 10 ms from the close. The node is connected, and knows of one
+/// batch that is never ordered, unless `disturb` changes that. Returns the milliseconds to the seal.
 fn find_seal_time(grace_ms: u64, disturb: impl Fn(u64, &mut Observation)) -> Option<u64> {
     let timing = CloseTiming::new(Duration::from_millis(grace_ms));
     let mut state = State::Open;
     (0..200_000).step_by(10).find(|elapsed_ms| {
         let time = Timestamp(CLOSE_MS + elapsed_ms);
         let mut observation = Observation {
-            now: Duration::from_millis(*elapsed_ms),
+            now: START + Duration::from_millis(*elapsed_ms),
             deadline: DEADLINE.time,
             time,
             quorum_time: Some(time),
             is_current: true,
+            connected_since: Some(Duration::ZERO),
+            may_have_unordered_batch: true,
             is_released: true,
             are_frozen_batches_ordered: true,
             ..Observation::default()
@@ -47,7 +52,31 @@ fn find_seal_time(grace_ms: u64, disturb: impl Fn(u64, &mut Observation)) -> Opt
 }
 
 #[test]
-fn undisturbed_seal_comes_after_two_grace_periods() {
+fn seal_follows_the_last_ordered_batch_but_never_precedes_the_expiry() {
+    for grace_ms in GRACE_PERIODS_MS {
+        for (ordered_ms, expected_ms) in [(0, grace_ms), (grace_ms + 300, grace_ms + 300)] {
+            let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+                observation.may_have_unordered_batch = elapsed_ms < ordered_ms;
+            });
+            assert_eq!(seal_time, Some(expected_ms));
+        }
+    }
+}
+
+#[test]
+fn node_that_has_just_connected_waits_for_acknowledgements() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+            observation.may_have_unordered_batch = false;
+            observation.connected_since =
+                (elapsed_ms >= 700).then_some(START + Duration::from_millis(700));
+        });
+        assert_eq!(seal_time, Some(700 + grace_ms));
+    }
+}
+
+#[test]
+fn undelivered_batch_delays_the_seal_by_one_grace_period() {
     for grace_ms in GRACE_PERIODS_MS {
         assert_eq!(find_seal_time(grace_ms, |_, _| {}), Some(2 * grace_ms));
     }
@@ -63,7 +92,8 @@ fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
     for grace_ms in GRACE_PERIODS_MS {
         let sync_until = |end_ms: u64| {
             find_seal_time(grace_ms, |elapsed_ms, observation| {
-                observation.last_timely_sync = Duration::from_millis(elapsed_ms.min(end_ms));
+                observation.last_timely_sync =
+                    START + Duration::from_millis(elapsed_ms.min(end_ms));
             })
         };
         assert_eq!(sync_until(3 * grace_ms), Some(4 * grace_ms));
@@ -75,7 +105,7 @@ fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
 fn delayed_batch_and_its_acknowledgements_get_a_grace_period_each() {
     for grace_ms in GRACE_PERIODS_MS {
         let seal_time = find_seal_time(grace_ms, |_, observation| {
-            observation.last_delayed_send = Some(Duration::from_millis(grace_ms));
+            observation.last_delayed_send = Some(START + Duration::from_millis(grace_ms));
         });
         assert_eq!(seal_time, Some(3 * grace_ms));
     }
@@ -85,7 +115,10 @@ fn delayed_batch_and_its_acknowledgements_get_a_grace_period_each() {
 fn restarted_node_drains_for_a_whole_grace_period_after_catching_up() {
     for grace_ms in GRACE_PERIODS_MS {
         let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+            observation.may_have_unordered_batch = false;
             observation.is_current = elapsed_ms >= 30_000;
+            observation.connected_since =
+                (observation.is_current).then_some(START + Duration::from_secs(30));
         });
         assert_eq!(seal_time, Some(30_000 + grace_ms));
     }

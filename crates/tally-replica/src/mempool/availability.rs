@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeId, NodeSet};
+use tally_protocol::{Digest, ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
 use crate::BatchId;
@@ -137,6 +137,13 @@ impl Availability {
             self.remove(id);
         }
         is_empty
+    }
+
+    /// Returns whether a batch of `kind` is stored or acknowledged, and not ordered.
+    pub(super) fn has_unordered(&self, kind: ItemKind) -> bool {
+        let (kind, digest) = (Some(kind), Digest([0; 32]));
+        let first = self.unordered.range(BatchId { kind, digest }..).next();
+        first.is_some_and(|(id, _)| id.kind == kind)
     }
 
     pub fn has_orderable(&self) -> bool {

@@ -63,6 +63,8 @@ pub(crate) struct Mempool {
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
     last_timely_sync: Duration,
+    /// The kind of the last timely batch of submissions for which there was no capacity.
+    dropped_kind: Option<ItemKind>,
     acknowledger: Acknowledger,
     broadcaster: Broadcaster,
     quotas: Quotas,
@@ -97,6 +99,11 @@ impl Mempool {
     /// When this node last synced an unordered batch of submissions that was in time.
     pub fn last_timely_sync(&self) -> Duration {
         self.last_timely_sync
+    }
+
+    /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet.
+    pub fn has_unordered(&self, kind: ItemKind) -> bool {
+        self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
     }
 
     /// When this node last sent an own batch that congestion had delayed.
@@ -164,11 +171,16 @@ impl Mempool {
         let account = Account::select(&batch, sender, self.fetcher.is_awaited(sender, &id));
         self.fetcher.handle_arrival(context, sender, &id);
         let limits = context.limits();
-        if self.store.contains(&id) || self.store.unsynced_bytes() >= limits.max_unsynced_bytes {
+        if self.store.contains(&id) {
             return;
         }
-        let is_admissible = self.is_required_or_certified(context, &id)
-            || self.availability.is_timely(view, &id) && self.quotas.has_capacity(limits, account);
+        let is_timely = self.availability.is_timely(view, &id);
+        let is_admissible = self.store.unsynced_bytes() < limits.max_unsynced_bytes
+            && (self.is_required_or_certified(context, &id)
+                || is_timely && self.quotas.has_capacity(limits, account));
+        if is_timely && !is_admissible {
+            self.dropped_kind = id.kind.or(self.dropped_kind);
+        }
         let is_authentic = |record: &Arc<Signed<Record>>| {
             record.statement.round == context.round && record.verify(context.committee()).is_ok()
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tally_protocol::{NodeId, Reason};
 use tally_sim::{Fault, FaultEnd, Milestone, Scenario, select_nodes};
 
-use crate::{create_full_committee, end_at, run_to_result};
+use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
 
 #[test]
 fn every_kind_of_bad_bid_is_refused_with_its_reason() {
@@ -32,6 +32,36 @@ fn every_kind_of_bad_bid_is_refused_with_its_reason() {
         "{report:?}"
     );
     assert!(report.claim_count > 0);
+}
+
+#[test]
+fn seal_follows_the_grace_period_while_fewer_than_seven_nodes_are_silent() {
+    for (paused_count, expected_ms) in [(0, 2_000), (6, 2_000), (7, 4_000)] {
+        let report = run_to_result(&create_full_committee(9).with_fault(
+            Milestone::Close.offset_by(-1_000),
+            end_at(Milestone::Result),
+            Fault::Pause(select_nodes(1..=paused_count)),
+        ));
+        let interval_ms = get_interval_ms(&report, Milestone::Close, Milestone::Seal);
+        assert!(
+            interval_ms.abs_diff(expected_ms) < 300,
+            "{paused_count} paused nodes: {interval_ms} ms"
+        );
+    }
+}
+
+/// P7 does not cover 7 nodes. They are not ignored at the expiry, since they can certify a batch.
+#[test]
+fn bids_of_seven_nodes_that_return_in_the_second_grace_period_count() {
+    let mut scenario = create_full_committee(10).with_fault(
+        Milestone::Close.offset_by(-1_000),
+        FaultEnd::After(3_600),
+        Fault::Partition(select_nodes(1..=7)),
+    );
+    scenario.rounds[0].carrier_count = 30;
+    let report = run_to_result(&scenario);
+    assert!(report.guaranteed_bid_count < report.admitted_bid_count);
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
 }
 
 #[test]
@@ -101,7 +131,7 @@ fn fourteen_finish_and_bids_sent_to_the_other_seven_get_a_verdict() {
 #[test]
 fn crash_or_split_at_each_moment_around_the_close_leaves_one_set() {
     for (seed, offset_ms) in (0..).zip([
-        -200, 0, 100, 1_950, 2_050, 3_950, 4_020, 4_080, 4_150, 4_220, 4_300, 4_400, 4_550,
+        -200, 0, 100, 1_950, 2_020, 2_080, 2_150, 2_220, 2_300, 2_400, 2_550, 3_950, 4_050,
     ]) {
         let (minority, rest) = (select_nodes(1..=3), select_nodes(4..=7));
         for fault in [

@@ -10,7 +10,7 @@ use crate::run_to_result;
 fn clock_step_lasts_until_the_fault_ends() {
     let scenario = Scenario::new(1, 4, 3);
     let step = Fault::ClockStep(scenario.nodes(), -3_600_000);
-    let start = Milestone::Close.offset_by(1_990);
+    let start = Milestone::Close.offset_by(1_500);
     let mut scenario = scenario.with_fault(start, FaultEnd::After(20_000), step);
     scenario.rounds[0].has_late_bids = false;
     let report = run_to_result(&scenario);

@@ -76,3 +76,12 @@ fn run_to_result(scenario: &Scenario) -> Report {
     assert!(report.counted_bid_count > 0, "{report:?}\n{scenario:?}");
     report
 }
+
+fn get_interval_ms(report: &Report, start: Milestone, end: Milestone) -> u64 {
+    let [start, end] = [start, end].map(|milestone| {
+        report
+            .get_time(milestone)
+            .expect("the run reaches the milestone")
+    });
+    (end - start).as_millis() as u64
+}

@@ -3,7 +3,7 @@
 use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Result, Seal, Shares};
 use tally_sim::{Fault, FaultEnd, Milestone, Report, Scenario, select_nodes};
 
-use crate::{create_full_committee, end_at, run_to_end, run_to_result};
+use crate::{create_full_committee, end_at, get_interval_ms, run_to_end, run_to_result};
 
 const HOLD_MS: u64 = 30_000;
 /// Two grace periods, and the nil views after a restart.
@@ -26,15 +26,6 @@ fn crash_committee(scenario: Scenario, start_ms: i64, end_ms: i64) -> Scenario {
 /// All nodes are down from 2 s before the close until 5 s after it.
 fn create_held_round(seed: u64) -> Scenario {
     crash_committee(create_round_with_hold(seed), -2_000, 5_000)
-}
-
-fn get_interval_ms(report: &Report, start: Milestone, end: Milestone) -> u64 {
-    let [start, end] = [start, end].map(|milestone| {
-        report
-            .get_time(milestone)
-            .expect("the run reaches the milestone")
-    });
-    (end - start).as_millis() as u64
 }
 
 /// Asserts that the first seal, and the first partial decryption, come soon after `expected_ms`.
@@ -186,10 +177,10 @@ fn faults_that_leave_the_committee_able_to_take_bids_cause_no_hold() {
                 Fault::crash(select_nodes(1..=7)),
             ),
     ];
-    for mut scenario in scenarios {
+    for (mut scenario, expected_ms) in scenarios.into_iter().zip([3_000, 2_000, 3_000, 3_000]) {
         scenario.rounds[0].extension_ms = Some((300, 20_000));
         let report = run_to_result(&scenario);
-        assert_sealed_after(&report, Close, 3_000);
+        assert_sealed_after(&report, Close, expected_ms);
         assert_eq!(report.get_time(ExtendedClose), None);
     }
 }
@@ -215,6 +206,6 @@ fn claim_period_counts_only_time_with_a_quorum() {
         assert!(report.claim_count > 0);
         assert_eq!(report.unrecorded_claim_count, 0);
         let duration_ms = get_interval_ms(&report, Result, Checkpoint);
-        assert!((48_000..58_000).contains(&duration_ms), "{duration_ms}");
+        assert!((47_000..56_000).contains(&duration_ms), "{duration_ms}");
     }
 }

@@ -84,9 +84,10 @@ fn create_bare_quorum(seed: u64, node_count: u8, threshold: u8, end: FaultEnd) -
 
 #[test]
 fn last_node_of_the_quorum_restarts_with_any_data_directory() {
-    for (node_count, threshold, offsets_ms) in
-        [(21, 14, &[50][..]), (7, 5, &[-2_000, 50, 4_050, 4_300])]
-    {
+    for (node_count, threshold, offsets_ms) in [
+        (21, 14, &[50][..]),
+        (7, 5, &[-2_000, 50, 2_050, 4_050, 4_300]),
+    ] {
         for (seed, data) in (0..).zip([Damage::Intact, Damage::Old, Damage::Empty]) {
             for offset_ms in offsets_ms {
                 let restart = Fault::Crash {
@@ -128,7 +129,7 @@ fn repaired_shares_of_six_replaced_machines_decrypt() {
             lose_both_directories(select_nodes(1..=6)),
         )
         .with_fault(
-            Milestone::Close.offset_by(3_000),
+            Milestone::Close.offset_by(1_500),
             end_at(Milestone::Result),
             Fault::crash(select_nodes(15..=21)),
         );

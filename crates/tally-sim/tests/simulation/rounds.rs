@@ -36,6 +36,8 @@ fn extension_races_the_seals() {
             split,
         );
         scenario.rounds[0].extension_ms = Some((-1_000, 12_000));
+        // A bid in the split would delay the seals until the block that has the approvals.
+        scenario.rounds[0].burst_period_ms = 8_000;
         let report = run_to_result(&scenario);
         let extended_close = report.get_time(Milestone::ExtendedClose);
         // Whether the extension took effect, and whether it voided a seal.
@@ -56,10 +58,15 @@ fn extension_after_the_close_is_declined() {
     assert_eq!(report.get_time(Milestone::ExtendedClose), None);
 }
 
-/// The late carrier always bids within 2 s of the close, and has no verdict before the seals at 4 s.
+/// The late carrier always bids within 2 s of the close, and has no verdict before the set is
+/// closed. With seven nodes down, the seals come at 4 s.
 #[test]
 fn cancellation_decrypts_nothing_and_answers_pending_bids() {
-    let mut scenario = create_full_committee(2);
+    let mut scenario = create_full_committee(2).with_fault(
+        Milestone::Open.offset_by(0),
+        end_at(Milestone::Checkpoint),
+        Fault::crash(select_nodes(15..=21)),
+    );
     (
         scenario.rounds[0].cancellation_ms,
         scenario.rounds[0].carrier_count,
@@ -87,7 +94,7 @@ fn cancellation_races_key_generation_and_the_seals() {
     };
     let offsets_ms = (-8_000..-6_000)
         .step_by(250)
-        .chain((3_200..4_400).step_by(80));
+        .chain((1_200..2_400).step_by(80));
     let counts: Vec<_> = offsets_ms.map(count_cancellations).collect();
     assert!(counts.contains(&0) && counts.contains(&1), "{counts:?}");
 }
