@@ -166,6 +166,8 @@ pub struct RoundStatus {
     pub phase: Phase,
     /// The close of bidding, including extensions.
     pub close_time: Option<Timestamp>,
+    /// Whether an outage at the close holds the result.
+    pub is_held: bool,
     /// The end of the claim period.
     pub claim_deadline: Option<Timestamp>,
 }
@@ -176,6 +178,7 @@ impl From<&NodeStatus> for RoundStatus {
             round: status.round,
             phase: status.phase,
             close_time: status.close_time,
+            is_held: status.hold.is_some(),
             claim_deadline: status.claim_deadline,
         }
     }
@@ -203,10 +206,12 @@ pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Opt
     let (round, phase) = select(committee, statuses, |status| status.phase)?;
     let (_, close_time) = select(committee, statuses, |status| status.close_time)?;
     let (_, claim_deadline) = select(committee, statuses, |status| status.claim_deadline)?;
+    let (_, is_held) = select(committee, statuses, |status| status.hold.is_some())?;
     Some(RoundStatus {
         round,
         phase,
         close_time,
+        is_held,
         claim_deadline,
     })
 }

@@ -159,18 +159,18 @@ fn end_round(
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
         get_expected_round(&proposer, Some(round)).await?;
-        let report = proposer
-            .propose(
-                Proposal {
-                    round,
-                    motion: create_motion(reason),
-                },
-                output,
-            )
-            .await?;
+        let motion = create_motion(reason);
+        let needs_operators = matches!(motion, Motion::Void { .. });
+        let report = proposer.propose(Proposal { round, motion }, output).await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
             let effect = format!("Round {round} is {effect}.");
-            report.format_text(proposer.client.committee(), &effect)
+            let text = report.format_text(proposer.client.committee(), &effect);
+            if needs_operators && report.exit_status() == ExitStatus::Unavailable {
+                let digest = report.digest;
+                format!("{text}\nAsk the operators to run `tally node approve {digest}`.")
+            } else {
+                text
+            }
         });
         Ok(report.exit_status())
     })

@@ -15,6 +15,11 @@ use crate::network::{block_on, collect_statuses};
 use crate::output::{Output, escape_text, format_fields, format_nodes};
 use crate::time::format_deadline;
 
+const KEY_SHARE_WARNING: &str = "too few live nodes hold key shares to decrypt this round; \
+    unless the other holders return, cancel it before the close";
+const SUSPENSION_WARNING: &str =
+    "the claim period is suspended; its end moves by the time without a quorum";
+
 /// Show the current round's phase, deadline, live nodes, bid count and proposals
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  tally round status\n  tally round status --json")]
@@ -33,6 +38,9 @@ pub fn describe_phase(status: &RoundStatus) -> String {
         Phase::AwaitingManifest => "is not created yet".to_owned(),
         Phase::KeyGeneration => "is generating its keys".to_owned(),
         Phase::Bidding => format!("takes bids{}", format_limit(status.close_time)),
+        Phase::Closing if status.is_held => {
+            "had an outage at its close, and is held for the exchange to decide".to_owned()
+        }
         Phase::Closing => {
             "is past its close, and the nodes are agreeing on the set of bids".to_owned()
         }
@@ -136,6 +144,8 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
     let holds = statuses.iter().filter_map(|status| status.hold);
     let hold = select_by_weak_quorum(&committee, holds, |hold| hold.end_time);
+    let alarms = statuses.iter().map(|status| &status.key_share_alarm);
+    let lacks_key_shares = alarms.flatten().count() >= committee.weak_quorum();
     let key_holder_count = statuses
         .iter()
         .filter(|status| status.has_key_share)
@@ -179,6 +189,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         "live_node_count": live_nodes.len(),
         "absent_nodes": absent_nodes,
         "key_holder_count": key_holder_count,
+        "lacks_key_shares": lacks_key_shares,
         "accepted_bid_count": bid_count,
         "accepted_claim_count": claim_count,
         "proposals": proposals,
@@ -186,9 +197,15 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     output.print_result(&value, || {
         let needs_keys = (Phase::Bidding..=Phase::Decrypting).contains(&summary.phase);
         let has_result = matches!(summary.phase, Phase::Claiming | Phase::Concluding);
+        let warning = match summary.phase {
+            Phase::Bidding if lacks_key_shares => Some(KEY_SHARE_WARNING),
+            Phase::Claiming if live_nodes.len() < threshold => Some(SUSPENSION_WARNING),
+            _ => None,
+        };
         let mut text = format!("Round {} {}.\n", summary.round, describe_phase(&summary));
         text += &format_fields([
             ("Delay", delay_reason.cloned()),
+            ("Warning", warning.map(str::to_owned)),
             (
                 "Held until",
                 hold.map(|hold| format_deadline(hold.end_time)),

@@ -1,5 +1,7 @@
-//! Outages across a deadline, on a committee of four node processes.
+//! Outages across a deadline, and lost or restored directories, on a committee of four node processes.
 
+use std::fs;
+use std::path::Path;
 use std::time::Duration;
 
 use serde_json::{Value, json};
@@ -9,8 +11,7 @@ use crate::workspace::Workspace;
 
 const CARRIERS: [&str; 5] = ["A", "B", "C", "D", "E"];
 
-/// Returns a committee that takes bids, and its `close_time`.
-fn open_round(options: &str) -> (Workspace, Value) {
+fn start_committee() -> Workspace {
     let mut workspace = Workspace::new();
     CARRIERS
         .into_iter()
@@ -19,9 +20,37 @@ fn open_round(options: &str) -> (Workspace, Value) {
     workspace.write_file("lanes.csv", lanes);
     workspace.write_file("prices.csv", "lane_id,price\nL,120\n");
     workspace.start_committee(|_, _| ());
-    let mut created =
-        workspace.run_json(&format!("exchange create --lanes lanes.csv {options}"), 0);
-    (workspace, created["close_time"].take())
+    workspace
+}
+
+/// Returns the `close_time` of the round, which takes bids.
+fn create_round(workspace: &Workspace, options: &str) -> Value {
+    let line = format!("exchange create --lanes lanes.csv {options}");
+    workspace.run_json(&line, 0)["close_time"].take()
+}
+
+fn open_round(options: &str) -> (Workspace, Value) {
+    let workspace = start_committee();
+    let close_time = create_round(&workspace, options);
+    (workspace, close_time)
+}
+
+fn submit_bid(workspace: &Workspace, carrier: &str) {
+    let line = format!("carrier submit prices.csv --directory {carrier}");
+    workspace.run_command(&line, 0);
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    fs::create_dir(destination).expect("a new directory");
+    for entry in fs::read_dir(source).expect("a directory") {
+        let entry = entry.expect("a directory entry");
+        let (source, destination) = (entry.path(), destination.join(entry.file_name()));
+        if source.is_dir() {
+            copy_directory(&source, &destination);
+        } else {
+            fs::copy(source, destination).expect("a readable file");
+        }
+    }
 }
 
 fn sleep_past(deadline: &Value) {
@@ -52,10 +81,10 @@ fn assert_archived_hold(workspace: &Workspace, close_time: &Value, end: &str) ->
 #[test]
 fn exchange_extends_a_held_round() {
     let (mut workspace, close_time) = open_round("--close +12s");
-    workspace.run_command("carrier submit prices.csv --directory A", 0);
+    submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
     let extended = workspace.run_json("exchange extend --close +15s", 0);
-    workspace.run_command("carrier submit prices.csv --directory B", 0);
+    submit_bid(&workspace, "B");
     let audit = assert_archived_hold(&workspace, &close_time, "extended");
     assert_eq!(audit["bid_count"], 2);
     assert!(audit["seal_time"].as_u64() > extended["close_time"].as_u64());
@@ -65,10 +94,10 @@ fn exchange_extends_a_held_round() {
 fn exchange_releases_a_held_round() {
     let (mut workspace, close_time) = open_round("--close +12s");
     workspace.assert_output("exchange release", 1, "round 1 is not in an outage hold");
-    workspace.run_command("carrier submit prices.csv --directory A", 0);
+    submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
     workspace.assert_output("round status", 0, "Held until");
-    workspace.assert_output("round result", 3, "round 1 has no result yet");
+    workspace.assert_output("round result", 3, "had an outage at its close");
     workspace.run_command("exchange release --round 1", 0);
     assert_eq!(
         assert_archived_hold(&workspace, &close_time, "released")["bid_count"],
@@ -111,6 +140,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
 
     lose_quorum(&mut workspace);
     sleep_past(&status["claim_deadline"]);
+    workspace.assert_output("round status", 0, "the claim period is suspended");
     assert_eq!(workspace.run_json("round result", 0), result);
     assert_eq!(
         workspace.run_json("round archive", 0)["audit"]["bid_count"],
@@ -119,4 +149,67 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     workspace.restart_node(3);
     workspace.wait_for_status(|status| status["claim_deadline"].as_u64() > Some(get_wall_time().0));
     workspace.run_command("carrier claim --reveal-price --directory A", 0);
+}
+
+#[test]
+fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
+    let (mut workspace, _) = open_round("--close +30s");
+    submit_bid(&workspace, "A");
+    // A repair needs three holders, and two are left.
+    (1..=2).for_each(|node| workspace.stop_node(node));
+    for node in 1..=2 {
+        let [keys, lost_keys] =
+            ["keys", "lost"].map(|name| workspace.get_path(&format!("{name}-{node}")));
+        fs::rename(&keys, &lost_keys).expect("the key directory exists");
+        fs::create_dir(&keys).expect("a new directory");
+        fs::rename(lost_keys.join("identity"), keys.join("identity")).expect("an identity");
+        workspace.restart_node(node);
+    }
+    workspace.wait_for_status(|status| status["lacks_key_shares"] == true);
+    workspace.assert_output("round status", 0, "cancel it before the close");
+
+    workspace.wait_for_status(|status| {
+        (status["delay_reason"].as_str()).is_some_and(|reason| reason.contains("can void"))
+    });
+    let line = "exchange void --round 1 --reason Lost --timeout 1s";
+    workspace.assert_output(line, 3, "tally node approve");
+    workspace.wait_for_status(|status| status["proposals"][1].is_object());
+    let report = workspace.run_json(line, 3);
+    let digest = report["proposal"]["digest"].as_str().expect("a digest");
+    for node in 1..=3 {
+        workspace.run_command(
+            &format!("node approve {digest} --config node-{node}.toml"),
+            0,
+        );
+    }
+    workspace.assert_output("round archive --round 1 --wait 2m", 0, "was cancelled");
+    create_round(&workspace, "--close +1h");
+    submit_bid(&workspace, "A");
+}
+
+/// Nodes 2 and 3 return with data from before the last bid, and meet node 4, which missed that bid.
+#[test]
+fn restored_data_directories_do_not_reopen_an_ended_round() {
+    let (mut workspace, _) = open_round("--close +25s --claim-period 1s");
+    submit_bid(&workspace, "A");
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    let directories = [2, 3]
+        .map(|node| ["data", "backup"].map(|name| workspace.get_path(&format!("{name}-{node}"))));
+    for [data, backup] in &directories {
+        copy_directory(data, backup);
+    }
+    (2..=3).for_each(|node| workspace.restart_node(node));
+    submit_bid(&workspace, "B");
+    workspace.wait_for_status(|status| status["round"] == 2 && status["live_node_count"] == 3);
+
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    for [data, backup] in &directories {
+        fs::remove_dir_all(data).expect("the data directory exists");
+        fs::rename(backup, data).expect("the backup exists");
+    }
+    (2..=4).for_each(|node| workspace.restart_node(node));
+    workspace.wait_for_status(|status| status["round"] == 2 && status["live_node_count"] == 3);
+    workspace.restart_node(1);
+    let archive = workspace.run_json("round archive --round 1 --wait 2m", 0);
+    assert_eq!(archive["audit"]["bid_count"], 2);
 }
