@@ -87,6 +87,7 @@ export class Committee {
         data_directory: `data-${index}`,
         peer_listen: peerAddress,
         api_listen: apiAddress,
+        "policy.min_period_ms": 0,
         ...(hasTls && { "api.tls_certificate": "api.pem", "api.tls_key": "api.key" }),
       };
       this.writeFile(
