@@ -93,7 +93,7 @@ export class Committee {
       this.writeFile(
         `node-${index}.toml`,
         Object.entries(settings)
-          .map(([name, value]) => `${name} = "${value}"\n`)
+          .map(([name, value]) => `${name} = ${JSON.stringify(value)}\n`)
           .join(""),
       );
     }
