@@ -209,8 +209,13 @@ impl Book {
             true => BidBook::release_submissions,
             false => BidBook::resume_submissions,
         };
+        let is_resent = self.book.has_undecided_items(kind);
         let submissions = sign(&mut self.book, &round.verified, &identity.0, kind)?;
-        Ok(Transfer::new(network, kind, submissions, now_ms))
+        let mut transfer = Transfer::new(network, kind, submissions, now_ms);
+        if is_resent {
+            transfer.machine.mark_resent();
+        }
+        Ok(transfer)
     }
 
     /// Records the new verdicts of `transfer`, and returns whether there were any.

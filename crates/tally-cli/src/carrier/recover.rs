@@ -4,7 +4,7 @@ use tally_client::{RecordedItems, recover_bid};
 use tally_protocol::ItemKind;
 use tally_protocol::api::Phase;
 
-use super::send::{SendOptions, deliver_submissions, prove_in_parallel};
+use super::send::{SendOptions, prove_in_parallel, resend_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::print_verdicts;
 use crate::exit::ExitStatus;
@@ -46,15 +46,8 @@ pub fn recover_items(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let fetch_verdicts = |carrier: &mut Carrier, kind| {
-        let submissions = carrier
-            .book
-            .resume_submissions(&session.round, &carrier.key, kind)?;
-        if submissions.is_empty() {
-            return Ok(());
-        }
-        deliver_submissions(session, carrier, (kind, submissions), None, options, output)
-    };
+    let fetch_verdicts =
+        |carrier: &mut Carrier, kind| resend_items(session, carrier, kind, options, output);
     let mut answers = fetch_items(session, carrier, 1)?;
     fetch_verdicts(carrier, ItemKind::Bid)?;
     if !answers

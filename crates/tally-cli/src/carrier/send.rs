@@ -54,26 +54,48 @@ pub fn send_items(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
+    let is_resent = carrier.book.has_undecided_items(kind);
     let submissions = carrier
         .book
         .release_submissions(&session.round, &carrier.key, kind)?;
-    deliver_submissions(
-        session,
-        carrier,
-        (kind, submissions),
+    let options = SubmitOptions {
+        timeout: options.timeout,
         deadline,
-        options,
-        output,
-    )
+        is_resent,
+        ..SubmitOptions::default()
+    };
+    deliver_submissions(session, carrier, kind, submissions, options, output)
+}
+
+/// Like [`send_items`], but only for the items that were sent before.
+pub fn resend_items(
+    session: &Session,
+    carrier: &mut Carrier,
+    kind: ItemKind,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
+    if !carrier.book.has_undecided_items(kind) {
+        return Ok(());
+    }
+    let submissions = carrier
+        .book
+        .resume_submissions(&session.round, &carrier.key, kind)?;
+    let options = SubmitOptions {
+        timeout: options.timeout,
+        is_resent: true,
+        ..SubmitOptions::default()
+    };
+    deliver_submissions(session, carrier, kind, submissions, options, output)
 }
 
 /// Sends `submissions`, which the book has signed, and saves the verdicts.
-pub fn deliver_submissions(
+fn deliver_submissions(
     session: &Session,
     carrier: &mut Carrier,
-    (kind, submissions): (ItemKind, Vec<Submission>),
-    deadline: Option<Timestamp>,
-    options: &SendOptions,
+    kind: ItemKind,
+    submissions: Vec<Submission>,
+    mut options: SubmitOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
     // Nothing may leave before the bytes and their secrets are on disk.
@@ -86,12 +108,7 @@ pub fn deliver_submissions(
         .iter()
         .map(|submission| submission.items().len())
         .sum();
-    let options = SubmitOptions {
-        timeout: options.timeout,
-        deadline,
-        first_node: None,
-        round: Some(session.round.clone()),
-    };
+    options.round = Some(session.round.clone());
     let answered_count = AtomicU64::new(0);
     let transfer = session
         .client

@@ -213,3 +213,19 @@ fn restored_data_directories_do_not_reopen_an_ended_round() {
     let archive = workspace.run_json("round archive --round 1 --wait 2m", 0);
     assert_eq!(archive["audit"]["bid_count"], 2);
 }
+
+/// Only node 4 has the bid, and the second command does not know that it was the entry node.
+#[test]
+fn bid_on_an_entry_node_that_misses_the_close_is_not_called_late() {
+    let (mut workspace, close_time) = open_round("--close +20s --outage-hold 0s");
+    workspace.run_command("carrier prepare prices.csv --directory A", 0);
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    workspace.run_command("carrier submit --directory A --timeout 5s", 3);
+    workspace.stop_node(4);
+    sleep_past(&close_time);
+    (1..=3).for_each(|node| workspace.restart_node(node));
+    workspace.run_command("round result --wait 2m", 0);
+    workspace.restart_node(4);
+    let line = "carrier submit --directory A";
+    workspace.assert_output(line, 1, "not_recorded_before_close");
+}

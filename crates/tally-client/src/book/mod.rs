@@ -313,6 +313,12 @@ impl BidBook {
         Ok(discarded.count())
     }
 
+    /// Returns whether an item of this `kind` was sent and has no verdict.
+    pub fn has_undecided_items(&self, kind: ItemKind) -> bool {
+        let mut items = self.lanes.values().filter_map(|saved| saved.get_item(kind));
+        items.any(|item| item.is_sent() && item.verdict == Verdict::Unknown)
+    }
+
     /// Signs the items of this `kind` that have no verdict, and marks them as sent.
     /// **Save the book before sending the submissions.**
     pub fn release_submissions(

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, Submission, VerifiedRound};
+use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, VerifiedRound};
 
 use super::rules::STALL_TIMEOUT;
 use super::{Delivery, DeliveryOptions, ItemReport, Report, UploadPolicy};
@@ -72,6 +72,8 @@ pub struct Transfer {
     resent_size: usize,
     /// The indices of the submission and the item of each verdict that the caller has not taken.
     new_verdicts: Vec<(usize, usize)>,
+    /// The same for `late`, whose reason an entry node can correct until the delivery ends.
+    late_verdicts: Vec<(usize, usize)>,
     ends_at: Duration,
     next_wakeup: Option<Duration>,
 }
@@ -107,6 +109,7 @@ impl Transfer {
             acknowledged_size: 0,
             resent_size: 0,
             new_verdicts: Vec::new(),
+            late_verdicts: Vec::new(),
             ends_at: now.saturating_add(options.timeout),
             next_wakeup: Some(now),
         }
@@ -119,7 +122,17 @@ impl Transfer {
         }
     }
 
-    /// Returns the items that got a verdict since the last call, each with the index of its
+    /// Notes that an earlier transfer has sent some of these items, to nodes that are not known. All
+    /// nodes are then asked before an item is reported as `late`.
+    pub fn mark_resent(&mut self) {
+        for delivery in &mut self.deliveries {
+            for node in delivery.committee.nodes().iter() {
+                delivery.late_check.add_upload(node);
+            }
+        }
+    }
+
+    /// Returns the items that got their final verdict since the last call, each with the index of its
     /// submission and its index in that.
     pub fn take_verdicts(&mut self) -> impl Iterator<Item = (usize, usize, &ItemReport)> {
         let deliveries = &self.deliveries;
@@ -388,6 +401,8 @@ impl Operation for Transfer {
             }
             if self.deliveries[index].next_wakeup().is_none() {
                 self.active.retain(|other| *other != index);
+                let verdicts = self.late_verdicts.extract_if(.., |late| late.0 == index);
+                self.new_verdicts.extend(verdicts);
                 self.remove_flights(now, health, |flight| flight.index == index);
                 self.requests.cancel_requests(|pending| {
                     matches!(pending, Pending::Request(owner, request) if *owner == index && request.call != Call::Status)
@@ -474,11 +489,12 @@ impl Operation for Transfer {
                 }
             }
         }
-        self.new_verdicts.extend(
-            item_indices
-                .into_iter()
-                .map(|item_index| (index, item_index)),
-        );
+        for item_index in item_indices {
+            match self.deliveries[index].items()[item_index].verdict.reason() {
+                Some(Reason::Late) => self.late_verdicts.push((index, item_index)),
+                _ => self.new_verdicts.push((index, item_index)),
+            }
+        }
     }
 
     fn next_wakeup(&self) -> Option<Duration> {

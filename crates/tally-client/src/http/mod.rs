@@ -157,6 +157,8 @@ pub struct SubmitOptions {
     /// When nodes stop admitting these items. The client learns it from the nodes within a round
     /// trip, so this only matters for a new client's first submission, just before the deadline.
     pub deadline: Option<Timestamp>,
+    /// Whether an earlier call has sent some of these items. See [`Transfer::mark_resent`].
+    pub is_resent: bool,
     /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
     /// The submissions' round, for [`Transfer::set_round`].
@@ -168,6 +170,7 @@ impl Default for SubmitOptions {
         Self {
             timeout: DeliveryOptions::default().timeout,
             deadline: None,
+            is_resent: false,
             first_node: None,
             round: None,
         }
@@ -317,6 +320,9 @@ impl Client {
             Transfer::new(self.committee(), submissions, self.now(), delivery_options);
         if let Some(round) = &options.round {
             transfer.set_round(round);
+        }
+        if options.is_resent {
+            transfer.mark_resent();
         }
         let mut driver = Driver::new(self, transfer);
         let report_verdicts = |transfer: &mut Transfer| {

@@ -107,8 +107,8 @@ impl Sender {
         let options = SubmitOptions {
             timeout: SUBMISSION_TIMEOUT,
             deadline: Some(self.close_time),
-            first_node: None,
             round: Some(self.round.clone()),
+            ..SubmitOptions::default()
         };
         let delivery =
             client.submit_with_progress(submissions, options, |index, item_index, item| {

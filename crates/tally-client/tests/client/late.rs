@@ -1,0 +1,73 @@
+//! The reason that a transfer reports for items that the closed set lacks.
+
+use std::time::Duration;
+
+use tally_client::*;
+use tally_protocol::{NodeId, Reason};
+
+use crate::fixture::*;
+
+const ENTRY_NODE: NodeId = NodeId(21);
+
+/// Runs a transfer after the close, and returns the reasons that it passes to its caller. The entry
+/// node had the items in time, and refuses connections until `restart_time`.
+fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) -> Vec<Reason> {
+    let committee = create_offline_committee();
+    let submission = create_submission(&committee, 0);
+    let ids = submission.header().item_ids.clone();
+    let options = DeliveryOptions {
+        first_node: Some(first_node),
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let mut transfer = Transfer::new(&committee, vec![submission], Duration::ZERO, options);
+    if is_resent {
+        transfer.mark_resent();
+    }
+    let (mut now, mut reasons) = (Duration::ZERO, Vec::new());
+    while transfer.next_wakeup().is_some() {
+        let commands = transfer.poll_commands(now, &health);
+        let verdicts = transfer.take_verdicts();
+        reasons.extend(verdicts.filter_map(|(_, _, item)| item.verdict.reason()));
+        now += Duration::from_millis(10);
+        for command in commands {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let node = request.node;
+            let refuse = |reason| Response::Answers(refuse_items(&committee, node, &ids, reason));
+            let response = match request.call {
+                _ if node == ENTRY_NODE && now < restart_time => Response::Failed("refused".into()),
+                Call::Status => Response::Status(create_status(&committee, node).into()),
+                _ if node == ENTRY_NODE => refuse(Reason::NotRecordedBeforeClose),
+                _ => refuse(Reason::Late),
+            };
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+    }
+    reasons
+}
+
+#[test]
+fn restarting_entry_node_corrects_the_reason_before_the_caller_gets_it() {
+    let reasons = collect_reasons(ENTRY_NODE, false, Duration::from_secs(4));
+    assert_eq!(reasons, [Reason::NotRecordedBeforeClose; 2]);
+}
+
+#[test]
+fn entry_node_that_stays_down_leaves_the_items_late() {
+    let reasons = collect_reasons(ENTRY_NODE, false, Duration::MAX);
+    assert_eq!(reasons, [Reason::Late; 2]);
+}
+
+#[test]
+fn only_a_resend_asks_nodes_that_it_did_not_upload_to() {
+    for (is_resent, expected) in [
+        (false, Reason::Late),
+        (true, Reason::NotRecordedBeforeClose),
+    ] {
+        let reasons = collect_reasons(NodeId(1), is_resent, Duration::from_secs(4));
+        assert_eq!(reasons, [expected; 2]);
+    }
+}
