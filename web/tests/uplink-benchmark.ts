@@ -18,7 +18,8 @@ import { Committee } from "./committee";
 const QUEUE_SIZE = 64_000;
 /** The Ethernet, IP and TCP headers of a packet. */
 const HEADER_SIZE = 66;
-const BID_SIZE = 3_232;
+/** With the four steps per element that 40,000 carriers allow. */
+const BID_SIZE = 2_944;
 const [UPLINK, DOWNLINK] = [10, 20];
 const UNLIMITED_KBIT = 1_000_000;
 /** The time for key generation and encryption before a timed upload. */

@@ -28,8 +28,11 @@ use crate::{Call, Command, Failure, NodeHealth, Operation, RequestId, Response, 
 const POLL_WAIT: Duration = Duration::from_secs(20);
 /// The time between the starts of two polls, in case a node answers without waiting.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// The delay before moving to another node, over which the clients of a failed one spread.
+/// The least time over which the clients of a failed node spread their moves to others.
 const RECONNECT_DELAY: Duration = Duration::from_secs(2);
+/// Connections that all carriers open at once are spread so that a node gets one per this interval.
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_SPREAD: Duration = Duration::from_secs(120);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
@@ -203,6 +206,14 @@ impl Watch {
         )
     }
 
+    /// Returns the time in which `node_count` nodes take `connection_count` connections from every
+    /// carrier of the round, and at least `minimum`.
+    fn get_spread(&self, connection_count: f64, node_count: usize, minimum: Duration) -> Duration {
+        let carrier_count = self.schedule.map_or(0, |schedule| schedule.carrier_count);
+        let handshake_count = carrier_count as f64 * connection_count / node_count as f64;
+        (HANDSHAKE_INTERVAL.mul_f64(handshake_count)).clamp(minimum, MAX_SPREAD)
+    }
+
     fn is_clock_plausible(&self, offset_ms: i64) -> bool {
         u128::from(offset_ms.abs_diff(self.clock_offset_ms)) <= CLOCK_TOLERANCE.as_millis()
     }
@@ -261,7 +272,7 @@ impl Watch {
         if !is_delayed && !self.is_clock_plausible(offset_ms) {
             self.schedule_survey(now, health, SURVEY_DELAY);
         } else if assessment == Assessment::Unpredicted {
-            self.schedule_survey(now, health, self.get_crowd_spread());
+            self.schedule_survey(now, health, self.get_survey_spread());
         } else if assessment == Assessment::Predicted && self.next_survey_at.is_none() {
             (self.survey, self.is_surveyed) = (None, false);
             self.accept_status(now, health, report);
@@ -388,9 +399,11 @@ impl Operation for Watch {
             // Only the loss of a node that has answered is common to a whole crowd.
             let has_answered = self.home.take().is_some_and(|(_, known)| known.is_some());
             if has_answered {
-                self.next_poll_at = self
-                    .next_poll_at
-                    .max(now + RECONNECT_DELAY.mul_f64(health.draw_fraction()));
+                let threshold = self.committee.threshold();
+                let failed_fraction = 1.0 - threshold as f64 / self.committee.node_count() as f64;
+                let spread = self.get_spread(failed_fraction, threshold, RECONNECT_DELAY);
+                self.next_poll_at =
+                    (self.next_poll_at).max(now + spread.mul_f64(health.draw_fraction()));
             } else if self.is_unavailable() {
                 self.next_poll_at = now + health.add_jitter(RECONNECT_DELAY);
             }

@@ -7,16 +7,13 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::{Purpose, WARM_UP_LEAD, Watch};
+use super::{MAX_SPREAD, Purpose, WARM_UP_LEAD, Watch};
 use crate::health::HealthTable;
 use crate::{Call, RoundStatus};
 
 /// The least spread of a survey that all open clients need at once. The delay doubles after one
 /// without news.
 pub(super) const SURVEY_DELAY: Duration = Duration::from_secs(3);
-/// The spread grows with the roster, so that a node gets one handshake per this interval.
-const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_SURVEY_SPREAD: Duration = Duration::from_secs(120);
 
 /// How long a survey waits for a node before it asks another, and for a quorum once a weak one has
 /// answered. It doubles each time that a survey grows beyond a weak quorum.
@@ -66,11 +63,9 @@ impl Watch {
     }
 
     /// Returns the time over which the surveys of all carriers are spread.
-    pub(super) fn get_crowd_spread(&self) -> Duration {
-        let carrier_count = self.schedule.map_or(0, |schedule| schedule.carrier_count);
-        let handshake_count =
-            carrier_count * self.committee.weak_quorum() / self.committee.node_count();
-        (HANDSHAKE_INTERVAL.mul_f64(handshake_count as f64)).clamp(SURVEY_DELAY, MAX_SURVEY_SPREAD)
+    pub(super) fn get_survey_spread(&self) -> Duration {
+        let (weak_quorum, node_count) = (self.committee.weak_quorum(), self.committee.node_count());
+        self.get_spread(weak_quorum as f64, node_count, SURVEY_DELAY)
     }
 
     /// A carrier with unsent bids learns of an extension before the old close, if there is time.
@@ -120,7 +115,7 @@ impl Watch {
         if !is_decided {
             if is_overdue || reports.len() >= survey.width {
                 if is_overdue && survey.width >= weak_quorum {
-                    survey.hedge_delay = MAX_SURVEY_SPREAD.min(2 * survey.hedge_delay);
+                    survey.hedge_delay = MAX_SPREAD.min(2 * survey.hedge_delay);
                 }
                 // While answers arrive, the missing ones are more likely slow than lost.
                 let added_count = match weak_quorum.saturating_sub(reports.len()) {
@@ -167,7 +162,7 @@ impl Watch {
         (self.survey, self.next_survey_at) = (None, None);
         self.has_survey_failed = summary.is_none();
         let Some(summary) = summary else {
-            return self.schedule_survey(now, health, self.get_crowd_spread());
+            return self.schedule_survey(now, health, self.get_survey_spread());
         };
         self.table.remove_older_statuses(started_at);
         self.clock_offset_ms = self
