@@ -65,6 +65,10 @@ impl CloseView {
         self.admission.is_some_and(|(admitted, _)| admitted == kind)
     }
 
+    pub fn admission_time_left(&self) -> Duration {
+        self.admission.map_or(Duration::ZERO, |(_, time)| time)
+    }
+
     /// Returns whether batch `id` is timely if it arrives now. `announced_at` is the monotonic time
     /// of its first acknowledgement, which may have come before the node knew the deadline. A record
     /// is always timely.

@@ -1,22 +1,34 @@
 //! Records what this node has admitted, so that it broadcasts a submission once and keeps to quotas.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{CarrierIndex, Digest, ItemId, Submission};
+use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind, Submission};
 
 use super::queue::Admitted;
 use crate::context::Context;
 
 /// A resend and a duplicate or two on every lane stay within a carrier's quota.
 const ITEMS_PER_LANE: u32 = 4;
+/// The undecided items of a carrier, beyond one per lane, at which this node admits no more. The log
+/// cannot limit duplicates that it has not reached, so this bounds them when it is slow or stopped.
+const SPARE_UNDECIDED_ITEMS: u32 = 256;
+
+/// What one carrier has sent to this node, in items.
+#[derive(Default)]
+struct Usage {
+    total_count: u32,
+    /// The items that may be undecided, oldest first, each with what it counts for.
+    undecided: VecDeque<(ItemKind, ItemId, u32)>,
+    undecided_count: u32,
+}
 
 #[derive(Default)]
 pub(super) struct Admission {
     /// The submissions and items that this node has taken responsibility for.
     admitted_submissions: BTreeSet<Digest>,
     admitted_items: BTreeSet<ItemId>,
-    item_counts: HashMap<CarrierIndex, u32>,
+    usages: HashMap<CarrierIndex, Usage>,
 }
 
 impl Admission {
@@ -28,6 +40,22 @@ impl Admission {
         self.admitted_items.contains(id)
     }
 
+    /// Stops counting as undecided the oldest items of `carrier` that satisfy `is_decided`.
+    pub fn release_decided(
+        &mut self,
+        carrier: CarrierIndex,
+        is_decided: impl Fn(ItemKind, &ItemId) -> bool,
+    ) {
+        if let Some(usage) = self.usages.get_mut(&carrier) {
+            while let Some((.., charge)) = usage
+                .undecided
+                .pop_front_if(|(kind, id, _)| is_decided(*kind, id))
+            {
+                usage.undecided_count -= charge;
+            }
+        }
+    }
+
     /// Checks the quotas of `carrier`, `refused_count` of whose items the log has refused.
     pub fn check_quota(
         &self,
@@ -36,50 +64,53 @@ impl Admission {
         carrier: CarrierIndex,
         refused_count: u32,
     ) -> Result<(), ApiError> {
-        let limits = context.limits();
-        let item_count = self.item_counts.get(&carrier).copied().unwrap_or(0);
-        let (name, count, limit) = if refused_count
-            >= limits
-                .carrier_spare_invalid_items
-                .saturating_add(lane_count)
-        {
+        let (limits, usage) = (context.limits(), self.usages.get(&carrier));
+        let (total_count, undecided_count) =
+            usage.map_or((0, 0), |usage| (usage.total_count, usage.undecided_count));
+        let quotas = [
             (
                 "refused items",
                 refused_count,
-                limits
-                    .carrier_spare_invalid_items
-                    .saturating_add(lane_count),
-            )
-        } else {
+                limits.carrier_spare_invalid_items,
+                1,
+            ),
             (
                 "items",
-                item_count,
-                limits
-                    .carrier_spare_items
-                    .saturating_add(ITEMS_PER_LANE * lane_count),
-            )
-        };
-        if count < limit {
-            return Ok(());
+                total_count,
+                limits.carrier_spare_items,
+                ITEMS_PER_LANE,
+            ),
+            ("undecided items", undecided_count, SPARE_UNDECIDED_ITEMS, 1),
+        ];
+        for (name, count, spare_count, count_per_lane) in quotas {
+            let limit = spare_count.saturating_add(count_per_lane * lane_count);
+            if count >= limit {
+                let message = format!(
+                    "the carrier has {count} {name} in this round; this node's limit is {limit}"
+                );
+                return Err(ApiError::new(ErrorCode::QuotaExceeded, message));
+            }
         }
-        let message = format!(
-            "the carrier has sent {count} {name} in this round; this node's limit is {limit}"
-        );
-        Err(ApiError::new(ErrorCode::QuotaExceeded, message))
+        Ok(())
     }
 
-    /// Records `admitted`, and returns whether it is new. It counts against the carrier's quota by its
-    /// items, or by its bytes in units of `max_item_size` if that is more.
+    /// Records `admitted`, and returns whether it is new. An item that is larger than `max_item_size`
+    /// counts as several against the carrier's quotas.
     pub fn admit(&mut self, admitted: &Admitted, max_item_size: usize) -> bool {
         let (carrier, submission) = (admitted.carrier, &admitted.submission);
         if !self.admitted_submissions.insert(submission.id()) {
             return false;
         }
         self.admitted_items.extend(&submission.header().item_ids);
-        let item_bytes: usize = submission.items().map(|(_, item)| item.bytes.len()).sum();
-        let charge = submission.items().len().max(item_bytes / max_item_size);
-        let item_count = self.item_counts.entry(carrier).or_default();
-        *item_count = item_count.saturating_add(charge as u32);
+        let usage = self.usages.entry(carrier).or_default();
+        for (id, item) in submission.items() {
+            let charge = (item.bytes.len() / max_item_size).max(1) as u32;
+            usage.total_count = usage.total_count.saturating_add(charge);
+            usage.undecided_count += charge;
+            usage
+                .undecided
+                .push_back((submission.header().kind, id, charge));
+        }
         true
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{Digest, ItemId, ItemKind, Submission};
 
 use super::Environment;
@@ -32,8 +33,11 @@ const MAX_PACING_DELAY: Duration = Duration::from_secs(20);
 /// A queue of more bytes is not paced, and one of twice as many is full. Whatever waits when
 /// admission ends has to be synced within the grace period.
 const MAX_PACED_BYTES: usize = 32 << 20;
-/// The same for penalized carriers, whose bids every node has to check if they leave unscreened.
-const MAX_PACED_PENALIZED_BYTES: usize = 4 << 20;
+/// The most items of penalized carriers that wait for screening.
+const MAX_PENALIZED_ITEMS: usize = 512;
+/// What screening one of them may take. Every node would have to check one that left unscreened, so
+/// the queue holds only what can be screened before admission ends.
+const PENALIZED_ITEM_TIME: Duration = Duration::from_millis(2);
 
 struct RunningJob {
     priority: Priority,
@@ -53,13 +57,6 @@ pub(super) struct Batcher {
     stored_submissions: BTreeMap<Digest, BatchId>,
     omissions: BTreeMap<ItemId, Omission>,
     has_new_omissions: bool,
-}
-
-fn get_max_paced_bytes(priority: Priority) -> usize {
-    match priority {
-        Priority::Express | Priority::Bulk => MAX_PACED_BYTES,
-        Priority::Penalized => MAX_PACED_PENALIZED_BYTES,
-    }
 }
 
 fn publish_unscreened(context: &mut Context, mempool: &mut Mempool, group: &[Admitted]) {
@@ -90,10 +87,29 @@ impl Batcher {
         (self.stored_submissions.get(&submission.id())).is_some_and(|id| mempool.adopt(*id))
     }
 
-    /// Returns whether the queue that `admitted` would join has room.
-    pub fn has_capacity(&self, admitted: &Admitted) -> bool {
+    /// Checks that the queue that `admitted` would join has room, `time_left` before admission ends.
+    pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
         let (priority, _) = self.queues.classify(admitted);
-        self.queues.get(priority).byte_count() < 2 * get_max_paced_bytes(priority)
+        let queue = self.queues.get(priority);
+        if queue.byte_count() >= 2 * MAX_PACED_BYTES {
+            let message = "too many submissions wait for this node's workers";
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        if priority != Priority::Penalized {
+            return Ok(());
+        }
+        let groups = (self.jobs.values().filter(|job| job.priority == priority))
+            .flat_map(|job| job.group.as_deref().unwrap_or_default());
+        let item_count = queue.item_count()
+            + (groups.map(|admitted| admitted.submission.items().len())).sum::<usize>();
+        if item_count < MAX_PENALIZED_ITEMS && PENALIZED_ITEM_TIME * item_count as u32 <= time_left
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "most of the carrier's bids were invalid or duplicates, and {item_count} bids of such carriers wait to be checked"
+        );
+        Err(ApiError::new(ErrorCode::QuotaExceeded, message))
     }
 
     pub fn push(&mut self, mempool: &mut Mempool, admitted: Admitted) {
@@ -118,10 +134,12 @@ impl Batcher {
         mempool: &mut Mempool,
         screened: Screened,
     ) {
-        for (carrier, id, omission) in screened.omissions {
-            self.queues.penalize_carrier(carrier);
-            self.omissions.insert(id, omission);
-            self.has_new_omissions = true;
+        for (carrier, id, omission) in screened.bids {
+            self.queues.count_screened_bid(carrier, omission.is_some());
+            if let Some(omission) = omission {
+                self.omissions.insert(id, omission);
+                self.has_new_omissions = true;
+            }
         }
         let job = self.jobs.remove(&screened.job_number);
         if let (Some(job), Some(batch)) = (job.filter(|job| job.group.is_some()), screened.batch) {
@@ -145,8 +163,7 @@ impl Batcher {
         } = environment;
         self.pacer
             .update_backlog(context, execution.queued_item_count());
-        let time_left = close.admission.map_or(Duration::ZERO, |(_, time)| time);
-        let admission_end = context.now.monotonic + time_left;
+        let admission_end = context.now.monotonic + close.admission_time_left();
         for job in self.jobs.values_mut() {
             let deadline = match job.priority {
                 Priority::Penalized => admission_end,
@@ -207,7 +224,7 @@ impl Batcher {
         Some(match priority {
             Priority::Express if queue.has_full_group() => Duration::ZERO,
             Priority::Express => self.next_express_group,
-            _ if queue.byte_count() > get_max_paced_bytes(priority) => Duration::ZERO,
+            _ if queue.byte_count() > MAX_PACED_BYTES => Duration::ZERO,
             _ => (self.pacer.get_release_time())
                 .min(latest)
                 .min(admission_end.saturating_sub(UNPACED_PERIOD)),

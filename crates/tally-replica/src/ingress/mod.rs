@@ -278,18 +278,21 @@ impl Ingress {
         };
         if !is_in_flight {
             let lane_count = round.manifest().lanes.len() as u32;
-            self.admission.check_quota(
-                context,
-                lane_count,
-                carrier,
-                execution.outcomes.get_refused_count(carrier),
-            )?;
-            if !mempool.has_capacity(context) || !self.batcher.has_capacity(&admitted) {
+            let refused_count = execution.outcomes.get_refused_count(carrier);
+            self.admission.release_decided(carrier, |kind, id| {
+                ledger.is_closed(kind)
+                    || execution.outcomes.find(id).is_some()
+                    || self.batcher.get_omission(id).is_some()
+            });
+            (self.admission).check_quota(context, lane_count, carrier, refused_count)?;
+            if !mempool.has_capacity(context) {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,
-                    "too many submissions wait for this node's workers, its disk or its peers",
+                    "too many submissions wait for this node's disk or its peers",
                 ));
             }
+            self.batcher
+                .check_capacity(&admitted, close.admission_time_left())?;
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
         if self.admission.admit(&admitted, claim_size) {

@@ -12,6 +12,9 @@ use tally_protocol::{CarrierIndex, Submission};
 const ITEM_TIME: Duration = Duration::from_millis(16);
 /// A submission is [`Priority::Express`] if it leaves its carrier's clock at most this many items ahead.
 const EXPRESS_ITEMS: u32 = 64;
+/// A carrier is penalized while its omitted bids exceed its published ones by more than this. So the
+/// bids that cost one node never cost more than the carrier's valid ones, which cost every node.
+const SPARE_OMISSIONS: i64 = 16;
 /// A group takes no further submission once it has this many items or bytes, so that no batch is
 /// large enough to block a link.
 const FULL_GROUP_ITEMS: usize = 128;
@@ -24,7 +27,7 @@ pub(super) enum Priority {
     Express,
     /// The carrier is uploading many items.
     Bulk,
-    /// The carrier has sent invalid items, or too many duplicates, in this round.
+    /// This node has omitted most of the carrier's bids in this round.
     Penalized,
 }
 
@@ -92,7 +95,8 @@ fn is_full(item_count: usize, byte_count: usize) -> bool {
 #[derive(Clone, Copy, Default)]
 struct Carrier {
     virtual_time: Duration,
-    is_penalized: bool,
+    /// Its omitted bids minus its published ones.
+    omission_balance: i64,
 }
 
 #[derive(Default)]
@@ -118,7 +122,7 @@ impl Queues {
         let (carrier, now) = (carrier.unwrap_or_default(), admitted.admitted_at);
         let item_count = admitted.submission.items().len() as u32;
         let virtual_time = carrier.virtual_time.max(now) + ITEM_TIME * item_count;
-        let priority = if carrier.is_penalized {
+        let priority = if carrier.omission_balance > SPARE_OMISSIONS {
             Priority::Penalized
         } else if virtual_time <= now + ITEM_TIME * EXPRESS_ITEMS {
             Priority::Express
@@ -143,8 +147,9 @@ impl Queues {
         queue.entries.insert(key, admitted);
     }
 
-    /// Gives the later submissions of `carrier` the lowest priority.
-    pub fn penalize_carrier(&mut self, carrier: CarrierIndex) {
-        self.carriers.entry(carrier).or_default().is_penalized = true;
+    /// Notes that screening has published or omitted a bid of `carrier`.
+    pub fn count_screened_bid(&mut self, carrier: CarrierIndex, is_omitted: bool) {
+        let entry = self.carriers.entry(carrier).or_default();
+        entry.omission_balance += if is_omitted { 1 } else { -1 };
     }
 }

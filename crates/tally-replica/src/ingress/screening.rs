@@ -30,7 +30,8 @@ pub(crate) struct Screened {
     pub(super) job_number: u64,
     /// `None` if every bid is omitted.
     pub(super) batch: Option<Batch>,
-    pub(super) omissions: Vec<(CarrierIndex, ItemId, Omission)>,
+    /// Each bid that had no outcome, with `None` if it is in `batch`.
+    pub(super) bids: Vec<(CarrierIndex, ItemId, Option<Omission>)>,
 }
 
 /// Checks the bids of `group`, for each of which `statuses` has an entry. A duplicate's proof is
@@ -49,7 +50,7 @@ pub(super) fn screen_group(
         })
         .collect();
     let mut verdicts = round.check_bids(&bids, rng).into_iter().zip(statuses);
-    let (mut submissions, mut hints, mut omissions) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut submissions, mut hints, mut screened_bids) = (Vec::new(), Vec::new(), Vec::new());
     for Admitted {
         carrier,
         submission,
@@ -59,14 +60,16 @@ pub(super) fn screen_group(
         let mut kept_flags = Vec::new();
         for ((id, _), verdict) in submission.items().zip(&mut verdicts) {
             kept_flags.push(matches!(verdict, (Ok(_), LogStatus::Undecided)));
-            match verdict {
-                (_, LogStatus::Decided) => {}
-                (Ok(bid_hints), LogStatus::Undecided) => hints.extend(bid_hints),
-                (Ok(_), LogStatus::DuplicateOf(index)) => {
-                    omissions.push((*carrier, id, Omission::DuplicateOf(*index)));
+            let omission = match verdict {
+                (_, LogStatus::Decided) => continue,
+                (Ok(bid_hints), LogStatus::Undecided) => {
+                    hints.extend(bid_hints);
+                    None
                 }
-                (Err(reason), _) => omissions.push((*carrier, id, Omission::Invalid(reason))),
-            }
+                (Ok(_), LogStatus::DuplicateOf(index)) => Some(Omission::DuplicateOf(*index)),
+                (Err(reason), _) => Some(Omission::Invalid(reason)),
+            };
+            screened_bids.push((*carrier, id, omission));
         }
         submissions.extend(submission.retain_items(kept_flags));
     }
@@ -75,6 +78,6 @@ pub(super) fn screen_group(
     Screened {
         job_number,
         batch,
-        omissions,
+        bids: screened_bids,
     }
 }

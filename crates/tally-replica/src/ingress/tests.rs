@@ -134,6 +134,21 @@ impl EntryNode {
             .for_each(|items| self.submit_items(carrier, items));
     }
 
+    /// Submits new items of one byte, and returns the error if they are not admitted.
+    fn submit_malformed_bids(&mut self, carrier: u8, item_count: u32) -> Option<ErrorCode> {
+        let bytes = bytes::Bytes::from(vec![self.request_count as u8]);
+        let create_item = |lane| Item {
+            lane: LaneIndex(lane),
+            bytes: bytes.clone(),
+        };
+        self.submit_items(
+            carrier,
+            &(0..item_count).map(create_item).collect::<Vec<_>>(),
+        );
+        let mut responses = self.node.responses.drain(..);
+        responses.find_map(Result::err).map(|error| error.code)
+    }
+
     /// Finishes the screening jobs that have started.
     fn finish_jobs(&mut self) {
         for job in std::mem::take(&mut self.node.jobs) {
@@ -229,28 +244,44 @@ fn small_submission_overtakes_a_fleet_whose_rest_leaves_at_the_deadline() {
 
 #[test]
 fn flood_of_a_penalized_carrier_is_declined_and_never_published() {
-    let mut entry = EntryNode::start();
-    entry.submit_items(0, &[entry.create_bid(0, 0, false)]);
-    entry.finish_jobs();
-    for lane in (0..10).map(LaneIndex) {
-        entry.submit_items(
-            0,
-            &[Item {
-                lane,
-                bytes: vec![0; 1 << 20].into(),
-            }],
-        );
-    }
-    let last_error = entry.node.responses.pop().and_then(Result::err);
-    assert_eq!(
-        last_error.map(|error| error.code),
-        Some(ErrorCode::Overloaded)
-    );
+    // The queue is full at 512 items, or at what can be screened in the 50 ms before the close.
+    for (item_count, time_left_ms, admitted_count) in [(64, 60_000, 8), (20, 50, 2)] {
+        let mut entry = EntryNode::start();
+        entry.submit_malformed_bids(0, 17);
+        entry.finish_jobs();
+        entry.node.now.wall = Timestamp(CLOSE_TIME.0 - time_left_ms);
+        let mut submit = || entry.submit_malformed_bids(0, item_count);
+        assert!((0..admitted_count).all(|_| submit().is_none()));
+        assert_eq!(submit(), Some(ErrorCode::QuotaExceeded));
 
+        entry.node.advance_time(20);
+        entry.submit_valid_bids(1, 0..1);
+        (0..10).for_each(|_| entry.finish_jobs());
+        assert_eq!(entry.take_batch_sizes(), [(1, 1)]);
+    }
+}
+
+#[test]
+fn carrier_whose_bids_are_mostly_valid_is_not_penalized() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..32);
+    entry.finish_jobs();
     entry.node.advance_time(1_000);
-    entry.submit_valid_bids(1, 0..1);
+    entry.submit_malformed_bids(0, 32);
+    entry.finish_jobs();
+    entry.node.now.wall = Timestamp(CLOSE_TIME.0 - 1);
+    assert!((0..10).all(|_| entry.submit_malformed_bids(0, 64).is_none()));
+}
+
+#[test]
+fn undecided_items_of_a_carrier_are_bounded_until_they_are_decided() {
+    let mut entry = EntryNode::start();
+    let mut submit = || entry.submit_malformed_bids(0, 107);
+    assert!((0..8).all(|_| submit().is_none()));
+    assert_eq!(submit(), Some(ErrorCode::QuotaExceeded));
+    assert_eq!(entry.submit_malformed_bids(1, 1), None);
     (0..10).for_each(|_| entry.finish_jobs());
-    assert_eq!(entry.take_batch_sizes(), [(1, 1)]);
+    assert_eq!(entry.submit_malformed_bids(0, 107), None);
 }
 
 #[test]
