@@ -203,12 +203,7 @@ impl Consensus {
             .iter()
             .zip(parents.chain(commit.certificate.statement.block))
         {
-            let batches = block
-                .batches
-                .iter()
-                .copied()
-                .filter(|id| mempool.mark_ordered(*id))
-                .collect();
+            let batches = mempool.mark_ordered(block);
             self.ordered_blocks.push(OrderedBlock {
                 height: block.height,
                 id,

@@ -52,9 +52,11 @@ use crate::context::Context;
 use crate::peers::Peers;
 use crate::{Acknowledgement, Batch, BatchId, Block, Message};
 
-/// A leader adds no further batch to a block with this many items. Receipts come when a whole block
-/// is executed, so this keeps them flowing while a backlog drains.
-const FULL_BLOCK_ITEMS: usize = 16_384;
+/// A leader adds no further batch to a block with twice the items of the last one, within these
+/// limits. Receipts come when a whole block is executed, so the first ones after a stall come soon,
+/// and keep flowing while the backlog drains. A fixed small limit would cap the throughput.
+const MIN_FULL_BLOCK_ITEMS: usize = 4_096;
+const MAX_FULL_BLOCK_ITEMS: usize = 16_384;
 
 #[derive(Default)]
 pub(crate) struct Mempool {
@@ -65,6 +67,7 @@ pub(crate) struct Mempool {
     last_timely_sync: Duration,
     /// The kind of the last timely batch of submissions for which there was no capacity.
     dropped_kind: Option<ItemKind>,
+    last_block_item_count: usize,
     acknowledger: Acknowledger,
     broadcaster: Broadcaster,
     quotas: Quotas,
@@ -325,11 +328,12 @@ impl Mempool {
 
     /// Returns the content of the next block: records, then the batches that were certified first.
     pub fn select_block_batches(&self) -> Vec<BatchId> {
+        let limit =
+            (2 * self.last_block_item_count).clamp(MIN_FULL_BLOCK_ITEMS, MAX_FULL_BLOCK_ITEMS);
         let mut item_count = 0;
         let has_room = |id: &BatchId| {
-            let size = self.store.get_item_count(id);
-            let has_room = item_count < FULL_BLOCK_ITEMS;
-            item_count += size.unwrap_or(Batch::ASSUMED_ITEM_COUNT);
+            let has_room = item_count < limit;
+            item_count += self.store.estimate_item_count(id);
             has_room
         };
         let orderable = self.availability.iterate_orderable();
@@ -347,12 +351,18 @@ impl Mempool {
         self.acknowledge(context, context.peers(), &ids);
     }
 
-    /// Marks `id` as ordered, and returns whether this is its first occurrence in the log.
-    pub fn mark_ordered(&mut self, id: BatchId) -> bool {
-        self.quotas.release(&id);
-        self.broadcaster.adopted.remove(&id);
-        self.acknowledger.remove(&id);
-        self.availability.mark_ordered(id)
+    /// Marks the batches of `block` as ordered, and returns those that are new in the log.
+    pub fn mark_ordered(&mut self, block: &Block) -> Vec<BatchId> {
+        let mut ids = block.batches.clone();
+        ids.retain(|id| {
+            self.quotas.release(id);
+            self.broadcaster.adopted.remove(id);
+            self.acknowledger.remove(id);
+            self.availability.mark_ordered(*id)
+        });
+        self.last_block_item_count =
+            (ids.iter().map(|id| self.store.estimate_item_count(id))).sum();
+        ids
     }
 
     /// Returns whether batch `id` is durable on this node.

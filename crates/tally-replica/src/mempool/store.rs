@@ -45,8 +45,10 @@ impl Store {
         self.unsynced_bytes
     }
 
-    pub fn get_item_count(&self, id: &BatchId) -> Option<usize> {
-        self.batches.get(id)?.item_count.map(usize::from)
+    /// Returns the number of items of batch `id`, or a guess if this run has not seen them.
+    pub fn estimate_item_count(&self, id: &BatchId) -> usize {
+        let item_count = self.batches.get(id).and_then(|stored| stored.item_count);
+        item_count.map_or(Batch::ASSUMED_ITEM_COUNT, usize::from)
     }
 
     pub fn write_batch(&mut self, context: &mut Context, batch: Arc<Batch>) {

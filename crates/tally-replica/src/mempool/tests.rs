@@ -155,11 +155,11 @@ fn old_batches_of_a_stalled_proposal_are_acknowledged_again_at_once() {
 }
 
 #[test]
-fn block_is_bounded_by_its_items() {
+fn blocks_of_a_backlog_double_from_4_096_to_16_384_items() {
     let mut node = Harness::new(Limits::default(), StoredState::default());
     let key = SigningKey::from_seed(&[99; 32]);
     let mut ids = Vec::new();
-    for lane in (0..70).map(LaneIndex) {
+    for lane in (0..190).map(LaneIndex) {
         let bytes = bytes::Bytes::new();
         let items = vec![Item { lane, bytes }; Submission::MAX_ITEMS];
         let submission = Submission::sign(&node.committee, &key, ItemKind::Bid, ROUND, &items);
@@ -169,5 +169,15 @@ fn block_is_bounded_by_its_items() {
         node.acknowledge(2..=15, batch.id());
         node.receive(2, Message::Batch(batch));
     }
-    assert_eq!(node.replica.mempool.select_block_batches(), ids[..64]);
+    let mempool = &mut node.replica.mempool;
+    for range in [0..16, 16..48, 48..112, 112..176, 176..190] {
+        let block = Block {
+            height: 1,
+            parent: create_digest(0),
+            author: NodeId(2),
+            unresponsive: NodeSet::default(),
+            batches: mempool.select_block_batches(),
+        };
+        assert_eq!(mempool.mark_ordered(&block), ids[range]);
+    }
 }
