@@ -40,6 +40,8 @@ pub enum Write {
     Commit(Bytes),
     /// Appends to the log of this node's uptime before deadlines.
     Uptime(Bytes),
+    /// Appends to the log of the duplicates that this node admitted and left out of its batches.
+    Omissions(Bytes),
     /// Atomically replaces the round's encoded [`ArchivePlan`].
     ArchivePlan(Bytes),
     /// Appends to the current WAL.
@@ -54,9 +56,11 @@ impl Write {
     /// The directory that this write goes to.
     pub fn directory(&self) -> Directory {
         match self {
-            Self::Batch(_) | Self::Commit(_) | Self::Uptime(_) | Self::ArchivePlan(_) => {
-                Directory::Data
-            }
+            Self::Batch(_)
+            | Self::Commit(_)
+            | Self::Uptime(_)
+            | Self::Omissions(_)
+            | Self::ArchivePlan(_) => Directory::Data,
             Self::Votes(_) | Self::RotateVotes | Self::Secrets(_) => Directory::Key,
         }
     }
@@ -96,6 +100,8 @@ pub struct StoredState {
     pub commits: Vec<Bytes>,
     /// The intact records of the current round's uptime log.
     pub uptimes: Vec<Bytes>,
+    /// The intact records of the current round's omission log.
+    pub omissions: Vec<Bytes>,
     /// The current round's archive plan.
     pub archive_plan: Option<ArchivePlan>,
     /// The intact records of the current round's previous WAL, then of its current one.

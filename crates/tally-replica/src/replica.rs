@@ -91,6 +91,7 @@ impl Replica {
             stored.batches.into_iter().partition(|id| id.kind.is_none());
         records.reverse();
         let mut ingress = Ingress::default();
+        ingress.uncounted.add_omissions(&stored.omissions);
         for id in items {
             execution.add_batch(&context, &mempool, id, None);
             ingress.uncounted.add_stored_batch(id);

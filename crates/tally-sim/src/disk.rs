@@ -33,6 +33,7 @@ pub(crate) struct RoundFiles {
     commits: Vec<Bytes>,
     pub(crate) cache: Cache,
     uptimes: Vec<Bytes>,
+    omissions: Vec<Bytes>,
     archive_plan: Option<Bytes>,
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,
@@ -50,6 +51,7 @@ impl RoundFiles {
             }
             Write::Commit(record) => self.commits.push(record),
             Write::Uptime(record) => self.uptimes.push(record),
+            Write::Omissions(record) => self.omissions.push(record),
             Write::ArchivePlan(plan) => self.archive_plan = Some(plan),
             Write::Votes(record) => self.current_votes.push(record),
             Write::RotateVotes => self.previous_votes = std::mem::take(&mut self.current_votes),
@@ -129,6 +131,7 @@ impl Disk {
             batches: files.batch_order.clone(),
             commits: files.commits.clone(),
             uptimes: files.uptimes.clone(),
+            omissions: files.omissions.clone(),
             archive_plan: files.read_archive_plan(),
             votes: files.iterate_vote_records().cloned().collect(),
             secrets: files.secrets.clone(),

@@ -194,12 +194,15 @@ impl Storage {
         (state.batches, state.commits) = (ids, records);
         let (uptimes, records) = Log::open(&directory.join("uptime"), self.codec)?;
         state.uptimes = records;
+        let (omissions, records) = Log::open(&directory.join("omissions"), self.codec)?;
+        state.omissions = records;
         // The replica lays a damaged plan out again.
         state.archive_plan = self.read_archive_plan(round).unwrap_or_default();
         let data_store = DataStore {
             batches: BatchWriter::new(&directory, self.codec, batches.clone()),
             commits,
             uptimes,
+            omissions,
             plan_path: self.get_plan_path(round),
             codec: self.codec,
         };

@@ -93,7 +93,7 @@ impl Storage {
                 continue;
             }
             let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["commits", STANDINGS_FILE_NAME]
+            let names = ["commits", "omissions", STANDINGS_FILE_NAME]
                 .into_iter()
                 .chain(super::cache::FILE_NAMES);
             for path in names

@@ -34,6 +34,7 @@ pub(crate) struct DataStore {
     pub(super) batches: BatchWriter,
     pub(super) commits: Log,
     pub(super) uptimes: Log,
+    pub(super) omissions: Log,
     pub(super) plan_path: PathBuf,
     pub(super) codec: RecordCodec,
 }
@@ -48,6 +49,7 @@ impl Store for DataStore {
             Write::Batch(batch) => self.batches.append(batch),
             Write::Commit(bytes) => self.commits.append(&bytes),
             Write::Uptime(bytes) => self.uptimes.append(&bytes),
+            Write::Omissions(bytes) => self.omissions.append(&bytes),
             Write::ArchivePlan(bytes) => {
                 self.sync()?;
                 self.codec.replace_single_record(&self.plan_path, &bytes)?;
@@ -60,6 +62,7 @@ impl Store for DataStore {
     fn sync(&mut self) -> Result<()> {
         self.batches.sync()?;
         self.uptimes.sync()?;
+        self.omissions.sync()?;
         self.commits.sync()
     }
 }

@@ -14,8 +14,9 @@ use tally_protocol::{Digest, ItemId, ItemKind, Submission};
 
 use super::Environment;
 use super::pacer::Pacer;
-use super::queue::{Admitted, Priority, Queues};
+use super::queue::{Admitted, Priority, QueueKey, Queues};
 use super::screening::{LogStatus, Omission, Screened, screen_group};
+use super::uncounted::OmissionLog;
 use crate::context::Context;
 use crate::job::Output;
 use crate::mempool::Mempool;
@@ -26,13 +27,9 @@ use crate::{Batch, BatchId};
 const GROUP_INTERVAL: Duration = Duration::from_millis(20);
 /// A group whose screening takes longer is published unscreened, as are those behind it.
 const SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
-/// Nothing is paced during this last part of the admission period, or for longer than
-/// [`MAX_PACING_DELAY`].
-const UNPACED_PERIOD: Duration = Duration::from_millis(1_500);
-const MAX_PACING_DELAY: Duration = Duration::from_secs(20);
-/// A queue of more bytes is not paced, and one of twice as many is full. Whatever waits when
-/// admission ends has to be synced within the grace period.
-const MAX_PACED_BYTES: usize = 32 << 20;
+/// A queue of this many bytes is full. What waits when admission ends has to be synced within the
+/// grace period.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The most items of penalized carriers that wait for screening.
 const MAX_PENALIZED_ITEMS: usize = 512;
 /// What screening one of them may take. Every node would have to check one that left unscreened, so
@@ -41,6 +38,7 @@ const PENALIZED_ITEM_TIME: Duration = Duration::from_millis(2);
 
 struct RunningJob {
     priority: Priority,
+    key: QueueKey,
     started_at: Duration,
     /// `None` once the group has been published unscreened.
     group: Option<Arc<[Admitted]>>,
@@ -57,14 +55,14 @@ pub(super) struct Batcher {
     stored_submissions: BTreeMap<Digest, BatchId>,
     omissions: BTreeMap<ItemId, Omission>,
     has_new_omissions: bool,
+    omission_log: OmissionLog,
 }
 
-fn publish_unscreened(context: &mut Context, mempool: &mut Mempool, group: &[Admitted]) {
-    if let Some(first) = group.first() {
-        let submissions = group.iter().map(|admitted| admitted.submission.clone());
-        let batch = Batch::from_submissions(first.submission.header().kind, submissions.collect());
-        mempool.publish_batch(context, batch);
-    }
+/// Returns the batch of a `group` that is not screened, or `None` if it is empty.
+fn create_unscreened_batch(group: &[Admitted]) -> Option<Batch> {
+    let kind = group.first()?.submission.header().kind;
+    let submissions = group.iter().map(|admitted| admitted.submission.clone());
+    Some(Batch::from_submissions(kind, submissions.collect()))
 }
 
 impl Batcher {
@@ -91,7 +89,7 @@ impl Batcher {
     pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
         let (priority, _) = self.queues.classify(admitted);
         let queue = self.queues.get(priority);
-        if queue.byte_count() >= 2 * MAX_PACED_BYTES {
+        if queue.byte_count() >= MAX_QUEUED_BYTES {
             let message = "too many submissions wait for this node's workers";
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
@@ -137,18 +135,30 @@ impl Batcher {
         for (carrier, id, omission) in screened.bids {
             self.queues.count_screened_bid(carrier, omission.is_some());
             if let Some(omission) = omission {
+                if matches!(omission, Omission::DuplicateOf(_)) {
+                    self.omission_log.push(id);
+                }
                 self.omissions.insert(id, omission);
                 self.has_new_omissions = true;
             }
         }
         let job = self.jobs.remove(&screened.job_number);
-        if let (Some(job), Some(batch)) = (job.filter(|job| job.group.is_some()), screened.batch) {
-            if job.priority != Priority::Express {
-                let queued_count = self.queues.get(job.priority).item_count();
-                self.pacer
-                    .handle_release(context, batch.item_count(), queued_count);
-            }
-            mempool.publish_batch(context, batch);
+        if let Some(job) = job.filter(|job| job.group.is_some()) {
+            self.publish_batch(context, mempool, (job.priority, job.key), screened.batch);
+        }
+    }
+
+    fn publish_batch(
+        &mut self,
+        context: &mut Context,
+        mempool: &mut Mempool,
+        (priority, key): (Priority, QueueKey),
+        batch: Option<Batch>,
+    ) {
+        match batch {
+            Some(batch) if priority == Priority::Express => mempool.publish_batch(context, batch),
+            Some(batch) => self.pacer.hold_batch(context, mempool, key, batch),
+            None => {}
         }
     }
 
@@ -161,24 +171,36 @@ impl Batcher {
             close,
             ..
         } = environment;
+        self.omission_log.advance(context);
         self.pacer
             .update_backlog(context, execution.queued_item_count());
         let admission_end = context.now.monotonic + close.admission_time_left();
-        for job in self.jobs.values_mut() {
+        let take_overdue_group = |job: &mut RunningJob| {
             let deadline = match job.priority {
                 Priority::Penalized => admission_end,
                 _ => admission_end.min(job.started_at + SCREENING_TIMEOUT),
             };
-            if let Some(group) = job
-                .group
-                .take_if(|_| context.poll_deadline(Timer::Batch, deadline))
-            {
-                publish_unscreened(context, mempool, &group);
-            }
+            let group = (job.group).take_if(|_| context.poll_deadline(Timer::Batch, deadline))?;
+            Some(((job.priority, job.key), group))
+        };
+        let overdue: Vec<_> = self
+            .jobs
+            .values_mut()
+            .filter_map(take_overdue_group)
+            .collect();
+        for (position, group) in overdue {
+            self.publish_batch(context, mempool, position, create_unscreened_batch(&group));
         }
         for priority in Priority::ALL {
             self.advance_queue(environment, priority, admission_end);
         }
+        let upcoming_item_count = self.queues.get(Priority::Bulk).item_count();
+        (self.pacer).release_batches(
+            environment.context,
+            environment.mempool,
+            admission_end,
+            upcoming_item_count,
+        );
     }
 
     fn advance_queue(
@@ -187,7 +209,7 @@ impl Batcher {
         priority: Priority,
         admission_end: Duration,
     ) {
-        while let Some(release_time) = self.get_release_time(priority, admission_end) {
+        while let Some(key) = self.queues.get(priority).get_first_key() {
             let Environment {
                 context, mempool, ..
             } = environment;
@@ -198,7 +220,8 @@ impl Batcher {
                 Priority::Express => context.worker_count().max(2),
                 Priority::Bulk | Priority::Penalized => context.worker_count().div_ceil(2),
             };
-            if !context.poll_deadline(Timer::Batch, release_time.min(admission_end))
+            let start_time = self.get_start_time(priority, admission_end);
+            if !context.poll_deadline(Timer::Batch, start_time.min(admission_end))
                 || may_screen && jobs().count() >= max_job_count
             {
                 return;
@@ -210,31 +233,35 @@ impl Batcher {
             group.retain(|admitted| !self.adopt_copy(mempool, &admitted.submission));
             let is_bid = |first: &Admitted| first.submission.header().kind == ItemKind::Bid;
             if may_screen && group.first().is_some_and(is_bid) {
-                self.start_job(environment, priority, group.into());
+                self.start_job(environment, (priority, key), group.into());
             } else {
-                publish_unscreened(context, mempool, &group);
+                self.publish_batch(
+                    context,
+                    mempool,
+                    (priority, key),
+                    create_unscreened_batch(&group),
+                );
             }
         }
     }
 
-    /// Returns when the next group of `priority` may leave its queue, or `None` if that is empty.
-    fn get_release_time(&self, priority: Priority, admission_end: Duration) -> Option<Duration> {
+    /// Returns when the next group of `priority` may leave its queue.
+    fn get_start_time(&self, priority: Priority, admission_end: Duration) -> Duration {
         let queue = self.queues.get(priority);
-        let latest = queue.peek()?.admitted_at + MAX_PACING_DELAY;
-        Some(match priority {
-            Priority::Express if queue.has_full_group() => Duration::ZERO,
-            Priority::Express => self.next_express_group,
-            _ if queue.byte_count() > MAX_PACED_BYTES => Duration::ZERO,
-            _ => (self.pacer.get_release_time())
-                .min(latest)
-                .min(admission_end.saturating_sub(UNPACED_PERIOD)),
-        })
+        match priority {
+            Priority::Express if !queue.has_full_group() => self.next_express_group,
+            Priority::Express | Priority::Bulk => Duration::ZERO,
+            Priority::Penalized => {
+                let screening_time = PENALIZED_ITEM_TIME * queue.item_count() as u32;
+                (self.pacer.get_congestion_end()).min(admission_end.saturating_sub(screening_time))
+            }
+        }
     }
 
     fn start_job(
         &mut self,
         environment: &mut Environment,
-        priority: Priority,
+        (priority, key): (Priority, QueueKey),
         group: Arc<[Admitted]>,
     ) {
         let Environment {
@@ -269,6 +296,7 @@ impl Batcher {
         let (job_number, started_at) = (self.job_count, context.now.monotonic);
         let job = RunningJob {
             priority,
+            key,
             started_at,
             group: Some(group.clone()),
         };

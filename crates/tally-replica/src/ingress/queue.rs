@@ -43,11 +43,13 @@ pub(super) struct Admitted {
     pub admitted_at: Duration,
 }
 
+/// A virtual time, then a sequence number. The lowest goes first.
+pub(super) type QueueKey = (Duration, u64);
+
 /// The submissions of one priority.
 #[derive(Default)]
 pub(super) struct Queue {
-    /// Keyed by a virtual time, then by a sequence number.
-    entries: BTreeMap<(Duration, u64), Admitted>,
+    entries: BTreeMap<QueueKey, Admitted>,
     item_count: usize,
     byte_count: usize,
 }
@@ -61,7 +63,11 @@ impl Queue {
         self.byte_count
     }
 
-    pub fn peek(&self) -> Option<&Admitted> {
+    pub fn get_first_key(&self) -> Option<QueueKey> {
+        self.entries.keys().next().copied()
+    }
+
+    fn peek(&self) -> Option<&Admitted> {
         self.entries.values().next()
     }
 

@@ -12,7 +12,7 @@ use super::pacer::Pacer;
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::ledger::Stage;
-use crate::{BatchId, BatchSource, Deadline, Event, Message};
+use crate::{BatchId, BatchSource, Deadline, Event, Message, Write};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
 const LANE_COUNT: u32 = 600;
@@ -87,6 +87,22 @@ impl EntryNode {
             round,
             request_count: 0,
         }
+    }
+
+    /// Returns a node that has screened 576 bids of carrier 0.
+    fn start_with_fleet() -> Self {
+        let mut entry = Self::start();
+        entry.submit_valid_bids(0, 0..576);
+        entry.node.advance_time(20);
+        (0..10).for_each(|_| entry.finish_jobs());
+        entry
+    }
+
+    fn list_stored_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
+        self.node.writes.iter().filter_map(|write| match write {
+            Write::Batch(batch) if batch.record().is_none() => Some(batch),
+            _ => None,
+        })
     }
 
     fn create_bid(&self, carrier: u8, lane: u32, is_valid: bool) -> Item {
@@ -223,23 +239,78 @@ fn stalled_screening_publishes_each_bid_once_and_unscreened() {
 }
 
 #[test]
-fn small_submission_overtakes_a_fleet_whose_rest_leaves_at_the_deadline() {
-    let mut entry = EntryNode::start();
-    entry.submit_valid_bids(0, 0..576);
+fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
+    let mut entry = EntryNode::start_with_fleet();
+    let stored_count: usize = entry
+        .list_stored_batches()
+        .map(|batch| batch.item_count())
+        .sum();
+    assert_eq!(stored_count, 576);
+    let is_acknowledged = |entry: &EntryNode, id| {
+        let mut sent = entry.node.sent.iter();
+        sent.any(|message| matches!(message, Message::Acknowledge(signed) if signed.statement.batches.contains(&id)))
+    };
+    let last_id = entry
+        .list_stored_batches()
+        .last()
+        .expect("there are batches")
+        .id();
     entry.node.advance_time(20);
+    assert!(!is_acknowledged(&entry, last_id));
+    let early_sizes = entry.take_batch_sizes();
     entry.submit_valid_bids(1, 0..5);
-    entry.node.advance_time(20);
-    entry.finish_jobs();
-    assert_eq!(entry.take_batch_sizes(), [(32, 32); 3]);
     entry.finish_jobs();
     assert_eq!(entry.take_batch_sizes(), [(5, 5)]);
 
+    entry.node.now.wall = Timestamp(CLOSE_TIME.0 - 1_500);
+    entry.node.poll();
+    entry.node.advance_time(20);
+    assert!(is_acknowledged(&entry, last_id));
+    let sizes = [early_sizes, entry.take_batch_sizes()].concat();
+    assert_eq!(
+        sizes
+            .iter()
+            .map(|(_, hint_count)| hint_count)
+            .sum::<usize>(),
+        576
+    );
+}
+
+#[test]
+fn held_batch_that_another_node_publishes_is_acknowledged() {
+    let mut entry = EntryNode::start_with_fleet();
+    let id = entry
+        .list_stored_batches()
+        .last()
+        .expect("there are batches")
+        .id();
+    entry.node.acknowledge(2..=2, id);
+    entry.node.advance_time(20);
+    let acknowledgers = entry.node.sent.iter().filter_map(|message| match message {
+        Message::Acknowledge(signed) if signed.statement.batches.contains(&id) => {
+            Some(signed.signer)
+        }
+        _ => None,
+    });
+    assert!(acknowledgers.eq([NodeId(1)]));
+}
+
+#[test]
+fn bids_that_wait_for_screening_leave_unscreened_at_the_deadline() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..256);
     entry.node.now.wall = CLOSE_TIME;
     entry.node.poll();
+    let sizes = entry.take_batch_sizes();
     assert_eq!(
-        entry.take_batch_sizes(),
-        [(128, 0), (128, 0), (128, 0), (96, 0)]
+        sizes
+            .iter()
+            .map(|(item_count, _)| item_count)
+            .sum::<usize>(),
+        256
     );
+    entry.finish_jobs();
+    assert_eq!(entry.take_batch_sizes(), []);
 }
 
 #[test]
@@ -291,7 +362,7 @@ fn pacer_waits_for_a_backlog_for_3_s_at_most() {
     let mut may_release = |time_ms, backlog| {
         context.now.monotonic = Duration::from_millis(time_ms);
         pacer.update_backlog(context, backlog);
-        pacer.get_release_time() <= context.now.monotonic
+        pacer.get_congestion_end() <= context.now.monotonic
     };
     let steps = [
         (0, 100),

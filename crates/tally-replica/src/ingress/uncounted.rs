@@ -2,16 +2,44 @@
 //! that their refusal gives the true reason (replication.md, section 5.5).
 //!
 //! A stored batch is the durable record of an admission. Those that the log counted have outcomes,
-//! so only the others are read, and only once their set is closed.
+//! so only the others are read, and only once their set is closed. A valid duplicate that screening
+//! omits is in no batch, so its id goes to a log of its own.
 
 use std::collections::{BTreeSet, HashSet};
+use std::time::Duration;
 
+use bytes::Bytes;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{ItemId, ItemKind};
 
-use crate::BatchId;
 use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::Ledger;
+use crate::timer::Timer;
+use crate::{BatchId, Write};
+
+/// The ids that are omitted within this time share one write, so that a flood adds few syncs.
+const OMISSION_WRITE_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct OmissionLog {
+    unwritten_ids: Vec<ItemId>,
+    next_write: Duration,
+}
+
+impl OmissionLog {
+    pub fn push(&mut self, id: ItemId) {
+        self.unwritten_ids.push(id);
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        if !self.unwritten_ids.is_empty() && context.poll_deadline(Timer::Batch, self.next_write) {
+            self.next_write = context.now.monotonic + OMISSION_WRITE_INTERVAL;
+            let record = encode_versioned(&std::mem::take(&mut self.unwritten_ids));
+            context.write(Write::Omissions(record.into()));
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct UncountedItems {
@@ -24,6 +52,14 @@ pub(crate) struct UncountedItems {
 impl UncountedItems {
     pub fn add_stored_batch(&mut self, id: BatchId) {
         self.batches.insert(id);
+    }
+
+    /// Takes the `records` that the [`OmissionLog`] of earlier runs wrote.
+    pub fn add_omissions(&mut self, records: &[Bytes]) {
+        let lists = records
+            .iter()
+            .filter_map(|bytes| decode_versioned::<Vec<ItemId>>(bytes).ok());
+        self.items.extend(lists.flatten());
     }
 
     pub fn mark_counted(&mut self, ids: &[BatchId]) {

@@ -50,6 +50,7 @@ use self::store::Store;
 use crate::close::{CloseView, Cutoff};
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{Acknowledgement, Batch, BatchId, Block, Message};
 
 /// A leader adds no further batch to a block with twice the items of the last one, within these
@@ -142,8 +143,31 @@ impl Mempool {
         }
     }
 
+    /// Stores an own batch of submissions, and returns it if it is new. This run neither announces nor
+    /// verifies it before [`Self::release_batch`], unless another node publishes the same batch.
+    pub fn hold_batch(&mut self, context: &mut Context, batch: Batch) -> Option<Arc<Batch>> {
+        let batch = self.store_own(context, batch)?;
+        let id = batch.id();
+        if !self.availability.is_settled(&id) && self.availability.get_acknowledgers(&id).is_empty()
+        {
+            self.store.hold_batch(id);
+        }
+        Some(batch)
+    }
+
+    /// Publishes a `batch` of [`Self::hold_batch`].
+    pub fn release_batch(&mut self, context: &mut Context, batch: Arc<Batch>) {
+        self.store.release_batch(&batch.id());
+        if !self.availability.is_settled(&batch.id()) {
+            self.broadcaster.queue_batch(context, batch);
+        }
+    }
+
     /// Sends the own and adopted batches that are due.
     pub fn send_batches(&mut self, context: &mut Context, peers: &Peers, cutoff: Cutoff) {
+        if self.store.has_released_batches() {
+            context.schedule(Timer::Batch, Duration::ZERO);
+        }
         let links = broadcast::Links {
             peers,
             inbound_delay: self.fetcher.congestion.get_lateness(context),
@@ -242,6 +266,7 @@ impl Mempool {
             if self.availability.is_settled(id) {
                 continue;
             }
+            self.store.release_batch(id);
             if !self.store.contains(id) {
                 self.expect_batch(context, view, signer, *id);
             }
@@ -355,6 +380,7 @@ impl Mempool {
     pub fn mark_ordered(&mut self, block: &Block) -> Vec<BatchId> {
         let mut ids = block.batches.clone();
         ids.retain(|id| {
+            self.store.release_batch(id);
             self.quotas.release(id);
             self.broadcaster.adopted.remove(id);
             self.acknowledger.remove(id);

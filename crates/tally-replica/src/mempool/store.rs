@@ -20,6 +20,9 @@ pub(super) struct Store {
     batches: HashMap<BatchId, Stored>,
     unsynced: VecDeque<(WriteTicket, Arc<Batch>)>,
     unsynced_bytes: usize,
+    /// The batches that [`Self::take_synced`] does not return yet, with their content once synced.
+    held: HashMap<BatchId, Option<Arc<Batch>>>,
+    released: VecDeque<Arc<Batch>>,
 }
 
 impl Store {
@@ -60,13 +63,32 @@ impl Store {
         self.unsynced.push_back((ticket, batch));
     }
 
-    /// Returns the next batch whose write has been synced.
+    pub fn hold_batch(&mut self, id: BatchId) {
+        self.held.insert(id, None);
+    }
+
+    /// Ends any hold of batch `id`.
+    pub fn release_batch(&mut self, id: &BatchId) {
+        self.released.extend(self.held.remove(id).flatten());
+    }
+
+    /// Returns whether released batches wait for [`Self::take_synced`].
+    pub fn has_released_batches(&self) -> bool {
+        !self.released.is_empty()
+    }
+
+    /// Returns the next batch whose write has been synced, and that is not held.
     pub fn take_synced(&mut self, context: &Context) -> Option<Arc<Batch>> {
-        let (_, batch) = self
-            .unsynced
-            .pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
-        self.unsynced_bytes -= batch.bytes().len();
-        Some(batch)
+        while let Some((_, batch)) =
+            (self.unsynced).pop_front_if(|(ticket, _)| context.is_synced(*ticket))
+        {
+            self.unsynced_bytes -= batch.bytes().len();
+            match self.held.get_mut(&batch.id()) {
+                Some(content) => *content = Some(batch),
+                None => return Some(batch),
+            }
+        }
+        self.released.pop_front()
     }
 
     /// Forgets batch `id` if its write was synced, and returns whether it was.
