@@ -40,6 +40,8 @@ pub(crate) struct Client {
     pub(crate) submission: Submission,
     pub(crate) delivery: Delivery,
     pub(crate) started_at: Duration,
+    /// When the delivery was last active.
+    pub(crate) polled_at: Duration,
     health: NodeHealth,
     /// The only node that gets uploads until the set is closed, so that failover hides no lost bid.
     pinned_node: Option<NodeId>,
@@ -141,6 +143,7 @@ impl Simulation<'_> {
             delivery,
             submission,
             started_at: self.now(),
+            polled_at: self.now(),
             health: NodeHealth::new(&self.committee, self.random.random()),
             pinned_node: is_pinned.then_some(first_node),
             poll_time: None,
@@ -175,6 +178,9 @@ impl Simulation<'_> {
     fn poll_client(&mut self, index: usize) {
         let now = self.now();
         let client = &mut self.carriers.clients[index];
+        if client.delivery.next_wakeup().is_some() {
+            client.polled_at = now;
+        }
         let requests = client.delivery.poll_requests(now, &client.health);
         let wakeup = client.delivery.next_wakeup();
         if let Some(time) = wakeup
@@ -287,6 +293,9 @@ impl Simulation<'_> {
             tracing::trace!(?now, client = index, ?request, ?response, "response");
         }
         let client = &mut self.carriers.clients[index];
+        if client.delivery.next_wakeup().is_some() {
+            client.polled_at = now;
+        }
         client.health.handle_response(now, &request, &response);
         client
             .delivery

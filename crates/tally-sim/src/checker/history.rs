@@ -137,9 +137,12 @@ impl Checker<'_> {
                 ..Upload::not_before(arrival.node, time_ms)
             }
         });
-        let ended_at = item
-            .latency
-            .map_or(end_time, |latency| client.started_at + latency);
+        let ended_at = match item.latency {
+            None => end_time,
+            // The client asks its entry nodes before it reports this reason.
+            Some(_) if item.verdict.reason() == Some(Reason::Late) => client.polled_at,
+            Some(latency) => client.started_at + latency,
+        };
         SendRecord {
             id: item.id,
             carrier: CarrierIndex(facts.carrier_index),
@@ -223,6 +226,11 @@ impl Checker<'_> {
                 let reason = item.verdict.reason();
                 reason.inspect(|reason| *report.refusal_counts.entry(*reason).or_default() += 1);
                 if client.submission.header().kind == ItemKind::Bid {
+                    if !record.model.is_counted(&send.id) {
+                        let (holders, first_sent) =
+                            (self.holders.get(&send.id), self.send_times.get(&send.id));
+                        tracing::debug!(?reason, ?holders, ?first_sent, ?send, "uncounted bid");
+                    }
                     self.add_coverage(&mut coverage, round, &send, &item.verdict);
                     history.add_send(send, &item.verdict);
                 } else if item.verdict.receipt().is_none() {
