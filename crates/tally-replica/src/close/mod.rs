@@ -130,32 +130,8 @@ impl Close {
     }
 
     pub fn get_view(&self, context: &Context) -> CloseView {
-        let Some(set) = &self.set else {
-            return CloseView::default();
-        };
-        let (kind, time) = (set.deadline().kind, context.get_time());
-        let deadline = set.monitor.effective_deadline();
-        let expiry = deadline + set.timing.grace;
-        let monotonic_expiry = (context
-            .now
-            .monotonic
-            .saturating_add(get_interval(time, expiry)))
-        .saturating_sub(get_interval(expiry, time));
-        // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
-        let is_cut_off =
-            set.was_held && matches!(set.state, State::Drained | State::Frozen | State::Sealed);
-        CloseView {
-            admission: (time < deadline).then(|| (kind, get_interval(time, deadline))),
-            expiry: (!is_cut_off).then_some((kind, monotonic_expiry)),
-            now: context.now.monotonic,
-            cutoff: match set.state {
-                _ if time < expiry => Cutoff::ExpiresIn(get_interval(time, expiry)),
-                State::Open | State::Grace | State::Draining { .. } => Cutoff::Expired {
-                    grace: set.timing.grace,
-                },
-                State::Drained | State::Frozen | State::Sealed => Cutoff::None,
-            },
-        }
+        let view = self.set.as_ref().map(|set| set.get_view(context));
+        view.unwrap_or_default()
     }
 
     pub fn deadline(&self) -> Option<Deadline> {
@@ -272,8 +248,39 @@ impl OpenSet {
         self.monitor.uptime.deadline
     }
 
+    fn get_view(&self, context: &Context) -> CloseView {
+        let (kind, time) = (self.deadline().kind, context.get_time());
+        let deadline = self.monitor.effective_deadline();
+        let expiry = deadline + self.timing.grace;
+        let monotonic_expiry = (context
+            .now
+            .monotonic
+            .saturating_add(get_interval(time, expiry)))
+        .saturating_sub(get_interval(expiry, time));
+        // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
+        let is_cut_off =
+            self.was_held && matches!(self.state, State::Drained | State::Frozen | State::Sealed);
+        CloseView {
+            admission: (time < deadline).then(|| (kind, get_interval(time, deadline))),
+            expiry: (!is_cut_off).then_some((kind, monotonic_expiry)),
+            now: context.now.monotonic,
+            cutoff: match self.state {
+                _ if time < expiry => Cutoff::ExpiresIn(get_interval(time, expiry)),
+                State::Open | State::Grace | State::Draining { .. } => Cutoff::Expired {
+                    grace: self.timing.grace,
+                },
+                State::Drained | State::Frozen | State::Sealed => Cutoff::None,
+            },
+        }
+    }
+
     fn observe(&self, context: &Context, environment: &Environment) -> Observation {
-        let silent_peers = context.peers().difference(environment.peers.live());
+        let live_peers = environment.peers.live();
+        let silent_peers = context.peers().difference(live_peers);
+        // The search takes time in proportion to the backlog, so it waits until it can matter.
+        let is_quiet = matches!(self.state, State::Draining { .. })
+            && context.now.monotonic
+                >= environment.mempool.last_timely_sync() + self.timing.quiet_period;
         Observation {
             now: context.now.monotonic,
             deadline: self.monitor.effective_deadline(),
@@ -285,6 +292,8 @@ impl OpenSet {
             connected_since: self.connected_since,
             may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind)
                 || silent_peers.len() >= context.committee().weak_quorum(),
+            is_awaiting_batch: is_quiet
+                && (environment.mempool).is_awaiting_batch(&self.get_view(context), live_peers),
             is_released: self.monitor.hold() == Hold::Released,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }

@@ -43,6 +43,8 @@ pub(super) struct Observation {
     /// Whether the node knows of a batch that is not ordered, or misses so many peers that they
     /// could have certified one.
     pub may_have_unordered_batch: bool,
+    /// Whether a live peer holds a timely batch that this node lacks.
+    pub is_awaiting_batch: bool,
     /// Whether there is no outage hold, or it has ended.
     pub is_released: bool,
     pub are_frozen_batches_ordered: bool,
@@ -83,6 +85,10 @@ impl State {
         let Self::Draining { start: Some(start) } = self else {
             return None;
         };
+        // A full link can be silent for longer than the quiet period.
+        if observation.is_awaiting_batch {
+            return Some(start + timing.max_drain);
+        }
         let quiet_end = start.max(observation.last_timely_sync) + timing.quiet_period;
         let send_end = (observation.last_delayed_send)
             .map_or(start, |time| time + timing.delayed_send_timeout);

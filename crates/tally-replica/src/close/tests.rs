@@ -102,6 +102,19 @@ fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
 }
 
 #[test]
+fn batch_that_a_live_peer_holds_is_awaited_for_up_to_ten_grace_periods() {
+    for grace_ms in GRACE_PERIODS_MS {
+        let wait_until = |end_ms: u64| {
+            find_seal_time(grace_ms, |elapsed_ms, observation| {
+                observation.is_awaiting_batch = elapsed_ms < end_ms;
+            })
+        };
+        assert_eq!(wait_until(5 * grace_ms), Some(5 * grace_ms));
+        assert_eq!(wait_until(u64::MAX), Some(11 * grace_ms));
+    }
+}
+
+#[test]
 fn delayed_batch_and_its_acknowledgements_get_a_grace_period_each() {
     for grace_ms in GRACE_PERIODS_MS {
         let seal_time = find_seal_time(grace_ms, |_, observation| {

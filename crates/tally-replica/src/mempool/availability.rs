@@ -146,6 +146,20 @@ impl Availability {
         first.is_some_and(|(id, _)| id.kind == kind)
     }
 
+    /// Iterates over the unordered batches that are in time and that one of `nodes` has acknowledged.
+    pub(super) fn iterate_announced(
+        &self,
+        view: &CloseView,
+        nodes: NodeSet,
+    ) -> impl Iterator<Item = &BatchId> {
+        let entries = self.unordered.iter().filter(move |(id, entry)| {
+            id.kind.is_some()
+                && view.is_timely(id, entry.announced_at)
+                && !entry.certificate.signers().intersection(nodes).is_empty()
+        });
+        entries.map(|(id, _)| id)
+    }
+
     pub fn has_orderable(&self) -> bool {
         !self.orderable.is_empty()
     }

@@ -110,6 +110,11 @@ impl Mempool {
         self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
     }
 
+    /// Returns whether this node lacks a timely batch of submissions that one of `nodes` holds.
+    pub fn is_awaiting_batch(&self, view: &CloseView, nodes: NodeSet) -> bool {
+        (self.availability.iterate_announced(view, nodes)).any(|id| !self.store.contains(id))
+    }
+
     /// When this node last sent an own batch that congestion had delayed.
     pub fn last_delayed_send(&self) -> Option<Duration> {
         self.broadcaster.last_delayed_send()
