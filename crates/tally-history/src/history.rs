@@ -126,6 +126,8 @@ pub struct History {
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
+    /// When the last bid arrived that a full link had delayed by more than `grace`.
+    pub congestion_end_ms: Option<i64>,
     /// When an extension fixed the close. It makes up for any earlier outage.
     pub extension_ms: Option<i64>,
     /// When the exchange proposed to release an outage hold.
@@ -156,6 +158,7 @@ impl History {
             timeline: Timeline::default(),
             result: None,
             closed_set_ms: None,
+            congestion_end_ms: None,
             extension_ms: None,
             release_ms: None,
             claim_period_end_ms: None,

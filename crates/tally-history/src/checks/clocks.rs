@@ -67,7 +67,7 @@ impl Run<'_> {
     }
 
     /// Returns the first time at which the grace period is over on a weak quorum of clocks at once.
-    /// It is never before the true close, whatever the clocks say.
+    /// It is inside the true grace period, whatever the clocks say.
     pub(super) fn find_earliest_expiry_ms(&self) -> i64 {
         let times_ms =
             self.list_witnessed_errors(Direction::Ahead)
@@ -78,7 +78,7 @@ impl Run<'_> {
                         .max(*interval.start());
                     interval.contains(&time_ms).then_some(time_ms)
                 });
-        times_ms.min().unwrap_or(0).max(0)
+        times_ms.min().unwrap_or(0).clamp(0, self.get_grace_ms())
     }
 
     /// Returns the last time at which the grace period lasts on a weak quorum of clocks at once.

@@ -43,7 +43,10 @@ impl Precondition<'_> {
     /// Returns "around the close" for a bid that arrives at `arrival_ms`.
     fn get_interval(&self, arrival_ms: i64) -> RangeInclusive<i64> {
         let grace_ms = self.run.get_grace_ms();
-        arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(GRACE_PERIOD_COUNT * grace_ms)
+        // P7 excludes longer delays altogether. It is still checked if nodes outlast the transfer.
+        let transfer_end_ms = self.run.history.congestion_end_ms.unwrap_or(0);
+        let end_ms = (GRACE_PERIOD_COUNT * grace_ms).max(transfer_end_ms + grace_ms);
+        arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(end_ms)
     }
 
     /// Returns whether `entry_node` and `n - t` others are correct and have timely links to each

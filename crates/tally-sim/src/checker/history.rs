@@ -184,15 +184,11 @@ impl Checker<'_> {
                 result.certificate.statement,
             )
         });
-        history.closed_set_ms = record
-            .closed_set_time
-            .map(|time| self.to_history_time(round, time));
-        history.claim_period_end_ms = record
-            .claim_seal_time
-            .map(|time| self.to_history_time(round, time));
-        history.extension_ms = record
-            .extension_time
-            .map(|time| self.to_history_time(round, time));
+        let convert_time = |time: Option<Duration>| Some(self.to_history_time(round, time?));
+        history.closed_set_ms = convert_time(record.closed_set_time);
+        history.congestion_end_ms = convert_time(record.congestion_end_time);
+        history.claim_period_end_ms = convert_time(record.claim_seal_time);
+        history.extension_ms = convert_time(record.extension_time);
         let release_ms = self.scenario.rounds[get_round_index(round)].release_ms;
         history.release_ms = release_ms.filter(|_| {
             self.get_milestone_time(round, Milestone::ExtendedClose)

@@ -83,6 +83,10 @@ pub(crate) struct RoundRecord {
     known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
+    /// The batches of bids that have entered a limited link, each with the link's node.
+    transfers: BTreeSet<(BatchId, NodeId)>,
+    /// When the last of them arrived that took longer than `grace`.
+    congestion_end_time: Option<Duration>,
     /// When a node first committed an extension.
     extension_time: Option<Duration>,
     /// When an honest node first sealed the claims.
@@ -191,6 +195,24 @@ impl<'a> Checker<'a> {
             for (id, _) in batch.items() {
                 self.send_times.entry(id).or_insert(time);
             }
+        }
+    }
+
+    /// Notes that `envelope` enters the limited link of `node` at `time`, and arrives `delay` later.
+    pub(crate) fn observe_transfer(
+        &mut self,
+        node: NodeId,
+        envelope: &Envelope,
+        time: Duration,
+        delay: Duration,
+    ) {
+        if let Message::Batch(batch) = &envelope.message
+            && batch.id().kind == Some(ItemKind::Bid)
+            && let Some(record) = self.rounds.get_mut(get_round_index(envelope.round))
+            && record.transfers.insert((batch.id(), node))
+            && delay > Duration::from_millis(self.scenario.grace_ms.into())
+        {
+            record.congestion_end_time = record.congestion_end_time.max(Some(time + delay));
         }
     }
 
