@@ -186,7 +186,7 @@ pub struct Limits {
     /// The refusals in the log after which this node omits a carrier's duplicates from its batches.
     /// Until then a duplicate gets a receipt.
     pub carrier_logged_refusals: u32,
-    /// A setting that version 0.1.0 wrote to `node.toml`. It has no effect.
+    /// A setting of version 0.1.0, which a `node.toml` may still have. It has no effect.
     #[serde(skip_serializing)]
     pub screen_proofs: Option<bool>,
     /// Not part of a node's configuration file.
