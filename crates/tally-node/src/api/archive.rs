@@ -179,6 +179,7 @@ pub(super) async fn get_archive(
     }
     let (etag, length) = (archive.etag.clone(), archive.get_known_length());
     Ok(selection.respond(etag, length, |range| {
+        let owner = api.clone();
         let chunks = stream::try_unfold(Cursor::default(), move |cursor| {
             let (api, archive, range) = (api.clone(), archive.clone(), range.clone());
             async move {
@@ -188,6 +189,10 @@ pub(super) async fn get_archive(
         });
         Body::from_stream(chunks.inspect_err(move |error| {
             tracing::info!(%round, %error, "aborted an archive download");
+            if owner.has_ended(round) {
+                // Backfill stores the damaged batch in a segment that this archive does not know.
+                owner.release_archives();
+            }
         }))
     }))
 }

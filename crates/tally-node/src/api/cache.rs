@@ -14,7 +14,7 @@ pub(super) struct Cache<K, V> {
     capacity: usize,
     slots: Mutex<HashMap<K, Slot<V>>>,
     /// Keeps values alive, the most recently used first.
-    recent: Arc<Mutex<VecDeque<Arc<V>>>>,
+    recent: Mutex<Arc<Mutex<VecDeque<Arc<V>>>>>,
 }
 
 fn mark_used<V>(recent: &Mutex<VecDeque<Arc<V>>>, value: &Arc<V>, capacity: usize) {
@@ -29,13 +29,15 @@ impl<K: Eq + Hash, V: Send + Sync + 'static> Cache<K, V> {
         Self {
             capacity,
             slots: Mutex::default(),
-            recent: Arc::default(),
+            recent: Mutex::default(),
         }
     }
 
-    /// Drops the values that are not in use.
+    /// Forgets every value, also one that is in use or still being loaded.
     pub fn clear(&self) {
-        self.recent.lock().clear();
+        let mut recent = self.recent.lock();
+        self.slots.lock().clear();
+        *recent = Arc::default();
     }
 
     fn get_slot(&self, key: K) -> Slot<V> {
@@ -55,12 +57,15 @@ impl<K: Eq + Hash, V: Send + Sync + 'static> Cache<K, V> {
         key: K,
         load: impl Future<Output = HttpResult<V>> + Send + 'static,
     ) -> HttpResult<Arc<V>> {
-        let mut slot = self.get_slot(key).lock_owned().await;
+        let (slot, recent) = {
+            let recent = self.recent.lock();
+            (self.get_slot(key), recent.clone())
+        };
+        let (mut slot, capacity) = (slot.lock_owned().await, self.capacity);
         if let Some(value) = slot.upgrade() {
-            mark_used(&self.recent, &value, self.capacity);
+            mark_used(&recent, &value, capacity);
             return Ok(value);
         }
-        let (recent, capacity) = (self.recent.clone(), self.capacity);
         crate::network::join_task(tokio::spawn(async move {
             let value = Arc::new(load.await?);
             *slot = Arc::downgrade(&value);
@@ -90,5 +95,19 @@ mod tests {
         assert_eq!(*get("a", 4).await, 1);
         drop(first);
         assert_eq!((*get("b", 5).await, *get("a", 6).await), (5, 6));
+    }
+
+    #[tokio::test]
+    async fn value_that_is_loaded_across_a_clear_is_not_kept() {
+        let cache = Arc::new(Cache::new(1));
+        let cleared = cache.clone();
+        let load = async move {
+            cleared.clear();
+            Ok(1)
+        };
+        let stale = cache.get_or_load("a", load).await.ok().unwrap();
+        assert_eq!(Arc::strong_count(&stale), 1);
+        let value = cache.get_or_load("a", async { Ok(2) }).await;
+        assert_eq!(*value.ok().unwrap(), 2);
     }
 }

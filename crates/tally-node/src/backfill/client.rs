@@ -77,10 +77,11 @@ impl Client {
     pub fn run(&self) {
         let inventory = &self.inventory;
         let (mut next_pass, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
-        let mut latest_round = None;
+        let mut last_work = (None, Vec::new());
         loop {
-            let round = inventory.list_rounds().next();
-            if std::mem::replace(&mut latest_round, round) != round {
+            let damaged_rounds = inventory.storage.list_damaged_rounds();
+            let work = (inventory.list_rounds().next(), damaged_rounds.clone());
+            if std::mem::replace(&mut last_work, work) != last_work {
                 (next_pass, retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
             }
             if Instant::now() >= next_pass {
@@ -93,6 +94,12 @@ impl Client {
                         && state == ArchiveState::Lost
                     {
                         tracing::error!(%round, "no node has the archive of an ended round");
+                    }
+                }
+                // Such a round stays complete meanwhile, so that its intact batches can repair peers.
+                for round in damaged_rounds {
+                    if let Some(ArchiveState::Complete { .. }) = inventory.get_state(round) {
+                        self.backfill_round(round);
                     }
                 }
                 next_pass = Instant::now() + retry_delay;

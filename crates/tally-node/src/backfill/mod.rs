@@ -1,7 +1,8 @@
 //! Restores the archives of ended rounds from peers (`docs/spec/storage.md`, "Backfill").
 //!
-//! A node lacks an archive if it skipped to the round's checkpoint or lost its data directory. It
-//! fetches only the batches that it does not have, and serves the archive only after a full audit.
+//! A node lacks an archive if it skipped to the round's checkpoint or lost its data directory, and
+//! a part of one if a read finds a damaged batch. It fetches only the batches that it does not have,
+//! and serves the archive only after a full audit.
 
 mod client;
 mod protocol;

@@ -1,11 +1,13 @@
 //! Reads the rounds that have ended, and writes the ones that are restored from peers.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, CacheKey};
@@ -19,11 +21,17 @@ use super::{BatchIndex, Cache, Storage, get_available_bytes};
 pub(crate) struct RoundFiles {
     pub batches: Arc<BatchIndex>,
     pub cache: Cache,
+    round: RoundId,
+    damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
 }
 
 impl BatchSource for RoundFiles {
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        self.batches.read_batch(id)
+        let batch = self.batches.read_batch(id);
+        if batch.is_none() && self.batches.contains(id) {
+            self.damaged_rounds.lock().insert(self.round);
+        }
+        batch
     }
 
     fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
@@ -72,15 +80,26 @@ impl Storage {
         if !plan.list_batches().iter().all(|id| batches.contains(id)) {
             return Ok(None);
         }
-        let files = Arc::new(RoundFiles {
-            batches,
-            cache: self.open_cache(round)?,
-        });
+        let files = Arc::new(self.open_files(round, batches)?);
         Ok(Some(EndedRound {
             plan,
             checkpoint,
             files,
         }))
+    }
+
+    fn open_files(&self, round: RoundId, batches: Arc<BatchIndex>) -> Result<RoundFiles> {
+        Ok(RoundFiles {
+            batches,
+            cache: self.open_cache(round)?,
+            round,
+            damaged_rounds: self.damaged_rounds.clone(),
+        })
+    }
+
+    /// Returns the ended rounds in which a read has found a damaged batch since their last restoration.
+    pub fn list_damaged_rounds(&self) -> Vec<RoundId> {
+        self.damaged_rounds.lock().iter().copied().collect()
     }
 
     pub(super) fn open_cache(&self, round: RoundId) -> Result<Cache> {
@@ -119,10 +138,7 @@ impl Restoration<'_> {
     }
 
     pub fn open_files(&self) -> Result<RoundFiles> {
-        Ok(RoundFiles {
-            batches: self.batches.clone(),
-            cache: self.storage.open_cache(self.round)?,
-        })
+        self.storage.open_files(self.round, self.batches.clone())
     }
 
     pub fn delete_caches(&self) -> Result<()> {
@@ -145,6 +161,7 @@ impl Restoration<'_> {
         storage
             .codec
             .replace_single_record(&storage.get_plan_path(self.round), &encode_versioned(plan))?;
+        storage.damaged_rounds.lock().remove(&self.round);
         storage.end_round(checkpoint, end_time)
     }
 }

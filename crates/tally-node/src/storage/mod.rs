@@ -15,6 +15,7 @@ mod retention;
 mod tests;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -74,6 +75,7 @@ pub(crate) struct Storage {
     data_rounds: Series,
     checkpoint_log: Mutex<Log>,
     endings: RwLock<Vec<Ending>>,
+    damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
     _locks: [File; 2],
 }
 
@@ -112,6 +114,7 @@ impl Storage {
             data_rounds,
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
+            damaged_rounds: Arc::default(),
             _locks: locks,
         };
         storage.reconcile_endings()?;

@@ -193,8 +193,27 @@ async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
     let (nodes, client) = start_committee().await;
     let round = open_round_with_bids(&client, Duration::from_secs(8), 3_600_000).await;
     client.wait_for_result(&round, TIMEOUT).await.unwrap();
-    wait_until(async || download_archive(&nodes, 0).await.is_some()).await;
-    let expected = download_archive(&nodes, 0).await;
+    let [original, repaired] = corrupt_and_repair_archive(&nodes).await;
+    assert!(repaired == original);
+}
+
+#[tokio::test]
+async fn corrupt_batch_of_an_ended_round_is_fetched_again() {
+    let (nodes, client) = start_committee().await;
+    open_round_with_bids(&client, Duration::from_secs(8), 1_000).await;
+    for node in 1..=4 {
+        wait_for_second_round(&client, node).await;
+    }
+    let [_, repaired] = corrupt_and_repair_archive(&nodes).await;
+    // It follows a peer's plan, whose certificates may have other signers.
+    let report = audit_archive(&nodes.committee, &repaired[..], 1).unwrap();
+    assert_eq!(report.bids.len(), CARRIERS.len());
+}
+
+/// Overwrites a part of a bid on node 1, and returns its archive from before that and after its repair.
+async fn corrupt_and_repair_archive(nodes: &TestCommittee) -> [Vec<u8>; 2] {
+    wait_until(async || download_archive(nodes, 0).await.is_some()).await;
+    let original = download_archive(nodes, 0).await.unwrap();
 
     let path = nodes.configs[0].data_directory.join("round-1/batches-0");
     let carrier = create_key(CARRIERS.start).public_key().0;
@@ -209,8 +228,9 @@ async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
         .unwrap()
         .write_all_at(&[0; 32], offset as u64)
         .unwrap();
-    assert_eq!(download_archive(&nodes, 0).await, None);
-    wait_until(async || download_archive(&nodes, 0).await == expected).await;
+    assert_eq!(download_archive(nodes, 0).await, None);
+    wait_until(async || download_archive(nodes, 0).await.is_some()).await;
+    [original, download_archive(nodes, 0).await.unwrap()]
 }
 
 #[tokio::test]
