@@ -12,9 +12,13 @@ use tally_replica::{Batch, BatchId, BatchSource};
 
 use super::appender::Appender;
 use super::files::{PathContext, Series, open_or_create, sync_and_evict, sync_parent};
+use super::index::{IndexWriter, read_prefix};
 use super::record::{Header, Record, RecordCodec};
 
 pub(super) const SEGMENT_PREFIX: &str = "batches";
+pub(super) const INDEX_PREFIX: &str = "batch-index";
+/// The batches after which a segment's index gets an entry. A start reads the headers of the others.
+pub(super) const INDEX_INTERVAL: usize = 32;
 const SEGMENT_SIZE: u64 = 256 << 20;
 /// The number of segments that are scanned at once. A scan is a chain of small dependent reads.
 const SCAN_THREAD_COUNT: usize = 16;
@@ -58,7 +62,8 @@ impl BatchIndex {
                 let spawn_scan = |number: &u64| {
                     let (path, is_last) =
                         (segments.get_path(*number), numbers.last() == Some(number));
-                    scope.spawn(move || scan_segment(&path, codec, is_last))
+                    let index_path = Series::new(directory, INDEX_PREFIX).get_path(*number);
+                    scope.spawn(move || scan_segment(&path, &index_path, codec, is_last))
                 };
                 let threads: Vec<_> = group.iter().map(spawn_scan).collect();
                 threads
@@ -67,7 +72,9 @@ impl BatchIndex {
                     .collect()
             });
             for scan in scans {
-                for (id, location) in scan? {
+                let locations = scan?;
+                index.reserve(locations.len());
+                for (id, location) in locations {
                     ids.extend(index.insert(id, location).is_none().then_some(id));
                 }
             }
@@ -105,6 +112,7 @@ impl BatchSource for BatchIndex {
 /// only they are hashed. Later damage to the others is found when they are read.
 fn scan_segment(
     path: &Path,
+    index_path: &Path,
     codec: RecordCodec,
     is_last: bool,
 ) -> Result<Vec<(BatchId, Location)>> {
@@ -114,11 +122,14 @@ fn scan_segment(
     } else {
         file.sync_data().with_path("sync", path)?;
     }
-    let records = codec.scan_records(&file, path)?;
+    let prefix = read_prefix::<Vec<Record>>(index_path, codec, &file)?;
+    let records = codec.scan_records(&file, path, prefix.end)?;
     let synced_length = records
         .last()
-        .map_or(0, |record| record.header.synced_length);
-    let locations = records.into_iter().map(|record| Location {
+        .map_or(0, |record| record.header.synced_length)
+        .max(prefix.end);
+    let records = prefix.summaries.into_iter().flatten().chain(records);
+    let locations = records.map(|record| Location {
         file: file.clone(),
         record,
     });
@@ -136,6 +147,9 @@ pub(super) struct Segment {
     /// A separate handle, whose reads need no alignment.
     reader: Arc<File>,
     path: PathBuf,
+    index: IndexWriter,
+    /// The records after the last entry of `index`.
+    unindexed: Vec<Record>,
 }
 
 /// Appends batches. It never continues a segment of an earlier run, whose tail may be torn.
@@ -172,12 +186,16 @@ impl BatchWriter {
             .last()
             .map_or(0, |last| last.saturating_add(1));
         let path = self.segments.get_path(number);
+        let index_path = Series::new(&self.segments.directory, INDEX_PREFIX).get_path(number);
+        let index = IndexWriter::open(&index_path, self.codec, 0)?;
         let appender = Appender::new(open_or_create(&path)?);
         sync_parent(&path)?;
         Ok(Segment {
             appender,
             reader: Arc::new(File::open(&path).with_path("open", &path)?),
             path,
+            index,
+            unindexed: Vec::new(),
         })
     }
 
@@ -194,6 +212,8 @@ impl BatchWriter {
             appender,
             reader,
             path,
+            index,
+            unindexed,
         } = &mut segment;
         let synced_length = appender.len();
         let mut locations = Vec::new();
@@ -216,10 +236,16 @@ impl BatchWriter {
                 .and_then(|()| appender.append(batch.bytes()))
                 .with_path("write", path)?;
             let record = Record { offset, header };
+            unindexed.push(record);
             locations.push((id, Location { file, record }));
         }
         appender.flush().with_path("write", path)?;
         appender.file.sync_data().with_path("sync", path)?;
+        if let [.., last] = unindexed[..]
+            && unindexed.len() >= INDEX_INTERVAL
+        {
+            index.append(last, std::mem::take(unindexed))?;
+        }
         self.index.0.write().extend(locations);
         self.pending.clear();
         self.segment = Some(segment);

@@ -119,6 +119,12 @@ impl Series {
         self.directory.join(format!("{}-{number}", self.prefix))
     }
 
+    /// Returns the paths that exist, by ascending number.
+    pub fn list_paths(&self) -> Result<Vec<PathBuf>> {
+        let numbers = self.list_numbers()?.into_iter();
+        Ok(numbers.map(|number| self.get_path(number)).collect())
+    }
+
     /// Returns the numbers that exist, in ascending order.
     pub fn list_numbers(&self) -> Result<Vec<u64>> {
         let entries = allow_missing(fs::read_dir(&self.directory));

@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 
 use super::files::{PathContext, open_or_create, sync_and_evict, sync_parent};
-use super::record::{Header, RecordCodec};
+use super::record::{Header, Record, RecordCodec};
 
 /// The file grows by this many zeros at a time. A sync that overwrites them changes no metadata, so
 /// it needs no file system journal commit. See `journal/storage.md`.
@@ -86,13 +86,13 @@ impl Log {
     }
 
     /// Adds a record, which is durable after the next [`sync`](Self::sync).
-    pub fn append(&mut self, payload: &[u8]) {
+    pub fn append(&mut self, payload: &[u8]) -> Record {
         let offset = self.length + self.buffer.len() as u64;
-        self.buffer.extend(
-            self.codec
-                .encode_header(&Header::for_payload(payload), offset),
-        );
+        let header = Header::for_payload(payload);
+        self.buffer
+            .extend(self.codec.encode_header(&header, offset));
         self.buffer.extend_from_slice(payload);
+        Record { offset, header }
     }
 
     /// Makes the appended records durable, with one write and one `fdatasync`.

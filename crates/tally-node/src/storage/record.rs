@@ -48,7 +48,7 @@ impl Header {
 }
 
 /// A record whose header is intact and whose payload lies within the file.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Record {
     pub offset: u64,
     pub header: Header,
@@ -122,11 +122,18 @@ impl RecordCodec {
         Ok(None)
     }
 
-    /// Lists the records of `file`, skipping damage. It reads no payload of an intact header.
-    pub fn scan_records(&self, file: &File, path: &Path) -> Result<Vec<Record>> {
+    /// Returns whether `file` has the header of `record`, and is long enough for its payload.
+    pub fn has_record(&self, file: &File, record: &Record) -> io::Result<bool> {
+        let header_end = record.offset + HEADER_SIZE as u64;
+        Ok(record.end() <= file.metadata()?.len()
+            && self.find_header(file, record.offset, header_end)? == Some(*record))
+    }
+
+    /// Lists the records of `file` from `offset` on, skipping damage. It reads no payload of an intact
+    /// header.
+    pub fn scan_records(&self, file: &File, path: &Path, mut offset: u64) -> Result<Vec<Record>> {
         let end = file.metadata().with_path("read", path)?.len();
         let mut records = Vec::new();
-        let mut offset = 0;
         while let Some(record) = self
             .find_header(file, offset, end)
             .with_path("read", path)?
@@ -195,7 +202,7 @@ impl RecordCodec {
             return Ok(None);
         };
         sync_and_evict(&file, path)?;
-        let payload = match self.scan_records(&file, path)?.first() {
+        let payload = match self.scan_records(&file, path, 0)?.first() {
             Some(record) => record.read_checked_payload(&file).with_path("read", path)?,
             None => None,
         };

@@ -10,7 +10,7 @@ use tally_protocol::{RoundId, Timestamp};
 
 use super::Storage;
 use super::awards::STANDINGS_FILE_NAME;
-use super::batches::SEGMENT_PREFIX;
+use super::batches::{INDEX_PREFIX, SEGMENT_PREFIX};
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
 
 /// What a node stores of a round that has ended.
@@ -43,12 +43,7 @@ impl Storage {
     }
 
     pub(super) fn list_segments(&self, round: RoundId) -> Result<Vec<PathBuf>> {
-        let segments = Series::new(&self.data_rounds.get_path(round.0), SEGMENT_PREFIX);
-        Ok(segments
-            .list_numbers()?
-            .into_iter()
-            .map(|number| segments.get_path(number))
-            .collect())
+        Series::new(&self.data_rounds.get_path(round.0), SEGMENT_PREFIX).list_paths()
     }
 
     /// Lists the rounds on disk that have ended, including those that this node skipped.
@@ -93,11 +88,13 @@ impl Storage {
                 continue;
             }
             let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["commits", "omissions", STANDINGS_FILE_NAME]
+            let names = ["omissions", STANDINGS_FILE_NAME]
                 .into_iter()
+                .chain(super::commits::FILE_NAMES)
                 .chain(super::cache::FILE_NAMES);
             for path in names
                 .map(|name| directory.join(name))
+                .chain(Series::new(&directory, INDEX_PREFIX).list_paths()?)
                 .chain(self.list_segments(stored.round)?)
             {
                 allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;

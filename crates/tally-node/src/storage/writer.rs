@@ -10,6 +10,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use tally_replica::{CacheWrite, Directory, Write};
 
 use super::batches::BatchWriter;
+use super::commits::CommitLog;
 use super::keys::KeyStore;
 use super::log::Log;
 use super::record::RecordCodec;
@@ -32,7 +33,7 @@ pub(crate) trait Store: Send {
 /// One round's files in the data directory.
 pub(crate) struct DataStore {
     pub(super) batches: BatchWriter,
-    pub(super) commits: Log,
+    pub(super) commits: CommitLog,
     pub(super) uptimes: Log,
     pub(super) omissions: Log,
     pub(super) plan_path: PathBuf,
@@ -47,9 +48,9 @@ impl Store for DataStore {
     fn apply(&mut self, write: Write) -> Result<()> {
         match write {
             Write::Batch(batch) => self.batches.append(batch),
-            Write::Commit(bytes) => self.commits.append(&bytes),
-            Write::Uptime(bytes) => self.uptimes.append(&bytes),
-            Write::Omissions(bytes) => self.omissions.append(&bytes),
+            Write::Commit(bytes) => self.commits.append(bytes),
+            Write::Uptime(bytes) => _ = self.uptimes.append(&bytes),
+            Write::Omissions(bytes) => _ = self.omissions.append(&bytes),
             Write::ArchivePlan(bytes) => {
                 self.sync()?;
                 self.codec.replace_single_record(&self.plan_path, &bytes)?;
@@ -70,7 +71,7 @@ impl Store for DataStore {
 impl Store for KeyStore {
     fn apply(&mut self, write: Write) -> Result<()> {
         match write {
-            Write::Votes(bytes) => self.votes.append(&bytes),
+            Write::Votes(bytes) => _ = self.votes.append(&bytes),
             Write::RotateVotes => self.rotate_votes()?,
             Write::Secrets(secrets) => self.replace_secrets(&secrets)?,
             _ => unreachable!("the write is for the data directory"),

@@ -10,8 +10,16 @@ const SECTOR_SIZE: usize = 512;
 const CORRUPT_SECTOR_COUNT: usize = 8;
 /// Less than any record, so that the last record keeps its header.
 const TORN_SIZE: usize = 40;
+const DAMAGED_PREFIXES: [&str; 6] = [
+    "batch",
+    "commit",
+    "votes-",
+    "outcomes",
+    "certificates",
+    "snapshot",
+];
 
-/// Calls `damage` on each segment, commit log and vote log under `directory`, with the length of its
+/// Calls `damage` on each segment, log, index and cache under `directory`, with the length of its
 /// content. The zeros that a log grows by are not content.
 fn damage_files(directory: &Path, damage: fn(&File, usize) -> io::Result<()>) -> io::Result<()> {
     for entry in fs::read_dir(directory)? {
@@ -20,7 +28,7 @@ fn damage_files(directory: &Path, damage: fn(&File, usize) -> io::Result<()>) ->
         let has_prefix = |prefix: &&str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
         if entry.file_type()?.is_dir() {
             damage_files(&path, damage)?;
-        } else if ["batches-", "commits", "votes-"].iter().any(has_prefix)
+        } else if DAMAGED_PREFIXES.iter().any(has_prefix)
             && let Some(last_index) = fs::read(&path)?.iter().rposition(|byte| *byte != 0)
         {
             damage(&File::options().write(true).open(&path)?, last_index + 1)?;

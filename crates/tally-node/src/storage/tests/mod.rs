@@ -1,3 +1,5 @@
+mod caches;
+
 use std::cell::RefCell;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::Duration;
@@ -172,7 +174,8 @@ fn every_kind_of_write_survives_a_restart() {
 fn header_has_the_specified_bytes() {
     let header = RecordCodec::new(&create_key(1)).encode_header(&Header::for_payload(b"vote"), 128);
     let text: String = header.iter().map(|byte| format!("{byte:02x}")).collect();
-    let specification = include_str!("../../../../docs/spec/storage.md").replace([' ', '\n'], "");
+    let specification =
+        include_str!("../../../../../docs/spec/storage.md").replace([' ', '\n'], "");
     assert!(
         specification.contains(&text),
         "docs/spec/storage.md lacks {text}"
