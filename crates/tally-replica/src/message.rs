@@ -121,10 +121,15 @@ pub enum Message {
     Solutions(Vec<Solution>),
     /// The end of a round, for a peer that is still in it or in an earlier one.
     Checkpoint(Certificate<Checkpoint>),
-    /// Asks for certified outcomes, from this index among the blocks whose items count.
-    GetOutcomes(u32),
-    /// The reply to [`Message::GetOutcomes`]: consecutive blocks, or none.
-    Outcomes(Vec<CertifiedOutcomes>),
+    /// Asks for certified outcomes, by indices among the blocks whose items count.
+    GetOutcomes(std::ops::Range<u32>),
+    /// The reply to [`Message::GetOutcomes`].
+    Outcomes {
+        /// The first requested index.
+        start: u32,
+        /// A prefix of the requested blocks, which may be empty.
+        blocks: Vec<CertifiedOutcomes>,
+    },
     /// Asks for a part of an ended round's archive. Hosts exchange this, and replicas ignore it.
     BackfillRequest(Vec<u8>),
     /// The reply to [`Message::BackfillRequest`].
@@ -165,7 +170,7 @@ impl Envelope {
             Message::Batch(_)
             | Message::RecoveryReport(_)
             | Message::Trails(_)
-            | Message::Outcomes(_)
+            | Message::Outcomes { .. }
             | Message::BackfillReply(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,
             _ => false,

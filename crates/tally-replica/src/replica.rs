@@ -257,8 +257,10 @@ impl Replica {
             Message::GetOutcomeSignatures(heights) => {
                 execution.receipts.send_signatures(context, peer, &heights)
             }
-            Message::GetOutcomes(index) => execution.importer.handle_request(peer, index),
-            Message::Outcomes(blocks) => execution.importer.handle_reply(context, peer, blocks),
+            Message::GetOutcomes(indices) => execution.exporter.handle_request(peer, indices),
+            Message::Outcomes { start, blocks } => execution
+                .importer
+                .handle_reply(context, peer, start, blocks),
             Message::GetRepair {
                 helpers,
                 transport_key,
@@ -458,6 +460,9 @@ impl Replica {
             self.checkpointer.plan.is_some() || decryption.endorsements.certificate().is_some();
         if ledger.is_cancelled() || has_result {
             secrets.erase(context);
+        }
+        if let Some(round) = &self.checkpointer.round {
+            execution.start_restore(context, round);
         }
         if let (Some(round), Some(keys), false) = (
             &ledger.round,

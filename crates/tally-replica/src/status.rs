@@ -116,6 +116,12 @@ impl Replica {
                 "this node has halted: its verdicts on block {height} differ from the recorded outcomes"
             ));
         }
+        if let Some(lane) = self.decryption.partial.mismatched_lane {
+            return Some(format!(
+                "this node has halted: its total of lane {} differs from the accepted bids",
+                lane.0
+            ));
+        }
         let live_count = self.peers.live().len() + 1;
         if live_count < threshold {
             return describe("live nodes", live_count);

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_crypto::threshold::{EncodedTotal, KeyShare, PublicKeySet, create_decryption_shares};
-use tally_protocol::{ClosedSet, Digest, ItemKind, RecordBody};
+use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, RecordBody};
 use zeroize::Zeroizing;
 
 use crate::context::Context;
 use crate::dkg::Secrets;
-use crate::execution::{Execution, Totals};
+use crate::execution::{Execution, TotalError, Totals};
 use crate::job::Output;
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
@@ -31,7 +31,7 @@ pub(crate) struct PartialDecryptionOutput {
 }
 
 enum Progress {
-    Summed(Result<Vec<EncodedTotal>, BatchId>),
+    Summed(Result<Vec<EncodedTotal>, TotalError>),
     Shared(Zeroizing<Vec<u8>>),
 }
 
@@ -62,6 +62,8 @@ pub(crate) struct PartialDecryption {
     /// The chunks for which this node has stored a record of shares, in this run or an earlier one.
     pub released_chunks: BTreeSet<usize>,
     pub running_job_count: usize,
+    /// A lane whose total failed its check. The node then releases nothing until it is restarted.
+    pub mismatched_lane: Option<LaneIndex>,
 }
 
 impl PartialDecryption {
@@ -105,7 +107,14 @@ impl PartialDecryption {
         chunk.is_running = false;
         match output.progress {
             Progress::Summed(Ok(totals)) => chunk.totals = Some(totals.into()),
-            Progress::Summed(Err(id)) => {
+            Progress::Summed(Err(TotalError::Mismatch(lane))) => {
+                tracing::error!(
+                    lane = lane.0,
+                    "a lane's total differs from its accepted bids; this node releases no share"
+                );
+                self.mismatched_lane = Some(lane);
+            }
+            Progress::Summed(Err(TotalError::Unreadable(id))) => {
                 mempool.handle_unreadable(context, id);
                 chunk.unreadable = Some(id);
             }
@@ -122,7 +131,9 @@ impl PartialDecryption {
         secrets: &mut Secrets,
     ) {
         self.update_draft(context, ledger, execution);
-        let Some(draft) = &mut self.draft else { return };
+        let (Some(draft), None) = (&mut self.draft, self.mismatched_lane) else {
+            return;
+        };
         let share = secrets.get_key_share(keys.statement.dealers).cloned();
         let may_release = self.is_closed
             && share.is_some()

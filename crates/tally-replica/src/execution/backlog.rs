@@ -4,19 +4,22 @@
 //! Only a window of their batches is fetched at a time, so they never queue ahead of new batches.
 
 use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
 
 use super::ExecutionOutput;
 use super::scheduler::JOB_SIZE;
 use super::verify::{Input, VerifiedBatch, Verifier};
-use crate::BatchId;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::job::Output;
 use crate::mempool::Mempool;
+use crate::{Batch, BatchId};
 
-/// The window takes no further block once it has this many items. It covers a round trip and a sync
-/// at several times the rate at which two cores verify.
-const WINDOW_ITEM_COUNT: usize = 8192;
+/// The window takes no further block once it has this many items. At the rate at which two cores
+/// verify, it covers a sync and several requests to peers that lack a batch.
+const WINDOW_ITEM_COUNT: usize = 16_384;
+/// About the size of a window of valid bids. Batches beyond it are read back from disk.
+const MAX_CACHED_BYTES: usize = 64 << 20;
 
 struct PendingBlock {
     /// Its index among the blocks with outcomes.
@@ -33,7 +36,7 @@ pub(super) struct Backlog {
     /// The number of leading `blocks` in the window, and of their items.
     window: (usize, usize),
     /// The batches of the window that no job has taken, each with its estimated item count.
-    waiting: Vec<(BatchId, usize)>,
+    waiting: Vec<(Input, usize)>,
     /// Whether no batch of `waiting` has been synced since the last search for one.
     is_starved: bool,
     verified: HashMap<BatchId, VerifiedBatch>,
@@ -59,18 +62,24 @@ impl Backlog {
         });
     }
 
-    /// Notes that an ordered batch has been synced.
-    pub fn handle_synced(&mut self) {
+    /// Notes that ordered batch `id` has been synced. Its `content` saves a read from disk.
+    pub fn handle_synced(&mut self, id: BatchId, content: Option<Arc<Batch>>) {
+        let batches = self.waiting.iter().flat_map(|(input, _)| &input.batch);
+        if batches.map(|batch| batch.bytes().len()).sum::<usize>() < MAX_CACHED_BYTES
+            && let Some((input, _)) = self.waiting.iter_mut().find(|(input, _)| input.id == id)
+        {
+            input.batch = content;
+        }
         self.is_starved = false;
     }
 
-    /// `other_job_count` is the number of running jobs of higher priority.
+    /// Starts jobs until `max_job_count` of them are running.
     pub fn start_jobs(
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
         verifier: &Verifier,
-        other_job_count: usize,
+        max_job_count: usize,
     ) {
         while self.window.1 < WINDOW_ITEM_COUNT
             && let Some(PendingBlock {
@@ -80,15 +89,15 @@ impl Backlog {
         {
             for id in &block.batches {
                 mempool.require(context, *id);
-                self.waiting.push((*id, item_count / block.batches.len()));
+                self.waiting
+                    .push((Input::from_disk(*id), item_count / block.batches.len()));
             }
             self.window = (self.window.0 + 1, self.window.1 + item_count);
             self.is_starved = false;
         }
-        while !self.is_starved && self.running_job_count + other_job_count < context.worker_count()
-        {
+        while !self.is_starved && self.running_job_count < max_job_count {
             let mut job_size = 0;
-            let is_taken = |(id, item_count): &mut (BatchId, usize)| {
+            let is_taken = |(Input { id, .. }, item_count): &mut (Input, usize)| {
                 let is_taken = job_size < JOB_SIZE
                     && verifier.can_verify(id)
                     && mempool.is_synced(context, id);
@@ -98,7 +107,7 @@ impl Backlog {
             let inputs: Vec<_> = self
                 .waiting
                 .extract_if(.., is_taken)
-                .map(|(id, _)| Input::from_disk(id))
+                .map(|(input, _)| input)
                 .collect();
             self.is_starved = inputs.is_empty();
             if !self.is_starved {
@@ -125,7 +134,7 @@ impl Backlog {
                 self.verified.insert(id, verified);
             } else {
                 unverified.push(id);
-                self.waiting.insert(0, (id, 1));
+                self.waiting.insert(0, (Input::from_disk(id), 1));
                 self.is_starved = false;
             }
         }

@@ -1,14 +1,17 @@
-//! Asks peers for the certified outcomes of the blocks that this node is late with, and answers them.
+//! Asks peers for the certified outcomes of the blocks that this node is late with.
+//!
+//! The waiting blocks are split into ranges, and several peers are asked at once for one range each.
+//! Whatever a reply lacks is requested from the next peer, so none can stall this node.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
-use tally_protocol::{NodeId, Outcome};
+use tally_protocol::{NodeId, NodeSet};
 
-use super::receipts::Receipts;
-use super::stored::{count_exported_blocks, read_certificate};
 use super::{CertifiedOutcomes, ExecutionOutput};
 use crate::Message;
+use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::job::Output;
 use crate::peers::Peers;
@@ -16,141 +19,198 @@ use crate::timer::Timer;
 
 /// How long a block waits for its own verification before it is imported.
 pub(super) const DELAY: Duration = Duration::from_millis(300);
+/// The pause between two requests for the few blocks that a quorum may still be verifying.
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a peer is not asked again after it has supplied nothing.
+const EMPTY_BACKOFF: Duration = Duration::from_millis(500);
+/// The same after it has not replied. Its range held up every later one.
+const TIMEOUT_BACKOFF: Duration = Duration::from_secs(3);
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause after a reply to one peer, for each outcome in it. It bounds what a peer's requests cost.
-const PAUSE_PER_OUTCOME: Duration = Duration::from_micros(10);
+const MAX_REQUEST_COUNT: usize = 6;
+/// A range takes no further block once it has this many batches. Their outcomes usually take 0.8 MB.
+const RANGE_BATCH_COUNT: usize = 1024;
+/// No block is requested that is further than this from the first waiting one, in batches or in blocks.
+/// That bounds the outcomes that wait in memory.
+const WINDOW_BATCH_COUNT: usize = 16 * RANGE_BATCH_COUNT;
+const WINDOW_BLOCK_COUNT: usize = 16 * CertifiedOutcomes::MAX_BLOCKS;
+/// A node is far behind if this many blocks wait, which is about 2 s of a busy log.
+const FAR_BEHIND_BLOCK_COUNT: usize = 16;
+/// How long a bulk import keeps its priority without progress.
+const BULK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// One peer's requests to this node.
-#[derive(Default)]
-struct Requester {
-    /// The first block index of its latest unanswered request.
-    index: Option<u32>,
-    next_reply: Duration,
+/// The blocks without outcomes, each with the time of its arrival.
+pub(super) type WaitingBlocks = VecDeque<(OrderedBlock, Duration)>;
+
+struct Request {
+    /// The indices of its blocks among those whose items count, and the height of each.
+    indices: Range<u32>,
+    heights: Vec<u64>,
+    /// `None` once the reply is being checked.
+    deadline: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(crate) struct Importer {
-    /// The peer that was asked last. Every request goes to the next one, so none can stall this node.
+    requests: BTreeMap<NodeId, Request>,
     last_peer: NodeId,
-    is_awaiting_reply: bool,
+    /// The time before which each peer is not asked.
+    backoffs: BTreeMap<NodeId, Duration>,
     next_request: Duration,
-    /// Blocks whose outcomes match their valid certificate. A peer may have left some out.
-    checked: VecDeque<CertifiedOutcomes>,
-    requesters: BTreeMap<NodeId, Requester>,
+    /// By index, the blocks whose outcomes match their valid certificate.
+    checked: BTreeMap<u32, CertifiedOutcomes>,
+    /// When a reply last showed that the quorum is far ahead.
+    last_bulk_reply: Duration,
 }
 
 impl Importer {
-    /// Asks for the blocks from `index` on, the first of which has waited since `arrival`.
-    pub(super) fn send_request(
+    /// Returns whether this node is far behind, and peers supply its outcomes or are about to. Fetching
+    /// and verifying old batches would then delay the import, and so this node's first signature.
+    pub(super) fn is_importing_in_bulk(
+        &self,
+        context: &mut Context,
+        blocks: &WaitingBlocks,
+    ) -> bool {
+        blocks.len() >= FAR_BEHIND_BLOCK_COUNT
+            && !context.poll_deadline(
+                Timer::OutcomeImport,
+                self.last_bulk_reply.max(blocks[0].1) + BULK_TIMEOUT,
+            )
+    }
+
+    /// Sends the requests that are due. The first of `blocks` has index `start`.
+    pub(super) fn send_requests(
         &mut self,
         context: &mut Context,
         peers: &Peers,
-        index: u32,
-        arrival: Duration,
+        start: u32,
+        blocks: &WaitingBlocks,
     ) {
-        if self.checked.is_empty()
-            && context.poll_deadline(Timer::OutcomeImport, self.next_request.max(arrival + DELAY))
-            && let Some(peer) = peers
-                .get_voters()
-                .iter()
-                .min_by_key(|peer| *peer <= self.last_peer)
+        self.checked.extract_if(..start, |_, _| true).for_each(drop);
+        self.requests.retain(|peer, request| {
+            let is_late = |deadline| context.poll_deadline(Timer::OutcomeImport, deadline);
+            let has_timed_out = request.deadline.is_some_and(is_late);
+            if has_timed_out {
+                self.backoffs
+                    .insert(*peer, context.now.monotonic + TIMEOUT_BACKOFF);
+            }
+            !has_timed_out && (request.deadline.is_none() || peers.live().contains(*peer))
+        });
+        let (max_request_count, start_time) = match blocks.front() {
+            None => return,
+            Some(_) if blocks.len() >= FAR_BEHIND_BLOCK_COUNT => {
+                (MAX_REQUEST_COUNT, Duration::ZERO)
+            }
+            Some((_, arrival)) => (1, self.next_request.max(*arrival + DELAY)),
+        };
+        while self.requests.len() < max_request_count
+            && context.poll_deadline(Timer::OutcomeImport, start_time)
+            && let Some(peer) = self.select_peer(context, peers.get_voters())
+            && let Some(indices) = self.find_unrequested(start, blocks)
         {
-            (self.last_peer, self.is_awaiting_reply) = (peer, true);
-            self.next_request = context.schedule(
-                Timer::OutcomeImport,
-                BASE_TIMEOUT + peers.quorum_round_trip() * 4,
-            );
-            context.send(peer, Message::GetOutcomes(index));
+            let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
+            let get_height = |index: u32| blocks[(index - start) as usize].0.height;
+            let request = Request {
+                heights: indices.clone().map(get_height).collect(),
+                indices: indices.clone(),
+                deadline: Some(context.schedule(Timer::OutcomeImport, timeout)),
+            };
+            self.requests.insert(peer, request);
+            self.last_peer = peer;
+            context.send(peer, Message::GetOutcomes(indices));
         }
     }
 
+    fn select_peer(&self, context: &mut Context, voters: NodeSet) -> Option<NodeId> {
+        let is_available = |peer: &NodeId| {
+            !self.requests.contains_key(peer)
+                && (self.backoffs.get(peer))
+                    .is_none_or(|end| context.poll_deadline(Timer::OutcomeImport, *end))
+        };
+        let available = voters.iter().filter(is_available);
+        available.min_by_key(|peer| *peer <= self.last_peer)
+    }
+
+    /// Returns the first range of the window that is neither checked nor requested.
+    fn find_unrequested(&self, start: u32, blocks: &WaitingBlocks) -> Option<Range<u32>> {
+        let (mut range, mut range_batch_count, mut window_batch_count) = (None::<Range<u32>>, 0, 0);
+        for ((block, _), index) in blocks.iter().take(WINDOW_BLOCK_COUNT).zip(start..) {
+            let is_covered = self.checked.contains_key(&index)
+                || (self.requests.values()).any(|request| request.indices.contains(&index));
+            match &range {
+                None if window_batch_count >= WINDOW_BATCH_COUNT => break,
+                None if is_covered => window_batch_count += block.batches.len(),
+                Some(range)
+                    if is_covered
+                        || range_batch_count >= RANGE_BATCH_COUNT
+                        || range.len() == CertifiedOutcomes::MAX_BLOCKS =>
+                {
+                    break;
+                }
+                _ => {
+                    range.get_or_insert(index..index).end += 1;
+                    range_batch_count += block.batches.len();
+                }
+            }
+        }
+        range
+    }
+
+    /// Checks the reply of `peer` to the request for the blocks from index `start` on.
     pub fn handle_reply(
         &mut self,
         context: &mut Context,
         peer: NodeId,
+        start: u32,
         blocks: Vec<CertifiedOutcomes>,
     ) {
-        if peer != self.last_peer || !std::mem::take(&mut self.is_awaiting_reply) {
+        let request = self.requests.get_mut(&peer);
+        let Some(request) =
+            request.filter(|request| request.indices.start == start && request.deadline.is_some())
+        else {
             return;
+        };
+        if blocks.is_empty() {
+            return self.handle_checked(context, peer, blocks);
         }
-        self.next_request = Duration::MAX;
+        request.deadline = None;
         let (committee, round) = (context.committee().clone(), context.round);
+        let heights = std::mem::take(&mut request.heights);
         context.run_job("check_outcomes", move |_, _| {
-            let blocks = blocks.into_iter().take(CertifiedOutcomes::MAX_BLOCKS);
-            let valid = blocks.take_while(|block| block.is_valid(&committee, round));
-            Output::Execution(ExecutionOutput::Imported(valid.collect()))
+            // This node's log says which height is next, so a peer cannot leave a block out.
+            let valid = blocks
+                .into_iter()
+                .zip(heights)
+                .map_while(|(block, height)| {
+                    (block.certificate.statement.height == height
+                        && block.is_valid(&committee, round))
+                    .then_some(block)
+                });
+            Output::Execution(ExecutionOutput::Imported(peer, valid.collect()))
         });
     }
 
-    pub(super) fn handle_checked(&mut self, context: &Context, blocks: Vec<CertifiedOutcomes>) {
-        let delay = if blocks.is_empty() {
-            RETRY_DELAY
-        } else {
-            Duration::ZERO
-        };
-        self.next_request = context.now.monotonic + delay;
-        self.checked = blocks.into();
-    }
-
-    /// Returns the outcomes of the block at `height`. The caller's log says which height is next, so
-    /// a reply with a gap is dropped from the gap on.
-    pub(super) fn take_block(&mut self, height: u64) -> Option<CertifiedOutcomes> {
-        std::iter::from_fn(|| self.checked.pop_front())
-            .find(|block| block.certificate.statement.height == height)
-    }
-
-    pub fn handle_request(&mut self, peer: NodeId, index: u32) {
-        self.requesters.entry(peer).or_default().index = Some(index);
-    }
-
-    /// Starts a job for each request that is due. It reads the certificates.
-    pub(super) fn start_exports(
+    /// Takes the valid prefix of the reply of `peer`.
+    pub(super) fn handle_checked(
         &mut self,
-        context: &mut Context,
-        receipts: &Receipts,
-        outcomes: &[Outcome],
-    ) {
-        for (&peer, requester) in &mut self.requesters {
-            let is_due =
-                |_: &mut u32| context.poll_deadline(Timer::OutcomeImport, requester.next_reply);
-            let Some(start) = requester.index.take_if(is_due) else {
-                continue;
-            };
-            requester.next_reply = Duration::MAX;
-            let indices = start..receipts.block_count();
-            let count =
-                count_exported_blocks(indices.clone().map(|index| receipts.get_root(index)));
-            let copy_block = |index| {
-                (
-                    index,
-                    receipts.get_root(index).clone(),
-                    outcomes[receipts.get_range(index)].to_vec(),
-                )
-            };
-            let blocks: Vec<_> = indices.take(count).map(copy_block).collect();
-            context.run_job("export_outcomes", move |source, _| {
-                let certified = blocks.into_iter().map_while(|(index, root, outcomes)| {
-                    let certificate = read_certificate(source, index, &root)?;
-                    Some(CertifiedOutcomes {
-                        certificate,
-                        outcomes,
-                    })
-                });
-                Output::Execution(ExecutionOutput::Exported(peer, certified.collect()))
-            });
-        }
-    }
-
-    pub(super) fn send_reply(
-        &mut self,
-        context: &mut Context,
+        context: &Context,
         peer: NodeId,
         blocks: Vec<CertifiedOutcomes>,
     ) {
-        let outcome_count: usize = blocks.iter().map(|block| block.outcomes.len()).sum();
-        let pause = RETRY_DELAY.max(PAUSE_PER_OUTCOME * outcome_count as u32);
-        self.requesters.entry(peer).or_default().next_reply = context.now.monotonic + pause;
-        context.send(peer, Message::Outcomes(blocks));
+        let Some(request) = self.requests.remove(&peer) else {
+            return;
+        };
+        let now = context.now.monotonic;
+        if blocks.is_empty() {
+            self.backoffs.insert(peer, now + EMPTY_BACKOFF);
+            self.next_request = now + RETRY_DELAY;
+        } else if blocks.len() >= FAR_BEHIND_BLOCK_COUNT {
+            self.last_bulk_reply = now;
+        }
+        self.checked.extend(request.indices.zip(blocks));
+    }
+
+    /// Returns the outcomes of the block at `index`, if a peer has supplied them.
+    pub(super) fn take_block(&mut self, index: u32) -> Option<CertifiedOutcomes> {
+        self.checked.remove(&index)
     }
 }

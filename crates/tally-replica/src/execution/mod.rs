@@ -13,6 +13,8 @@
 
 mod backlog;
 mod declarations;
+mod export;
+mod id_index;
 mod import;
 mod outcomes;
 mod receipts;
@@ -35,14 +37,15 @@ use tally_protocol::{
 
 use self::backlog::Backlog;
 pub(crate) use self::declarations::ClosedBids;
-use self::import::Importer;
+use self::export::Exporter;
+use self::import::{Importer, WaitingBlocks};
 use self::outcomes::Outcomes;
 use self::receipts::Receipts;
 use self::restore::{Restored, RestoredBlock, Snapshotter};
 use self::scheduler::Scheduler;
 use self::stored::OutcomeRecord;
 pub use self::stored::{CertifiedOutcomes, StoredOutcomes};
-pub(crate) use self::totals::Totals;
+pub(crate) use self::totals::{TotalError, Totals};
 pub(crate) use self::verify::Verdicts;
 use self::verify::Verifier;
 use crate::consensus::OrderedBlock;
@@ -63,10 +66,10 @@ pub(crate) enum ExecutionOutput {
     Snapshot(Option<Bytes>),
     /// The stored certificate of each block index.
     Certificates(Vec<(u32, Option<Certificate<OutcomeRoot>>)>),
-    /// The reply to a peer's request.
-    Exported(NodeId, Vec<CertifiedOutcomes>),
+    /// The reply to a peer's request, with the index of its first block.
+    Exported(NodeId, u32, Vec<CertifiedOutcomes>),
     /// The valid prefix of a peer's reply.
-    Imported(Vec<CertifiedOutcomes>),
+    Imported(NodeId, Vec<CertifiedOutcomes>),
     BacklogVerdicts(Verdicts),
 }
 
@@ -81,8 +84,8 @@ pub(crate) struct Execution {
     early_blocks: Vec<OrderedBlock>,
     /// The blocks with restored outcomes that the ledger has not added yet.
     restored_blocks: VecDeque<RestoredBlock>,
-    /// The blocks that count and have no outcomes yet, each with the time of its arrival.
-    blocks: VecDeque<(OrderedBlock, Duration)>,
+    /// The blocks that count and have no outcomes yet.
+    blocks: WaitingBlocks,
     /// The number of leading `blocks` whose batches are being fetched, and of those batches.
     prefetched: (usize, usize),
     closed_kinds: Vec<ItemKind>,
@@ -94,6 +97,7 @@ pub(crate) struct Execution {
     /// The height of a block whose verification contradicts its imported or restored outcomes.
     pub diverged_height: Option<u64>,
     pub importer: Importer,
+    pub exporter: Exporter,
     pub outcomes: Outcomes,
     pub receipts: Receipts,
 }
@@ -134,7 +138,7 @@ impl Execution {
         if self.scheduler.is_known(&id) || !mempool.availability.is_settled(&id) {
             self.scheduler.add_batch(context, id, content);
         } else {
-            self.backlog.handle_synced();
+            self.backlog.handle_synced(id, content);
         }
     }
 
@@ -293,14 +297,23 @@ impl Execution {
             ExecutionOutput::Certificates(certificates) => {
                 self.receipts.handle_stored(context, certificates)
             }
-            ExecutionOutput::Exported(peer, blocks) => {
-                self.importer.send_reply(context, peer, blocks)
+            ExecutionOutput::Exported(peer, start, blocks) => {
+                self.exporter.send_reply(context, peer, start, blocks)
             }
-            ExecutionOutput::Imported(blocks) => self.importer.handle_checked(context, blocks),
+            ExecutionOutput::Imported(peer, blocks) => {
+                self.importer.handle_checked(context, peer, blocks)
+            }
             ExecutionOutput::BacklogVerdicts(verdicts) => {
                 let unverified = self.backlog.handle_verdicts(verdicts.batches);
                 self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
             }
+        }
+    }
+
+    /// Starts to restore the stored outcomes, once. It need not wait for the replay of the log.
+    pub fn start_restore(&mut self, context: &mut Context, round: &Arc<VerifiedRound>) {
+        if let Some(block_ids) = self.stored_block_ids.take() {
+            restore::start_job(context, round.clone(), block_ids);
         }
     }
 
@@ -313,9 +326,6 @@ impl Execution {
         result: Option<&Arc<PublishedResult>>,
         may_verify: bool,
     ) {
-        if let Some(block_ids) = self.stored_block_ids.take() {
-            restore::start_job(context, round.clone(), block_ids);
-        }
         let (Some((verifier, _)), None) = (&self.state, self.diverged_height) else {
             return;
         };
@@ -332,22 +342,25 @@ impl Execution {
         };
         self.execute_blocks(context, &verifier.totals);
         self.confirm_blocks(context, &verifier.totals);
-        self.prefetch_batches(context, mempool);
+        let is_importing = self.importer.is_importing_in_bulk(context, &self.blocks);
+        if !is_importing {
+            self.prefetch_batches(context, mempool);
+        }
         if may_verify {
             self.scheduler.start_jobs(context, &verifier);
-            self.backlog.start_jobs(
-                context,
-                mempool,
-                &verifier,
-                self.scheduler.running_job_count(),
-            );
         }
-        if let Some((_, arrival)) = self.blocks.front() {
-            self.importer
-                .send_request(context, peers, self.receipts.block_count(), *arrival);
+        if may_verify && !is_importing {
+            // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
+            let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
+            let max_job_count = (context.worker_count() + usize::from(is_final))
+                .saturating_sub(self.scheduler.running_job_count());
+            self.backlog
+                .start_jobs(context, mempool, &verifier, max_job_count);
         }
         self.importer
-            .start_exports(context, &self.receipts, &self.outcomes.list);
+            .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
+        self.exporter
+            .start_jobs(context, &self.receipts, &self.outcomes.list);
         self.receipts.advance(context);
         self.snapshotter.advance(
             context,
@@ -379,36 +392,37 @@ impl Execution {
             && let Some(kind) = block.batches[0].kind
         {
             let start = self.outcomes.list.len();
-            let (root, accepted) =
-                if let Some(batches) = self.scheduler.take_verified(&block.batches) {
-                    let accepted = self.outcomes.execute(kind, batches, totals);
-                    let root = self.receipts.compute_root(
-                        context,
-                        kind,
-                        block.height,
-                        &self.outcomes.list[start..],
-                    );
-                    (root, Some(accepted))
-                } else if start >= import_limit {
-                    context.schedule(Timer::OutcomeImport, Duration::ZERO);
-                    return;
-                } else if let Some(imported) = self.importer.take_block(block.height) {
-                    imported
-                        .outcomes
-                        .into_iter()
-                        .for_each(|outcome| self.outcomes.push(kind, outcome));
-                    let root = imported.certificate.statement.clone();
-                    self.receipts.store_certificate(
-                        context,
-                        self.receipts.block_count(),
-                        imported.certificate,
-                    );
-                    (root, None)
-                } else {
-                    return;
-                };
+            let (root, accepted) = if let Some(batches) =
+                self.scheduler.take_verified(&block.batches)
+            {
+                let accepted = self.outcomes.execute(kind, batches, totals);
+                let root = self.receipts.compute_root(
+                    context,
+                    kind,
+                    block.height,
+                    &self.outcomes.list[start..],
+                );
+                (root, Some(accepted))
+            } else if start >= import_limit {
+                context.schedule(Timer::OutcomeImport, Duration::ZERO);
+                return;
+            } else if let Some(imported) = self.importer.take_block(self.receipts.block_count()) {
+                imported
+                    .outcomes
+                    .into_iter()
+                    .for_each(|outcome| self.outcomes.push(kind, outcome));
+                let root = imported.certificate.statement.clone();
+                self.receipts.store_certificate(
+                    context,
+                    self.receipts.block_count(),
+                    imported.certificate,
+                );
+                (root, None)
+            } else {
+                return;
+            };
             if let (ItemKind::Bid, Some((_, closed_set))) = (kind, &mut self.state) {
-                outcomes::add_accepted_bids(closed_set, &self.outcomes.list[start..]);
+                outcomes::add_accepted_bids(closed_set, totals, &self.outcomes.list[start..]);
             }
             let (block, _) = self.blocks.pop_front().expect("the loop has read it");
             if let (block_count @ 1.., batch_count) = self.prefetched {

@@ -1,7 +1,4 @@
 //! Gives each ordered item its one verdict.
-//!
-//! The indices are B-trees. A hash table of all bids would stop every node for 100 ms when it grows,
-//! and all of them at the same block.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -10,6 +7,7 @@ use tally_protocol::{
     CarrierIndex, Claim, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, Outcome, Reason,
 };
 
+use super::id_index::IdIndex;
 use super::totals::{Location, Totals};
 use super::verify::{VerifiedBatch, VerifiedItem};
 use crate::AcceptedItems;
@@ -17,15 +15,16 @@ use crate::AcceptedItems;
 /// The accepted items of one kind.
 #[derive(Default)]
 pub(crate) struct Accepted {
-    /// The index in [`Outcomes::list`] of the item of each carrier on each lane.
-    indices: BTreeMap<(CarrierIndex, LaneIndex), u32>,
+    /// For each carrier, its lanes in ascending order, each with its item's index in [`Outcomes::list`].
+    indices: HashMap<CarrierIndex, Vec<(LaneIndex, u32)>>,
+    count: usize,
     /// The verified batches, by the index of their first accepted item.
     batches: BTreeMap<u32, AcceptedItems>,
 }
 
 impl Accepted {
     pub fn count(&self) -> usize {
-        self.indices.len()
+        self.count
     }
 
     /// Returns the verified batches with an accepted item, in log order.
@@ -36,10 +35,8 @@ impl Accepted {
     /// Returns the batches with an accepted item of `carrier`, in log order. The list is complete
     /// only if every block with outcomes is verified.
     pub fn list_batches(&self, carrier: CarrierIndex) -> impl Iterator<Item = &AcceptedItems> {
-        let own = self
-            .indices
-            .range((carrier, LaneIndex(0))..=(carrier, LaneIndex(u32::MAX)));
-        let find_batch = |(_, index): (_, &u32)| Some(self.batches.range(..=index).next_back()?.0);
+        let own = self.indices.get(&carrier).into_iter().flatten();
+        let find_batch = |(_, index): &(_, u32)| Some(self.batches.range(..=index).next_back()?.0);
         let keys = BTreeSet::from_iter(own.filter_map(find_batch));
         keys.into_iter().map(|key| &self.batches[key])
     }
@@ -50,7 +47,16 @@ impl Accepted {
 
     /// Returns the position in log order of the accepted item of `carrier` on `lane`.
     pub fn find_on_lane(&self, carrier: CarrierIndex, lane: LaneIndex) -> Option<u32> {
-        self.indices.get(&(carrier, lane)).copied()
+        let lanes = self.indices.get(&carrier)?;
+        let position = lanes.binary_search_by_key(&lane, |(lane, _)| *lane).ok()?;
+        Some(lanes[position].1)
+    }
+
+    fn insert(&mut self, outcome: &Outcome, index: u32) {
+        let lanes = self.indices.entry(outcome.carrier).or_default();
+        let position = lanes.partition_point(|(lane, _)| *lane < outcome.lane);
+        lanes.insert(position, (outcome.lane, index));
+        self.count += 1;
     }
 }
 
@@ -58,44 +64,30 @@ impl Accepted {
 pub(crate) struct Outcomes {
     /// Every outcome, in log order.
     pub(super) list: Vec<Outcome>,
-    indices: BTreeMap<ItemId, u32>,
+    indices: IdIndex,
     pub bids: Accepted,
     pub claims: Accepted,
     refused_counts: HashMap<CarrierIndex, u32>,
 }
 
-pub(super) fn add_accepted_bids(closed_set: &mut ClosedSetBuilder, outcomes: &[Outcome]) {
+pub(super) fn add_accepted_bids(
+    closed_set: &mut ClosedSetBuilder,
+    totals: &Totals,
+    outcomes: &[Outcome],
+) {
     for outcome in outcomes.iter().filter(|outcome| outcome.refusal.is_none()) {
         closed_set.add_bid(outcome.lane, &outcome.id);
-    }
-}
-
-fn count_refusal(counts: &mut HashMap<CarrierIndex, u32>, outcome: &Outcome) {
-    if outcome.refusal.is_some() {
-        *counts.entry(outcome.carrier).or_default() += 1;
+        totals.expect_bid(outcome);
     }
 }
 
 impl Outcomes {
-    /// Indexes `list`, whose first `bid_count` outcomes are of bids. Building the trees from sorted
-    /// keys is several times faster than [`Self::push`].
-    pub(super) fn from_list(list: Vec<Outcome>, bid_count: usize) -> Self {
-        let index_accepted = |range: Range<usize>| Accepted {
-            indices: range
-                .filter(|index| list[*index].refusal.is_none())
-                .map(|index| ((list[index].carrier, list[index].lane), index as u32))
-                .collect(),
-            batches: BTreeMap::new(),
-        };
-        let mut refused_counts = HashMap::new();
-        list.iter()
-            .for_each(|outcome| count_refusal(&mut refused_counts, outcome));
+    /// Creates an empty list, which is not copied until it has more than `capacity` outcomes.
+    pub(super) fn with_capacity(capacity: usize) -> Self {
         Self {
-            indices: list.iter().map(|outcome| outcome.id).zip(0..).collect(),
-            bids: index_accepted(0..bid_count),
-            claims: index_accepted(bid_count..list.len()),
-            refused_counts,
-            list,
+            list: Vec::with_capacity(capacity),
+            indices: IdIndex::with_capacity(capacity),
+            ..Self::default()
         }
     }
 
@@ -117,7 +109,7 @@ impl Outcomes {
 
     /// Returns the position in log order of the outcome of `id`.
     pub fn find(&self, id: &ItemId) -> Option<u32> {
-        self.indices.get(id).copied()
+        self.indices.find(&self.list, id)
     }
 
     /// Returns the position of the accepted item that the one at `index` is a duplicate of.
@@ -140,8 +132,10 @@ impl Outcomes {
         let mut claims: Vec<_> = self
             .claims
             .indices
-            .keys()
-            .map(|&(carrier, lane)| Claim { lane, carrier })
+            .iter()
+            .flat_map(|(&carrier, lanes)| {
+                lanes.iter().map(move |&(lane, _)| Claim { lane, carrier })
+            })
             .collect();
         claims.sort_unstable();
         claims
@@ -178,14 +172,13 @@ impl Outcomes {
     /// Appends the outcome of an item that has none.
     pub(super) fn push(&mut self, kind: ItemKind, outcome: Outcome) {
         let index = self.list.len() as u32;
-        self.indices.insert(outcome.id, index);
-        if outcome.refusal.is_none() {
-            self.get_accepted_mut(kind)
-                .indices
-                .insert((outcome.carrier, outcome.lane), index);
-        }
-        count_refusal(&mut self.refused_counts, &outcome);
         self.list.push(outcome);
+        self.indices.insert(&self.list, index);
+        if outcome.refusal.is_none() {
+            self.get_accepted_mut(kind).insert(&outcome, index);
+        } else {
+            *self.refused_counts.entry(outcome.carrier).or_default() += 1;
+        }
     }
 
     /// Returns the outcome of `item` after the first `index` outcomes, unless it is among them.

@@ -15,8 +15,8 @@ use tally_protocol::{ClosedSetBuilder, Digest, ItemKind, VerifiedRound};
 use super::ExecutionOutput;
 use super::outcomes::{Outcomes, add_accepted_bids};
 use super::receipts::Receipts;
-use super::stored::{OutcomeRecord, Roots, index_records, read_certificate, read_records};
-use super::totals::{Inclusion, Location, Totals, TotalsSnapshot};
+use super::stored::{OutcomeRecord, Roots, StoredBlock, load_records, read_certificate};
+use super::totals::{Location, SnapshotLoader, Totals, TotalsSnapshot};
 use super::verify::Verifier;
 use crate::context::Context;
 use crate::job::Output;
@@ -120,22 +120,17 @@ fn restore_execution(
     block_ids: &[Digest],
     source: &dyn BatchSource,
 ) -> Restored {
-    let mut records = read_records(source);
-    let is_in_log = |record: &&OutcomeRecord| {
+    let is_in_log = |record: &OutcomeRecord| {
         block_ids.get((record.root.height as usize).wrapping_sub(1)) == Some(&record.block)
     };
-    records.truncate(records.iter().take_while(is_in_log).count());
-    let (lane_count, carrier_count) = (
-        round.manifest().lanes.len(),
-        round.manifest().carriers.len(),
-    );
-    let (roots, mut outcomes) =
-        index_records(&records, carrier_count * EXPECTED_OUTCOMES_PER_CARRIER);
+    let lane_count = round.manifest().lanes.len();
+    let capacity = round.manifest().carriers.len() * EXPECTED_OUTCOMES_PER_CARRIER;
+    let (roots, mut outcomes, stored_blocks) = load_records(source, capacity, is_in_log);
 
     let create_totals = || Totals::new(round.encryption_key(), lane_count);
     let snapshot = source.read_cache(CacheKey::Snapshot).pop();
     let restored_totals = snapshot.and_then(|bytes| {
-        let restored = restore_totals(create_totals(), &bytes, &records);
+        let restored = restore_totals(create_totals(), bytes, &roots, &outcomes, &stored_blocks);
         if restored.is_none() {
             tracing::warn!(
                 "discarded a snapshot of the totals that does not match the stored outcomes"
@@ -144,29 +139,25 @@ fn restore_execution(
         restored
     });
     let (totals, summed_flags, certified_count) =
-        restored_totals.unwrap_or_else(|| (create_totals(), vec![false; records.len()], 0));
+        restored_totals.unwrap_or_else(|| (create_totals(), vec![false; stored_blocks.len()], 0));
 
-    let last_block_id = records.last().map(|record| record.block);
+    let last_block_id = stored_blocks.last().map(|block| block.id);
     let (mut closed_set, mut blocks) = (ClosedSetBuilder::new(lane_count), VecDeque::new());
     let mut unsummed_count = 0;
-    for (record, is_summed) in records.into_iter().zip(summed_flags) {
-        let (index, kind, is_verified) =
-            (record.index, record.root.kind, record.accepted.is_some());
+    for ((block, is_summed), index) in stored_blocks.into_iter().zip(summed_flags).zip(0..) {
+        let (kind, range) = (roots.get(index).kind, roots.get_range(index));
         if kind == ItemKind::Bid {
-            add_accepted_bids(&mut closed_set, &record.outcomes);
+            add_accepted_bids(&mut closed_set, &totals, &outcomes.list[range.clone()]);
         }
+        let is_verified = block.accepted.is_some();
         let is_summed = is_verified && (is_summed || kind != ItemKind::Bid);
-        unsummed_count += if is_summed { 0 } else { record.outcomes.len() };
+        unsummed_count += if is_summed { 0 } else { range.len() };
         blocks.push_back(RestoredBlock {
             index,
             is_verified,
             is_summed,
         });
-        outcomes.index_batches(
-            kind,
-            roots.get_range(index).start,
-            record.accepted.into_iter().flatten(),
-        );
+        outcomes.index_batches(kind, range.start, block.accepted.into_iter().flatten());
     }
     let is_uncertified =
         |index: &u32| read_certificate(source, *index, roots.get(*index)).is_none();
@@ -197,25 +188,27 @@ fn restore_execution(
 }
 
 /// Loads a snapshot into the empty `totals`. It also returns whether they account for the accepted
-/// bids of each record, and the snapshot's `certified_count`.
+/// bids of each of `blocks`, and the snapshot's `certified_count`.
 fn restore_totals(
     totals: Totals,
-    bytes: &[u8],
-    records: &[OutcomeRecord],
+    bytes: Bytes,
+    roots: &Roots,
+    outcomes: &Outcomes,
+    blocks: &[StoredBlock],
 ) -> Option<(Totals, Vec<bool>, u32)> {
-    let snapshot: Snapshot = decode_versioned(bytes).ok()?;
-    let last_record = records.get((snapshot.block_count as usize).checked_sub(1)?)?;
-    if Some(last_record.block) != snapshot.last_block_id {
+    let snapshot: Snapshot = decode_versioned(&bytes).ok()?;
+    drop(bytes);
+    let last_block = blocks.get((snapshot.block_count as usize).checked_sub(1)?)?;
+    if Some(last_block.id) != snapshot.last_block_id {
         return None;
     }
-    let mut inclusions = totals.load_snapshot(snapshot.totals)?.into_iter();
-    let mut indices = 0..;
-    let mut summed_flags = vec![true; records.len()];
-    for (record, is_summed) in records.iter().zip(&mut summed_flags) {
-        if record.root.kind != ItemKind::Bid {
+    let mut loader = SnapshotLoader::new(totals, snapshot.totals)?;
+    let mut summed_flags = vec![true; blocks.len()];
+    for ((block, is_summed), index) in blocks.iter().zip(&mut summed_flags).zip(0..) {
+        if roots.get(index).kind != ItemKind::Bid {
             break;
         }
-        let mut locations = record.accepted.iter().flatten().flat_map(|(id, flags)| {
+        let mut locations = block.accepted.iter().flatten().flat_map(|(id, flags)| {
             let batch = Arc::new(*id);
             let positions = flags.iter().zip(0..).filter(|(flag, _)| **flag);
             positions.map(move |(_, position)| Location {
@@ -223,15 +216,12 @@ fn restore_totals(
                 position,
             })
         });
-        for (bid, index) in record.outcomes.iter().zip(&mut indices) {
-            let inclusion = inclusions.next().unwrap_or(Inclusion::Absent);
-            match bid.refusal.is_none().then(|| locations.next()).flatten() {
-                Some(location) => *is_summed &= totals.restore_bid(bid, index, location, inclusion),
-                // The record of the block's verification is lost, so the bid would be added again.
-                None if inclusion != Inclusion::Absent => return None,
-                None => {}
+        for outcome_index in roots.get_range(index) {
+            let bid = &outcomes.list[outcome_index];
+            if let Some(location) = bid.refusal.is_none().then(|| locations.next()).flatten() {
+                *is_summed &= loader.add_bid(bid, outcome_index as u32, location);
             }
         }
     }
-    Some((totals, summed_flags, snapshot.certified_count))
+    Some((loader.finish()?, summed_flags, snapshot.certified_count))
 }

@@ -15,7 +15,9 @@ use super::outcomes::Outcomes;
 use crate::{AcceptedItems, ArchivePlan, BatchSource, CacheKey, CacheWrite};
 
 /// A reply takes no further block once it has this many outcomes.
-const MAX_EXPORTED_OUTCOMES: u32 = 32_768;
+const MAX_EXPORTED_OUTCOMES: u32 = 65_536;
+/// The bytes of an encoded [`OutcomeRecord`] up to the end of its `index`.
+const INDEX_END: usize = 5;
 
 /// Every outcome of one block, and the quorum's signatures on them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,21 +71,45 @@ pub(super) struct OutcomeRecord {
     pub accepted: Option<Vec<AcceptedItems>>,
 }
 
-/// Returns the latest record of each block, up to the first block without one.
-pub(super) fn read_records(source: &dyn BatchSource) -> Vec<OutcomeRecord> {
-    let encodings = source.read_cache(CacheKey::Outcomes).into_iter().rev();
-    let mut records: Vec<OutcomeRecord> = encodings
-        .filter_map(|bytes| decode_versioned(&bytes).ok())
-        .collect();
-    records.sort_by_key(|record| record.index);
-    records.dedup_by_key(|record| record.index);
-    let count = records
-        .iter()
-        .zip(0..)
-        .take_while(|(record, index)| record.index == *index)
-        .count();
-    records.truncate(count);
-    records
+/// What the outcome log has on one block, besides its root and outcomes.
+pub(super) struct StoredBlock {
+    pub id: Digest,
+    /// See [`OutcomeRecord::accepted`].
+    pub accepted: Option<Vec<AcceptedItems>>,
+}
+
+/// Indexes the latest record of each block, up to the first block that has none or whose record fails
+/// `is_valid`. The list of outcomes gets room for `capacity` of them.
+pub(super) fn load_records(
+    source: &dyn BatchSource,
+    capacity: usize,
+    is_valid: impl Fn(&OutcomeRecord) -> bool,
+) -> (Roots, Outcomes, Vec<StoredBlock>) {
+    // Decoding one record at a time keeps a second copy of all outcomes out of memory.
+    let peek_index = |bytes: &[u8]| decode_versioned::<u32>(bytes.get(..INDEX_END)?).ok();
+    let encodings = source.read_cache(CacheKey::Outcomes);
+    let mut latest = vec![None; encodings.len()];
+    for bytes in &encodings {
+        if let Some(slot) = peek_index(bytes).and_then(|index| latest.get_mut(index as usize)) {
+            *slot = Some(bytes);
+        }
+    }
+    let records = latest
+        .into_iter()
+        .map_while(|bytes| decode_versioned(bytes?).ok());
+    let (mut roots, mut blocks) = (Roots::default(), Vec::new());
+    let mut outcomes = Outcomes::with_capacity(capacity);
+    for record in records.take_while(is_valid) {
+        for outcome in record.outcomes {
+            outcomes.push(record.root.kind, outcome);
+        }
+        roots.push(record.root);
+        blocks.push(StoredBlock {
+            id: record.block,
+            accepted: record.accepted,
+        });
+    }
+    (roots, outcomes, blocks)
 }
 
 pub(super) fn read_certificate(
@@ -162,19 +188,6 @@ impl Roots {
     }
 }
 
-/// Indexes the outcomes of `records`, in a list with room for `capacity` of them.
-pub(super) fn index_records(records: &[OutcomeRecord], capacity: usize) -> (Roots, Outcomes) {
-    let (mut roots, mut list, mut bid_count) = (Roots::default(), Vec::with_capacity(capacity), 0);
-    for record in records {
-        roots.push(record.root.clone());
-        list.extend_from_slice(&record.outcomes);
-        if record.root.kind == ItemKind::Bid {
-            bid_count = list.len();
-        }
-    }
-    (roots, Outcomes::from_list(list, bid_count))
-}
-
 /// The outcomes of a round that has ended with a result.
 pub struct StoredOutcomes {
     roots: Roots,
@@ -186,7 +199,7 @@ impl StoredOutcomes {
     /// result, or if the outcome of an accepted item is missing.
     pub fn load(source: &dyn BatchSource, plan: &ArchivePlan) -> Option<Self> {
         plan.result.as_ref()?;
-        let (roots, mut outcomes) = index_records(&read_records(source), 0);
+        let (roots, mut outcomes, _) = load_records(source, 0, |_| true);
         let start = outcomes.index_batches(ItemKind::Bid, 0, plan.bids.iter().cloned())?;
         outcomes.index_batches(ItemKind::Claim, start, plan.claim_batches.iter().cloned())?;
         Some(Self { roots, outcomes })

@@ -12,8 +12,8 @@ pub(super) struct FalseOutcomes;
 
 impl Behaviour for FalseOutcomes {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        let mut blocks = match message {
-            Message::Outcomes(blocks) if !blocks.is_empty() => blocks,
+        let (start, mut blocks) = match message {
+            Message::Outcomes { start, blocks } if !blocks.is_empty() => (start, blocks),
             message => return context.forward_message(recipients, message),
         };
         let index = context.random.random_range(0..blocks.len());
@@ -32,6 +32,6 @@ impl Behaviour for FalseOutcomes {
                 }
             }
         }
-        context.send_forgery(recipients, Message::Outcomes(blocks));
+        context.send_forgery(recipients, Message::Outcomes { start, blocks });
     }
 }

@@ -16,6 +16,8 @@ const UNBOUNDED_BUFFER_MS: u64 = 60_000;
 #[track_caller]
 fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Report {
     scenario.enlarge_first_round();
+    // With 33, the number of bids that a seed draws before the close is on either side of 4,000.
+    scenario.rounds[0].lane_count = 37;
     let nodes = scenario.nodes();
     let (start, end) = (Milestone::Open.offset_by(0), end_at(Milestone::Shares));
     let links = Fault::LimitedBandwidth {
