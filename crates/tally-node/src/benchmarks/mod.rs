@@ -1,6 +1,8 @@
 //! Measurements of private parts, which a `benches` target cannot reach. Run them with
 //! `cargo test --release -p tally-node --lib -- --ignored --nocapture --test-threads 1`.
 
+mod long_round;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
