@@ -4,6 +4,7 @@ mod disk;
 mod filter;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::io;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -61,13 +62,28 @@ enum ConsensusInput {
     Timeout { _height: u64, _view: u32, _step: u8 },
 }
 
-/// The transport secret, the dealers and key share, the released set, and the erasure flag.
+/// The transport secret, the dealers and key share, the released set, the erasure flag and the attempt.
 type Secrets = (
     Option<[u8; 32]>,
     Option<(NodeSet, Vec<u8>)>,
     Option<Digest>,
     bool,
+    Attempt,
 );
+
+/// The attempt of key generation. Erased secrets, and those of version 1, end before it.
+struct Attempt;
+
+impl BorshDeserialize for Attempt {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match io::copy(reader, &mut io::sink())? {
+            0 | 4 => Ok(Self),
+            size => Err(io::Error::other(format!(
+                "the attempt has {size} bytes; expected 0 or 4"
+            ))),
+        }
+    }
+}
 
 /// What one node stores of one round.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
