@@ -26,3 +26,16 @@ tool. This is not an outside audit. [Private awards](private-awards.md) records 
    declaration because no bid won.
 4. **An award beyond the demand has no fault.** The exchange can tell an outranked carrier that it won. That
    passes over nobody, and costs only the exchange.
+
+## Second review: the loss proof
+
+The first finding led to the loss proof of section 4.3, and the second to the condition for opening a lane. The
+same reviewer read `bid/award/loss.rs` and the specification at `3d74e58`, again on paper, and had no finding.
+
+| Question | Argument |
+|---|---|
+| Are the committed values bits? | `f·(e − f)` has the coefficient `σ·(1 − σ)` at `e²`, and `A + e·B` has no such term. |
+| Can the packed counts be traded against each other? | The low half of each relation is below 2^32 in absolute value, since the demand and supply are below 2^30. So the high halves are equal, which fixes `total.cheaper` and then `ahead.cheaper`. |
+| Does an honest exchange always have a witness? | The loser's own yes keeps the first number at or below `Y − d − 1`, and the second at or above 0. The clearing step is the lowest that meets the demand, so fewer than `d` answers are cheaper. |
+| Does the proof reveal a count? | Each `f` is masked, and `T_i` follows from the responses. Its size depends only on `d` and `Y`. With `Y = d + 1` the statement itself implies the count, which no proof can avoid. |
+| Can an opening show that a named carrier said yes? | Each group has at least `Y + 2` members and at most `Y` answers of yes, so a member cannot single out another. |
