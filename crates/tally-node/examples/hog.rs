@@ -2,7 +2,8 @@
 //!
 //! Usage: `hog COMMITTEE_FILE SOURCE_ADDRESS PATTERN ROUND SECONDS`
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -12,7 +13,12 @@ use futures_util::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use reqwest::{Body, Certificate, Client};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
 use tally_protocol::{Committee, Member};
+use tokio::net::TcpSocket;
+use tokio_rustls::TlsConnector;
 
 static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
 
@@ -20,7 +26,7 @@ static REQUEST_COUNT: AtomicU64 = AtomicU64::new(0);
 enum Pattern {
     /// Many connections, each with a request every 10 s.
     Connections,
-    /// A new connection for every request.
+    /// TLS handshakes without a pause.
     Handshakes,
     /// The whole round, uncompressed, again and again.
     Documents,
@@ -37,7 +43,7 @@ enum Pattern {
 /// Returns the pattern, its connections per node and its streams per connection.
 fn parse_pattern(name: &str) -> Result<(Pattern, usize, usize)> {
     Ok(match name {
-        "connections" => (Pattern::Connections, 17_000, 1),
+        "connections" => (Pattern::Connections, 4_500, 1),
         "handshakes" => (Pattern::Handshakes, 64, 1),
         "documents" => (Pattern::Documents, 8, 4),
         "polls" => (Pattern::Polls, 8, 64),
@@ -60,7 +66,6 @@ fn create_client(member: &Member, source: IpAddr, pattern: Pattern) -> Result<Cl
         .http2_prior_knowledge();
     let builder = builder.tls_certs_only(pin.transpose()?);
     let builder = match pattern {
-        Pattern::Handshakes => builder.pool_max_idle_per_host(0),
         Pattern::Unread => builder.http2_initial_stream_window_size(1),
         _ => builder,
     };
@@ -92,11 +97,37 @@ async fn send_request(client: &Client, url: &str, pattern: Pattern) -> reqwest::
     Ok(())
 }
 
-async fn repeat_requests(client: Client, url: String, pattern: Pattern) {
+async fn repeat_requests(client: Client, url: String, pattern: Pattern) -> Result<()> {
     loop {
         if send_request(&client, &url, pattern).await.is_err() {
             tokio::time::sleep(Duration::from_secs(2)).await;
         }
+    }
+}
+
+/// Ends each connection with a reset. Closed ones would use up the ports that the honest clients on
+/// this machine need.
+async fn repeat_handshakes(member: Member, source: IpAddr) -> Result<()> {
+    let mut roots = RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_slice(
+        member.api_certificate.context("no TLS")?.as_bytes(),
+    )?)?;
+    let config = ClientConfig::builder_with_provider(tally_node::get_crypto_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let connector = TlsConnector::from(Arc::new(config));
+    let address: SocketAddr = member.api_url.trim_start_matches("https://").parse()?;
+    loop {
+        REQUEST_COUNT.fetch_add(1, Ordering::Relaxed);
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((source, 0).into())?;
+        socket.set_zero_linger()?;
+        drop(
+            connector
+                .connect(address.ip().into(), socket.connect(address).await?)
+                .await,
+        );
     }
 }
 
@@ -125,6 +156,10 @@ async fn main() -> Result<()> {
     for member in &committee.file().members {
         let url = format!("{}/v1/{path}", member.api_url);
         for _ in 0..connection_count {
+            if pattern == Pattern::Handshakes {
+                tasks.push(tokio::spawn(repeat_handshakes(member.clone(), source)));
+                continue;
+            }
             let client = create_client(member, source, pattern)?;
             let start_task =
                 |_| tokio::spawn(repeat_requests(client.clone(), url.clone(), pattern));
