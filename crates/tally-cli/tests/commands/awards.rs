@@ -46,7 +46,7 @@ fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspac
     }
     workspace.start_committee(|_, _| ());
     let create =
-        "exchange create --lanes lanes.csv --step-count 16 --close +12s --claim-period 12s";
+        "exchange create --lanes lanes.csv --step-count 16 --close +40s --claim-period 30s";
     workspace.run_command(&format!("{create}{options}"), 0);
     run_as_carriers(&workspace, "submit %.csv", carriers);
     workspace

@@ -138,7 +138,7 @@ fn submit_without_a_sheet_never_reports_a_cancelled_round_as_accepted() {
 #[test]
 fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
     let ids = ["A", "B", "C", "D", "E", "late"];
-    let workspace = open_round(&ids, "--close +12s --claim-period 8s");
+    let workspace = open_round(&ids, "--close +40s --claim-period 30s");
     for (id, price) in ids[..5].iter().zip([110, 120, 130, 140, 150]) {
         workspace.write_file(
             "prices.csv",

@@ -27,7 +27,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
         "round 1 has no result yet: it is not created yet",
     );
     let created = workspace.run_json(
-        "exchange create --lanes lanes.csv --close +12s --claim-period 8s",
+        "exchange create --lanes lanes.csv --close +40s --claim-period 30s",
         0,
     );
     assert_eq!(created["confirmation_count"], 4);

@@ -8,8 +8,10 @@ use tally_protocol::{Committee, CommitteeFile, Member, RoundId, SigningKey};
 use tally_testnet::local::{ReservedPort, reserve_ports};
 use tempfile::TempDir;
 
+/// Key generation and a few bids take about 2 s on two cores, so no test races this close.
+pub const BIDDING_PERIOD: Duration = Duration::from_secs(40);
 /// Only a failing test waits this long.
-pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const TIMEOUT: Duration = Duration::from_secs(180);
 pub const EXCHANGE: u8 = 200;
 
 pub fn create_key(number: u8) -> SigningKey {

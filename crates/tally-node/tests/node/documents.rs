@@ -10,7 +10,7 @@ use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{LaneCurve, ResultOverview, RosterEntry, VerifiedRound};
 
-use crate::committee::{TestCommittee, create_http_client, create_key, wait_until};
+use crate::committee::{BIDDING_PERIOD, TestCommittee, create_http_client, create_key, wait_until};
 use crate::rounds::{download_archive, open_round_with_bids, start_committee};
 
 async fn send_get(nodes: &TestCommittee, path: &str, headers: &[(&str, &str)]) -> Response {
@@ -72,7 +72,7 @@ async fn assert_ranges_and_validators(nodes: &TestCommittee, path: &str) {
 #[tokio::test]
 async fn carrier_follows_a_round_without_its_roster_or_curves() {
     let (nodes, client) = start_committee().await;
-    let round = open_round_with_bids(&client, Duration::from_secs(20), 3_600_000).await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 3_600_000).await;
     let terms = download_value(&nodes, "terms").await;
     let terms = VerifiedRound::new(&nodes.committee, terms).unwrap();
     assert_eq!(terms.digest(), round.digest());
@@ -85,12 +85,14 @@ async fn carrier_follows_a_round_without_its_roster_or_curves() {
     assert_eq!(send_get(&nodes, &path, &[]).await.status(), 404);
 
     let since = format!("?since=1.bidding.{}.0", terms.manifest().close_time.0);
-    assert!(
-        get_status(&nodes, &format!("{since}&wait_ms=30000"))
+    // A long poll ends at a change or after 30 s, so three of them outlast the bidding period.
+    let mut phase = Phase::Bidding;
+    for _ in 0..3 {
+        phase = get_status(&nodes, &format!("{since}&wait_ms=30000"))
             .await
-            .phase
-            > Phase::Bidding
-    );
+            .phase;
+    }
+    assert!(phase > Phase::Bidding);
 
     let overview: ResultOverview = download_value(&nodes, "result/overview").await;
     let curve: LaneCurve = download_value(&nodes, "result/lanes/0").await;

@@ -17,7 +17,7 @@ use tally_protocol::{
 };
 
 use crate::committee::{
-    EXCHANGE, TIMEOUT, TestCommittee, create_http_client, create_key, wait_until,
+    BIDDING_PERIOD, EXCHANGE, TIMEOUT, TestCommittee, create_http_client, create_key, wait_until,
 };
 
 pub const CARRIERS: std::ops::Range<u8> = 100..106;
@@ -130,7 +130,7 @@ async fn wait_for_second_round(client: &Client, node: u8) {
 #[tokio::test]
 async fn round_survives_restarts_and_is_served_until_retention_deletes_it() {
     let (mut nodes, client) = start_committee().await;
-    let round = open_round_with_bids(&client, Duration::from_secs(10), 1_000).await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
     (0..4).for_each(|index| nodes.stop_node(index).unwrap());
     std::fs::remove_dir_all(&nodes.configs[1].data_directory).unwrap();
     (0..4).for_each(|index| nodes.start_node(index));
@@ -191,7 +191,7 @@ async fn round_survives_restarts_and_is_served_until_retention_deletes_it() {
 #[tokio::test]
 async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
     let (nodes, client) = start_committee().await;
-    let round = open_round_with_bids(&client, Duration::from_secs(8), 3_600_000).await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 3_600_000).await;
     client.wait_for_result(&round, TIMEOUT).await.unwrap();
     let [original, repaired] = corrupt_and_repair_archive(&nodes).await;
     assert!(repaired == original);
@@ -278,7 +278,7 @@ async fn node_whose_disk_fails_stops_and_later_skips_the_cancelled_round() {
 #[tokio::test]
 async fn archive_and_receipts_survive_a_missed_checkpoint_and_the_replacement_of_every_disk() {
     let (mut nodes, client) = start_committee().await;
-    let round = open_round_with_bids(&client, Duration::from_secs(10), 1_000).await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
     nodes.stop_node(0).unwrap();
     client.wait_for_result(&round, TIMEOUT).await.unwrap();
     for node in 2..=4 {
