@@ -10,7 +10,7 @@ use crate::cpu::Portable;
 use crate::cpu::{Avx2, Ifma};
 use crate::rows::Rows;
 use crate::{HINT_GROUP_SIZE, Hint, PointBatch, PointBytes, Points, PublicScalar};
-use crate::{combination, encoding, hints, multiscalar};
+use crate::{combination, elementwise, encoding, hints, multiscalar};
 
 /// Evaluates `$operation` with `$cpu` bound to the [`crate::cpu::Cpu`] of `$backend`.
 macro_rules! dispatch {
@@ -171,6 +171,14 @@ impl Backend {
             backend: self,
             rows,
         }
+    }
+
+    /// Returns the sum of the points of each of `sequences`.
+    pub fn sum_sequences(self, sequences: &[Points<'_>]) -> PointBatch {
+        let rows: Vec<_> = (sequences.iter().map(|points| points.as_slice().rows)).collect();
+        self.wrap_rows(dispatch!(self, |cpu| elementwise::sum_sequences(
+            cpu, &rows
+        )))
     }
 
     /// Computes independent multiscalar multiplications: output `i` is the sum of `scalar · point`

@@ -76,7 +76,7 @@ pub fn run_program(backend: Backend, program: &[u8]) {
         expected,
     };
     while !input.0.is_empty() {
-        match input.read_below(9) {
+        match input.read_below(10) {
             0 | 1 => state.decompress(input),
             2 => state.add_points(input),
             3 => state.sum_products(input),
@@ -84,6 +84,7 @@ pub fn run_program(backend: Backend, program: &[u8]) {
             5 => state.compare_fingerprints(input),
             6 => state.multiply_secrets(input),
             7 => state.advance_walks(input),
+            8 => state.sum_sequences(input),
             _ => compare_scalars(input),
         }
         state.compare_points();
@@ -177,6 +178,18 @@ impl State {
                 previous[index]
             };
         }
+    }
+
+    fn sum_sequences(&mut self, input: &mut Input<'_>) {
+        let (mut sequences, point_count) = (Vec::new(), self.expected.len());
+        for _ in 0..input.read_below(19) {
+            let count = input.read_below(7);
+            let indices = input.read_indices(count, point_count);
+            let sum = indices.iter().map(|&index| self.expected[index]).sum();
+            self.expected.push(sum);
+            sequences.push(self.actual.select(indices));
+        }
+        self.actual.append(&self.backend.sum_sequences(&sequences));
     }
 
     fn sum_products(&mut self, input: &mut Input<'_>) {

@@ -4,7 +4,7 @@
 //! the bid's slot is digit `t` of an earlier element, `-B^t` if it is digit `t` of element `g`, and
 //! zero otherwise. This relies on the bid's validity proof: at most one slot is set.
 
-use tally_kernel::{Backend, PointBatch, Points, PublicScalar, Terms};
+use tally_kernel::{Backend, PointBatch, Points};
 
 use super::Ciphertext;
 use crate::bid::{BidError, BidLayout, EncryptionKey, VerifiedBids};
@@ -20,15 +20,13 @@ pub(in crate::bid) fn fold_elements(
     backend: Backend,
     sequences: &[(Points<'_>, usize)],
 ) -> PointBatch {
-    let max_index = sequences.iter().map(|(_, index)| *index).max();
-    let ones = vec![PublicScalar::ONE; max_index.unwrap_or(0)];
     let mut last_points = backend.create_identities(0);
-    let mut sums = Vec::with_capacity(sequences.len());
+    let mut prefixes = Vec::with_capacity(sequences.len());
     for (points, index) in sequences {
-        sums.push([Terms::new(points.slice(1..index + 1), &ones[..*index])]);
+        prefixes.push(points.slice(1..index + 1));
         last_points.append(&points.slice(index + 1..index + 2));
     }
-    let mut folded = backend.sum_products(&sums);
+    let mut folded = backend.sum_sequences(&prefixes);
     folded.subtract_each(&last_points);
     folded
 }
