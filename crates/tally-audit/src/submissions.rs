@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use tally_protocol::archive::ArchivedSubmission;
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, PublicKey, VerifiedRound};
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, PublicKey, Reason, VerifiedRound};
 
 use crate::error::describe_lane;
 use crate::reader::EntryReader;
@@ -86,32 +86,45 @@ pub(crate) fn read_batch(
     Ok((!batch.is_empty()).then_some(batch))
 }
 
+/// Returns the ids that the accepted items of `batch` have by their content.
+fn derive_item_ids(batch: &[ArchivedSubmission]) -> Vec<ItemId> {
+    let contents = batch
+        .iter()
+        .flat_map(|ArchivedSubmission { header, items, .. }| {
+            (items.iter().flatten()).map(|(lane, bytes)| {
+                (
+                    header.kind,
+                    header.round,
+                    &header.carrier,
+                    *lane,
+                    &bytes[..],
+                )
+            })
+        });
+    ItemId::derive_each(&contents.collect::<Vec<_>>())
+}
+
 /// Checks everything about the accepted items of `batch` except their proofs.
 pub(crate) fn authenticate_batch<'a>(
     round: &VerifiedRound,
     batch: &'a [ArchivedSubmission],
 ) -> Result<Vec<SignedItem<'a>>, Finding> {
     let mut signed_items = Vec::with_capacity(BATCH_ITEM_COUNT);
-    for ArchivedSubmission {
-        header,
-        signature,
-        items,
-    } in batch
-    {
+    let signatures = batch.iter().map(|entry| (&entry.header, &entry.signature));
+    let signers = round.authenticate_each(signatures, &mut rand::rng());
+    let mut derived_ids = derive_item_ids(batch).into_iter();
+    for (ArchivedSubmission { header, items, .. }, signer) in batch.iter().zip(signers) {
         let (kind, carrier_key) = (header.kind, &header.carrier);
-        let signer = match round.find_carrier(carrier_key) {
-            None => Err("the carrier is not on the roster"),
-            Some(_) if header.round != round.id() => Err("it is for another round"),
-            Some(_) if !header.verify(round.committee(), signature) => {
-                Err("the carrier's signature is invalid")
-            }
-            Some(carrier) => Ok(carrier),
-        };
+        let signer = signer.map_err(|reason| match reason {
+            Reason::UnknownCarrier => "the carrier is not on the roster",
+            _ if header.round != round.id() => "it is for another round",
+            _ => "the carrier's signature is invalid",
+        });
         for (&id, item) in header.item_ids.iter().zip(items) {
             let Some((lane, bytes)) = item else { continue };
             let report = |cause| report_item(round, kind, id, carrier_key, *lane, cause);
             let carrier = signer.map_err(report)?;
-            if ItemId::new(kind, round.id(), carrier_key, *lane, bytes) != id {
+            if derived_ids.next() != Some(id) {
                 return Err(report(
                     "its lane or bytes are not those that the carrier signed",
                 ));

@@ -4,15 +4,18 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand_core::CryptoRng;
 use tally_crypto::bid::award::AwardKey;
 use tally_crypto::bid::{BidLayout, EncryptionKey};
 use tally_crypto::threshold::DkgParameters;
 use tally_crypto::{Backend, Context, PointBytes};
 
 use crate::encoding::{deserialize_bounded, hash};
+use crate::signature::verify_signatures;
 use crate::{
     CarrierIndex, Certificate, CertificateError, Committee, Digest, LaneIndex, Manifest,
-    ManifestError, NodeSet, PublicKey, Reason, RoundId, Statement, Submission,
+    ManifestError, NodeSet, PublicKey, Reason, RoundId, Signature, Statement, Submission,
+    SubmissionHeader,
 };
 
 /// The output of key generation, bound to the manifest.
@@ -207,10 +210,44 @@ impl VerifiedRound {
     /// Checks that a carrier on the roster signed `submission` for this round.
     pub fn authenticate(&self, submission: &Submission) -> Result<CarrierIndex, Reason> {
         let header = submission.header();
+        self.find_signer(header, || {
+            header.verify(&self.committee, submission.signature())
+        })
+    }
+
+    /// Does [`Self::authenticate`] for the header and signature of several submissions, and is faster.
+    /// The carriers must be unable to predict `rng`.
+    pub fn authenticate_each<'a>(
+        &self,
+        submissions: impl Iterator<Item = (&'a SubmissionHeader, &'a Signature)>,
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<Result<CarrierIndex, Reason>> {
+        let (headers, entries): (Vec<_>, Vec<_>) = submissions
+            .map(|(header, signature)| {
+                (
+                    header,
+                    (
+                        header.carrier,
+                        header.get_digest(&self.committee),
+                        *signature,
+                    ),
+                )
+            })
+            .unzip();
+        (headers.into_iter().zip(verify_signatures(&entries, rng)))
+            .map(|(header, is_valid)| self.find_signer(header, || is_valid))
+            .collect()
+    }
+
+    fn find_signer(
+        &self,
+        header: &SubmissionHeader,
+        verify_signature: impl FnOnce() -> bool,
+    ) -> Result<CarrierIndex, Reason> {
         let carrier = self
             .find_carrier(&header.carrier)
             .ok_or(Reason::UnknownCarrier)?;
-        if header.round == self.id() && header.verify(&self.committee, submission.signature()) {
+        if header.round == self.id() && verify_signature() {
             Ok(carrier)
         } else {
             Err(Reason::BadSignature)

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::{Mutex, PoisonError};
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
-use ed25519_zebra::VerificationKey;
+use ed25519_zebra::{VerificationKey, batch};
 use rand_core::CryptoRng;
 use tally_crypto::RootSecret;
 use zeroize::Zeroizing;
@@ -45,6 +45,23 @@ impl PublicKey {
     fn decompress(&self) -> Option<VerificationKey> {
         VerificationKey::try_from(self.0).ok()
     }
+}
+
+/// Returns [`PublicKey::verify`] for each of `entries`, in half the time if all are valid. The signers
+/// must be unable to predict `rng`.
+pub(crate) fn verify_signatures(
+    entries: &[SignedDigest],
+    rng: &mut (impl CryptoRng + ?Sized),
+) -> Vec<bool> {
+    let mut verifier = batch::Verifier::new();
+    for (key, digest, signature) in entries {
+        let signature = ed25519_zebra::Signature::from_bytes(&signature.0);
+        verifier.queue((key.0.into(), signature, &digest.0));
+    }
+    let is_batch_valid = entries.len() > 1 && verifier.verify(rng).is_ok();
+    (entries.iter())
+        .map(|(key, digest, signature)| is_batch_valid || key.verify(digest, signature))
+        .collect()
 }
 
 fn verify_digest(key: &VerificationKey, digest: &Digest, signature: &Signature) -> bool {
@@ -156,7 +173,38 @@ impl SignatureCache {
 
 #[cfg(test)]
 mod tests {
+    use rand_chacha::ChaCha20Rng;
+    use rand_core::SeedableRng;
+
     use super::*;
+
+    #[test]
+    fn a_batch_gives_the_verdicts_of_plain_verification() {
+        let sign = |index: u8| {
+            let (key, digest) = (SigningKey::from_seed(&[index; 32]), Digest([index; 32]));
+            (key.public_key(), digest, key.sign(&digest))
+        };
+        let (key, digest, signature) = sign(9);
+        // ZIP 215 accepts a key and an `R` of order 4, for any digest, with the response 0.
+        let small_order = (PublicKey([0; 32]), digest, Signature([0; 64]));
+        let mut large_response = signature;
+        large_response.0[63] |= 0x80;
+        let cases = [
+            (sign(0), true),
+            (small_order, true),
+            ((key, Digest([8; 32]), signature), false),
+            ((key, digest, large_response), false),
+            ((PublicKey([2; 32]), digest, signature), false),
+        ];
+        let mut rng = ChaCha20Rng::seed_from_u64(1);
+        assert!(verify_signatures(&[], &mut rng).is_empty());
+        for (entry, expected) in cases {
+            assert_eq!(entry.0.verify(&entry.1, &entry.2), expected);
+            assert_eq!(verify_signatures(&[entry], &mut rng), [expected]);
+            let verdicts = verify_signatures(&[sign(0), entry, sign(1)], &mut rng);
+            assert_eq!(verdicts, [true, expected, true]);
+        }
+    }
 
     #[test]
     fn the_cache_gives_the_verdicts_of_plain_verification_for_any_number_of_keys() {

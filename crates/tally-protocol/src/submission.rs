@@ -63,6 +63,14 @@ impl ItemId {
     ) -> Self {
         Self(hash(Self::DOMAIN, &(kind, round, carrier, lane, bytes)).0)
     }
+
+    /// Returns [`Self::new`] for the arguments in each of `contents`, and is faster.
+    pub fn derive_each(
+        contents: &[(ItemKind, RoundId, &PublicKey, LaneIndex, &[u8])],
+    ) -> Vec<Self> {
+        let digests = hash_many(Self::DOMAIN, contents);
+        digests.iter().map(|digest| Self(digest.0)).collect()
+    }
 }
 
 /// What a carrier signs.
@@ -88,12 +96,11 @@ impl SubmissionHeader {
             .iter()
             .map(|item| (kind, round, &carrier, item.lane, &item.bytes[..]))
             .collect();
-        let digests = hash_many(ItemId::DOMAIN, &preimages);
         Self {
             kind,
             round,
             carrier,
-            item_ids: digests.iter().map(|digest| ItemId(digest.0)).collect(),
+            item_ids: ItemId::derive_each(&preimages),
         }
     }
 
