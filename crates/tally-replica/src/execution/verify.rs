@@ -70,6 +70,10 @@ impl Verifier {
         for input in &mut inputs {
             input.batch = input.batch.take().or_else(|| source.read_batch(&input.id));
         }
+        let batches = inputs.iter().flat_map(|input| &input.batch);
+        let signatures = (batches.flat_map(|batch| batch.submissions()))
+            .map(|submission| (submission.header(), submission.signature()));
+        let mut signers = self.round.authenticate_each(signatures, rng).into_iter();
         let mut outputs = Vec::with_capacity(inputs.len());
         let mut bids = Vec::new();
         // For each entry of `bids`, the index in `outputs` and the position in that batch.
@@ -81,9 +85,9 @@ impl Verifier {
                 continue;
             };
             let (mut items, hints) = (Vec::new(), batch.get_hints());
-            for submission in batch.submissions() {
+            for (submission, signer) in batch.submissions().iter().zip(&mut signers) {
                 let key = &submission.header().carrier;
-                let Ok(carrier) = self.round.authenticate(submission) else {
+                let Ok(carrier) = signer else {
                     items.extend(submission.items().map(|_| None));
                     continue;
                 };
