@@ -1,7 +1,9 @@
 //! The verdict on a bid that follows from its bytes alone, which every party reaches alike.
 
+use std::sync::Arc;
+
 use rand_core::CryptoRng;
-use tally_crypto::bid::{BidError, BidInput, WeightSize, verify_bids_with_weights};
+use tally_crypto::bid::{BidError, BidInput, VerifiedBids, WeightSize, verify_bids_with_weights};
 
 use crate::{Item, PublicKey, Reason, VerifiedRound};
 
@@ -14,15 +16,30 @@ impl From<BidError> for Reason {
     }
 }
 
+/// A bid that has passed [`VerifiedRound::check_bids`].
+#[derive(Clone, Debug)]
+pub struct ValidBid {
+    /// The decompressed bids of that check.
+    pub bids: Arc<VerifiedBids>,
+    /// Its index in `bids`.
+    pub index: usize,
+}
+
+impl ValidBid {
+    /// Returns the bid's decompression hints.
+    pub fn get_hints(&self) -> &[u8] {
+        self.bids.get_hints(self.index).unwrap_or_default()
+    }
+}
+
 impl VerifiedRound {
-    /// Checks the lane and the proof of each of `bids`, given with its carrier's key. Returns the
-    /// decompression hints of a valid bid, and the reason for refusing any other. A refusal is certain, but
-    /// the weights are [short](WeightSize::Short), so an audit must not rely on this.
+    /// Checks the lane and the proof of each of `bids`, given with its carrier's key. A refusal is
+    /// certain, but the weights are [short](WeightSize::Short), so an audit must not rely on this.
     pub fn check_bids(
         &self,
         bids: &[(&PublicKey, &Item)],
         rng: &mut (impl CryptoRng + ?Sized),
-    ) -> Vec<Result<Vec<u8>, Reason>> {
+    ) -> Vec<Result<ValidBid, Reason>> {
         let has_lane = |item: &Item| self.manifest().get_lane(item.lane).is_some();
         let inputs: Vec<_> = (bids.iter().filter(|(_, item)| has_lane(item)))
             .map(|(carrier, item)| BidInput {
@@ -31,8 +48,12 @@ impl VerifiedRound {
                 hints: &[],
             })
             .collect();
-        let verified =
-            verify_bids_with_weights(self.encryption_key(), &inputs, WeightSize::Short, rng);
+        let verified = Arc::new(verify_bids_with_weights(
+            self.encryption_key(),
+            &inputs,
+            WeightSize::Short,
+            rng,
+        ));
         let mut input_count = 0;
         let get_verdict = |(_, item): &(_, &Item)| {
             if !has_lane(item) {
@@ -41,7 +62,10 @@ impl VerifiedRound {
             let index = input_count;
             input_count += 1;
             verified.get_verdict(index)?;
-            Ok(verified.get_hints(index).unwrap_or_default().to_vec())
+            Ok(ValidBid {
+                bids: verified.clone(),
+                index,
+            })
         };
         bids.iter().map(get_verdict).collect()
     }

@@ -34,6 +34,7 @@ pub use award::{
     PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, count_awards,
     derive_award_secret, draw_awards,
 };
+pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
 pub use checkpoint::{Checkpoint, Conclusion};
 pub use committee::{Committee, CommitteeError, CommitteeFile, Member};

@@ -308,7 +308,10 @@ impl Replica {
                     self.execution.refetch_batch(context, mempool, missing);
                 }
             }
-            Output::Screened(screened) => self.ingress.handle_screened(context, mempool, screened),
+            Output::Screened(screened) => {
+                self.ingress
+                    .handle_screened(context, mempool, &mut self.execution, screened)
+            }
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)

@@ -24,7 +24,7 @@ mod stored;
 mod totals;
 mod verify;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +32,7 @@ use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Certificate, ClosedSet, ClosedSetBuilder, Digest, ItemKind, NodeId, OutcomeRoot,
-    PublishedResult, Receipt, VerifiedRound,
+    PublishedResult, Receipt, ValidBid, VerifiedRound,
 };
 
 use self::backlog::Backlog;
@@ -47,7 +47,7 @@ use self::stored::OutcomeRecord;
 pub use self::stored::{CertifiedOutcomes, StoredOutcomes};
 pub(crate) use self::totals::{TotalError, Totals};
 pub(crate) use self::verify::Verdicts;
-use self::verify::Verifier;
+use self::verify::{Input, Verifier};
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::mempool::Mempool;
@@ -76,6 +76,8 @@ pub(crate) enum ExecutionOutput {
 #[derive(Default)]
 pub(crate) struct Execution {
     scheduler: Scheduler,
+    /// The bids of the own batches that are screened and not yet synced.
+    screened_bids: BTreeMap<BatchId, Vec<ValidBid>>,
     /// The ids of the blocks that earlier runs committed, until the restore job takes them.
     stored_block_ids: Option<Vec<Digest>>,
     /// Present once bidding is open and the stored outcomes are restored.
@@ -126,6 +128,11 @@ impl Execution {
         self.scheduler.backlog()
     }
 
+    /// Takes every bid of batch `id`, which is being stored, so that they are not verified again.
+    pub fn add_screened_bids(&mut self, id: BatchId, bids: Vec<ValidBid>) {
+        self.screened_bids.insert(id, bids);
+    }
+
     /// Takes a synced batch. `content` is present if it has just arrived.
     pub fn add_batch(
         &mut self,
@@ -135,8 +142,14 @@ impl Execution {
         content: Option<Arc<Batch>>,
     ) {
         self.missing_batches.remove(&id);
+        let screened_bids = self.screened_bids.remove(&id).unwrap_or_default();
         if self.scheduler.is_known(&id) || !mempool.availability.is_settled(&id) {
-            self.scheduler.add_batch(context, id, content);
+            let input = Input {
+                id,
+                batch: content,
+                screened_bids,
+            };
+            self.scheduler.add_batch(context, input);
         } else {
             self.backlog.handle_synced(id, content);
         }
@@ -167,7 +180,7 @@ impl Execution {
         for id in &block.batches {
             self.scheduler.mark_ordered(*id);
             if mempool.is_synced(context, id) {
-                self.scheduler.add_batch(context, *id, None);
+                self.scheduler.add_batch(context, Input::from_disk(*id));
             }
         }
         self.blocks.push_back((block, context.now.monotonic));

@@ -4,7 +4,6 @@
 //! little for others: one large multiscalar multiplication is cheaper than many small ones.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::ItemKind;
@@ -70,8 +69,9 @@ impl Scheduler {
         self.entries.contains_key(id)
     }
 
-    /// Queues a synced batch. `batch` is its content, if it has just arrived.
-    pub fn add_batch(&mut self, context: &Context, id: BatchId, batch: Option<Arc<Batch>>) {
+    /// Queues a synced batch.
+    pub fn add_batch(&mut self, context: &Context, mut input: Input) {
+        let id = input.id;
         let queue_key = self.create_queue_key(Priority::Unordered);
         let entry = self.entries.entry(id).or_insert(Entry {
             queue_key,
@@ -80,13 +80,15 @@ impl Scheduler {
         if !matches!(entry.state, State::Absent) {
             return;
         }
-        let item_count = batch
+        let item_count = input
+            .batch
             .as_ref()
             .map_or(Batch::ASSUMED_ITEM_COUNT, |batch| batch.item_count());
-        let batch = batch.filter(|_| self.cached_bytes < context.limits().max_cached_bytes);
-        self.cached_bytes += batch.as_ref().map_or(0, |batch| batch.bytes().len());
+        if self.cached_bytes >= context.limits().max_cached_bytes {
+            input = Input::from_disk(id);
+        }
+        self.cached_bytes += input.batch.as_ref().map_or(0, |batch| batch.bytes().len());
         self.queued_item_count += item_count;
-        let input = Input { id, batch };
         entry.state = State::Queued(Queued {
             input,
             item_count,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use rand_core::CryptoRng;
 use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights, verify_claim};
-use tally_protocol::{Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, VerifiedRound};
+use tally_protocol::{
+    Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
+};
 
 use super::declarations::ClosedBids;
 use super::totals::{Location, Totals};
@@ -38,11 +40,17 @@ pub(super) struct Input {
     pub id: BatchId,
     /// The content, unless it has to be read from disk.
     pub batch: Option<Arc<Batch>>,
+    /// Every item of `batch`, if this node has screened it, and otherwise none.
+    pub screened_bids: Vec<ValidBid>,
 }
 
 impl Input {
     pub fn from_disk(id: BatchId) -> Self {
-        Self { id, batch: None }
+        Self {
+            id,
+            batch: None,
+            screened_bids: Vec::new(),
+        }
     }
 }
 
@@ -79,12 +87,17 @@ impl Verifier {
         // For each entry of `bids`, the index in `outputs` and the position in that batch.
         let mut origins = Vec::new();
         let (mut declarations, mut declaration_origins) = (Vec::new(), Vec::new());
-        for Input { id, batch } in &inputs {
+        for Input {
+            id,
+            batch,
+            screened_bids,
+        } in &inputs
+        {
             let Some(batch) = batch else {
                 outputs.push((*id, None));
                 continue;
             };
-            let (mut items, hints) = (Vec::new(), batch.get_hints());
+            let (shared_id, mut items, hints) = (Arc::new(*id), Vec::new(), batch.get_hints());
             for (submission, signer) in batch.submissions().iter().zip(&mut signers) {
                 let key = &submission.header().carrier;
                 let Ok(carrier) = signer else {
@@ -109,6 +122,13 @@ impl Verifier {
                     } else if id.kind == Some(ItemKind::Claim) {
                         let verdict = self.verify_claim(key, item);
                         (claimed_bid, outcome.refusal) = (verdict.ok(), verdict.err());
+                    } else if let Some(ValidBid { bids, index }) = screened_bids.get(items.len()) {
+                        let location = Location {
+                            batch: shared_id.clone(),
+                            position: items.len() as u32,
+                        };
+                        self.totals
+                            .add_speculatively(&outcome, location, bids, *index);
                     } else if !self.totals.is_verified(&outcome) {
                         let context = self.round.get_bid_context(key, item.lane);
                         bids.push(BidInput {
@@ -127,7 +147,7 @@ impl Verifier {
             outputs.push((
                 *id,
                 Some(VerifiedBatch {
-                    id: Arc::new(*id),
+                    id: shared_id,
                     items,
                 }),
             ));

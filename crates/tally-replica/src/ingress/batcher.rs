@@ -18,6 +18,7 @@ use super::queue::{Admitted, Priority, QueueKey, Queues};
 use super::screening::{LogStatus, Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
 use crate::context::Context;
+use crate::execution::Execution;
 use crate::job::Output;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
@@ -130,6 +131,7 @@ impl Batcher {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
+        execution: &mut Execution,
         screened: Screened,
     ) {
         for (carrier, id, omission) in screened.bids {
@@ -144,6 +146,10 @@ impl Batcher {
         }
         let job = self.jobs.remove(&screened.job_number);
         if let Some(job) = job.filter(|job| job.group.is_some()) {
+            let id = screened.batch.as_ref().map(Batch::id);
+            if let Some(id) = id.filter(|id| !mempool.contains(id)) {
+                execution.add_screened_bids(id, screened.kept_bids);
+            }
             self.publish_batch(context, mempool, (job.priority, job.key), screened.batch);
         }
     }

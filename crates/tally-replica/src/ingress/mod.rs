@@ -84,9 +84,11 @@ impl Ingress {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
+        execution: &mut Execution,
         screened: Screened,
     ) {
-        self.batcher.handle_screened(context, mempool, screened);
+        self.batcher
+            .handle_screened(context, mempool, execution, screened);
     }
 
     pub fn handle_request(

@@ -1,7 +1,7 @@
 //! The job that checks an entry node's submissions, and builds a batch of the bids that can count.
 
 use rand_core::CryptoRng;
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, Reason, VerifiedRound};
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, Reason, ValidBid, VerifiedRound};
 
 use super::queue::Admitted;
 use crate::Batch;
@@ -30,6 +30,8 @@ pub(crate) struct Screened {
     pub(super) job_number: u64,
     /// `None` if every bid is omitted.
     pub(super) batch: Option<Batch>,
+    /// One for each item of `batch`.
+    pub(super) kept_bids: Vec<ValidBid>,
     /// Each bid that had no outcome, with `None` if it is in `batch`.
     pub(super) bids: Vec<(CarrierIndex, ItemId, Option<Omission>)>,
 }
@@ -50,7 +52,7 @@ pub(super) fn screen_group(
         })
         .collect();
     let mut verdicts = round.check_bids(&bids, rng).into_iter().zip(statuses);
-    let (mut submissions, mut hints, mut screened_bids) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut submissions, mut kept_bids, mut screened_bids) = (Vec::new(), Vec::new(), Vec::new());
     for Admitted {
         carrier,
         submission,
@@ -62,8 +64,8 @@ pub(super) fn screen_group(
             kept_flags.push(matches!(verdict, (Ok(_), LogStatus::Undecided)));
             let omission = match verdict {
                 (_, LogStatus::Decided) => continue,
-                (Ok(bid_hints), LogStatus::Undecided) => {
-                    hints.extend(bid_hints);
+                (Ok(bid), LogStatus::Undecided) => {
+                    kept_bids.push(bid);
                     None
                 }
                 (Ok(_), LogStatus::DuplicateOf(index)) => Some(Omission::DuplicateOf(*index)),
@@ -73,11 +75,13 @@ pub(super) fn screen_group(
         }
         submissions.extend(submission.retain_items(kept_flags));
     }
+    let hints = Vec::from_iter(kept_bids.iter().map(ValidBid::get_hints)).concat();
     let batch = (!submissions.is_empty())
         .then(|| Batch::from_screened_submissions(ItemKind::Bid, submissions, &hints));
     Screened {
         job_number,
         batch,
+        kept_bids,
         bids: screened_bids,
     }
 }

@@ -396,6 +396,11 @@ impl Mempool {
         ids
     }
 
+    /// Returns whether batch `id` is stored, or being stored.
+    pub fn contains(&self, id: &BatchId) -> bool {
+        self.store.contains(id)
+    }
+
     /// Returns whether batch `id` is durable on this node.
     pub fn is_synced(&self, context: &Context, id: &BatchId) -> bool {
         self.store.is_synced(context, id)
