@@ -104,7 +104,7 @@ impl Response {
                 let (actual, expected) = (status.committee, committee.id());
                 let message = format!(
                     "it runs committee {actual:.16}, but the committee file is {expected:.16}; \
-                     get the current committee file from the exchange"
+                     one is outdated, and the exchange has the current file"
                 );
                 Err(Failure::Api(ApiError::new(
                     ErrorCode::OtherCommittee,

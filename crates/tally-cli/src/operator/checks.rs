@@ -91,7 +91,7 @@ impl Check {
             bytes if bytes < expected_bytes => Severity::Warning,
             _ => Severity::Ok,
         };
-        let [available, expected] = [available_bytes, expected_bytes].map(super::format_gigabytes);
+        let [available, expected] = [available_bytes, expected_bytes].map(super::format_size);
         Self::new(
             name,
             severity,

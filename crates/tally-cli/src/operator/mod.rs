@@ -6,6 +6,9 @@ pub mod node;
 pub mod status;
 
 /// Returns `byte_count` in decimal gigabytes.
-fn format_gigabytes(byte_count: u64) -> String {
-    format!("{:.1} GB", byte_count as f64 / 1e9)
+fn format_size(byte_count: u64) -> String {
+    match byte_count {
+        ..1_000_000_000 => format!("{} MB", byte_count / 1_000_000),
+        _ => format!("{:.1} GB", byte_count as f64 / 1e9),
+    }
 }

@@ -244,7 +244,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         create_round,
     ] {
         let command = format!("{command} --committee outdated.toml");
-        firms.assert_output(&command, 1, "get the current committee file");
+        firms.assert_output(&command, 1, "one is outdated");
     }
 
     let export = "node export --round 1 --archive 1.archive --config a.toml";

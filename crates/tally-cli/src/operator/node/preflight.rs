@@ -15,7 +15,7 @@ use crate::exit::ExitStatus;
 use crate::operator::checks::{
     Check, Severity, Survey, format_checks, get_exit_status, list_alarms,
 };
-use crate::operator::format_gigabytes;
+use crate::operator::format_size;
 use crate::output::Output;
 
 /// Room for three rounds of 800,000 bids.
@@ -168,7 +168,7 @@ fn check_running_node(status: &AdminStatus, setup: &NodeSetup) -> Vec<Check> {
     let unexported: Vec<_> = unexported.map(|round| round.round.to_string()).collect();
     let retention = format!(
         "ended rounds use {}; not exported: {}",
-        format_gigabytes(
+        format_size(
             disk.stored_rounds
                 .iter()
                 .map(|round| round.batch_bytes)
