@@ -1,4 +1,4 @@
-//! The unit of dissemination: one node's record, or a list of submissions.
+//! The unit of the mempool: one node's record, or a list of submissions (replication.md, section 1).
 //!
 //! A batch is addressed by its content and names no origin, so an origin cannot equivocate, and one
 //! that lost its disk cannot reuse a sequence number.

@@ -1,4 +1,4 @@
-//! Lays out the archive, and certifies the end of the round.
+//! Lays out the archive, and certifies the end of the round (replication.md, section 6, rule 5).
 //!
 //! A node signs the checkpoint only after its archive is synced. So once the certificate exists, a
 //! node that is behind can skip the round.

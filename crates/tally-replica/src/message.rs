@@ -1,4 +1,4 @@
-//! What replicas send to each other.
+//! What replicas send to each other (replication.md, section 1).
 
 use std::sync::Arc;
 

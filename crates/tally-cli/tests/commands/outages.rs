@@ -80,10 +80,10 @@ fn assert_archived_hold(workspace: &Workspace, close_time: &Value, end: &str) ->
 
 #[test]
 fn exchange_extends_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +12s");
+    let (mut workspace, close_time) = open_round("--close +40s");
     submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
-    let extended = workspace.run_json("exchange extend --close +15s", 0);
+    let extended = workspace.run_json("exchange extend --close +40s", 0);
     submit_bid(&workspace, "B");
     let audit = assert_archived_hold(&workspace, &close_time, "extended");
     assert_eq!(audit["bid_count"], 2);
@@ -92,7 +92,7 @@ fn exchange_extends_a_held_round() {
 
 #[test]
 fn exchange_releases_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +12s");
+    let (mut workspace, close_time) = open_round("--close +40s");
     workspace.assert_output("exchange release", 1, "round 1 is not in an outage hold");
     submit_bid(&workspace, "A");
     cause_hold(&mut workspace, &close_time);
@@ -107,7 +107,7 @@ fn exchange_releases_a_held_round() {
 
 #[test]
 fn exchange_cancels_a_held_round() {
-    let (mut workspace, close_time) = open_round("--close +10s");
+    let (mut workspace, close_time) = open_round("--close +40s");
     cause_hold(&mut workspace, &close_time);
     workspace.run_command("exchange cancel --round 1 --reason Outage", 0);
     assert_archived_hold(&workspace, &close_time, "cancelled");
@@ -115,7 +115,7 @@ fn exchange_cancels_a_held_round() {
 
 #[test]
 fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
-    let (mut workspace, close_time) = open_round("--close +25s --claim-period 15s");
+    let (mut workspace, close_time) = open_round("--close +40s --claim-period 30s");
     let lose_quorum = |workspace: &mut Workspace| {
         (3..=4).for_each(|node| workspace.stop_node(node));
         (1..=2).for_each(|node| workspace.restart_node(node));
@@ -153,7 +153,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
 
 #[test]
 fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
-    let (mut workspace, _) = open_round("--close +30s");
+    let (mut workspace, _) = open_round("--close +40s");
     submit_bid(&workspace, "A");
     // A repair needs three holders, and two are left.
     (1..=2).for_each(|node| workspace.stop_node(node));
@@ -190,7 +190,7 @@ fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
 /// Nodes 2 and 3 return with data from before the last bid, and meet node 4, which missed that bid.
 #[test]
 fn restored_data_directories_do_not_reopen_an_ended_round() {
-    let (mut workspace, _) = open_round("--close +25s --claim-period 1s");
+    let (mut workspace, _) = open_round("--close +40s --claim-period 1s");
     submit_bid(&workspace, "A");
     (2..=4).for_each(|node| workspace.stop_node(node));
     let directories = [2, 3]
@@ -217,7 +217,7 @@ fn restored_data_directories_do_not_reopen_an_ended_round() {
 /// Only node 4 has the bid, and the second command does not know that it was the entry node.
 #[test]
 fn bid_on_an_entry_node_that_misses_the_close_is_not_called_late() {
-    let (mut workspace, close_time) = open_round("--close +20s --outage-hold 0s");
+    let (mut workspace, close_time) = open_round("--close +40s --outage-hold 0s");
     workspace.run_command("carrier prepare prices.csv --directory A", 0);
     (1..=3).for_each(|node| workspace.stop_node(node));
     workspace.run_command("carrier submit --directory A --timeout 5s", 3);

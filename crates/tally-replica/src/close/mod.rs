@@ -166,11 +166,13 @@ impl Close {
         }
         let committee = context.committee();
         let voters = peers.get_voters().intersection(peers.get_reachable());
-        let has_quorum = environment.is_ready && voters.len() + 1 >= committee.threshold();
+        // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
+        let has_quorum = environment.is_ready
+            && voters.len() + 1 >= committee.threshold()
+            && context.get_quorum_time().is_some();
         let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
-        let is_connected = has_quorum && context.get_quorum_time().is_some();
         self.is_synchronized =
-            is_connected && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
+            has_quorum && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
         if self.is_synchronized {
             self.synchronized_at = context.get_time();
         }
@@ -180,7 +182,7 @@ impl Close {
             set.monitor.release_hold();
         }
         set.connected_since =
-            is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
+            has_quorum.then(|| set.connected_since.unwrap_or(context.now.monotonic));
         set.monitor.update(context, peers, has_quorum);
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());

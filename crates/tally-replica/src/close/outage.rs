@@ -77,8 +77,7 @@ impl OutageMonitor {
         let deadline = self.uptime.deadline;
         let max_gap = MAX_GAP + context.limits().heartbeat_interval();
         let elapsed = now - self.last_update.replace(now).unwrap_or(now);
-        // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
-        let had_quorum = has_quorum && elapsed <= max_gap && context.get_quorum_time().is_some();
+        let had_quorum = has_quorum && elapsed <= max_gap;
         let is_counting = match deadline.kind {
             ItemKind::Bid => had_quorum && time >= deadline.time,
             // A claim deadline that has passed stays where it is.

@@ -1,4 +1,5 @@
-//! The committed blocks of a round, and the order of leaders that follows from them.
+//! The committed blocks of a round, and the order of leaders that follows from them
+//! (replication.md, section 3, rule 3).
 
 use std::collections::{BTreeMap, VecDeque};
 

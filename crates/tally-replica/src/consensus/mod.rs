@@ -1,5 +1,5 @@
 //! Orders batch ids with Tendermint, as implemented by Malachite, with a quorum of exactly
-//! `threshold`.
+//! `threshold` (replication.md, section 3).
 //!
 //! This module authenticates messages, holds back proposals until their batches are available, and
 //! moves from height to height. A proposal is never declared invalid: it just gets no prevote.

@@ -1,4 +1,5 @@
-//! Finds out, at every start, where this node may already have voted.
+//! Finds out, at every start, where this node may already have voted (replication.md, section 3,
+//! rule 5).
 //!
 //! The key directory may be old or empty, and a node cannot tell. So it asks 13 peers. Suppose that
 //! it voted in view `v` of height `h`:

@@ -1,4 +1,5 @@
-//! The write-ahead log of consensus: every input that shaped this node's votes, and the votes.
+//! The write-ahead log of consensus: every input that shaped this node's votes, and the votes
+//! (replication.md, section 3, rule 4).
 //!
 //! Replaying a height's records restores the node's view and lock. Records are buffered, and written
 //! only before one of the node's own signatures leaves.

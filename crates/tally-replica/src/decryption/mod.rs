@@ -1,4 +1,5 @@
-//! Decrypts the totals of the closed set, chunk by chunk, and certifies the result.
+//! Decrypts the totals of the closed set, chunk by chunk, and certifies the result
+//! (replication.md, section 6).
 //!
 //! Shares and endorsements prove themselves and any valid quorum of them gives the same result, so
 //! they are used as soon as they are synced. The log only makes sure that every node gets them.

@@ -1,4 +1,5 @@
-//! Shares with the other nodes the search for the elements that hold very many bids.
+//! Shares with the other nodes the search for the elements that hold very many bids (bids.md,
+//! section 7.3).
 //!
 //! A node broadcasts its trails. A peer that has solved a trail's element replies with the solution,
 //! so a node that starts late, or has lost messages, needs one round trip. Nothing is stored: after a

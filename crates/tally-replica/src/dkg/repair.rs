@@ -1,4 +1,5 @@
-//! Repairs the key shares of a node that lost them, was left out or was cheated while absent.
+//! Repairs the key shares of a node that lost them, was left out or was cheated while absent
+//! (keys.md, section 8).
 //!
 //! The node asks a quorum of holders for blinded contributions. A failed attempt names a culprit or
 //! a pair with one, or shows who did not answer, and the next attempt avoids them.

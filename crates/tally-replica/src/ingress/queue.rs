@@ -1,4 +1,5 @@
-//! Orders admitted submissions by carrier, so that no carrier's volume or faults delay the others.
+//! Orders admitted submissions by carrier, so that no carrier's volume or faults delay the others
+//! (replication.md, section 2.2).
 //!
 //! Each carrier has a virtual clock that advances by [`ITEM_TIME`] for each of its items, and is never
 //! behind real time. How a carrier divides its bids into submissions therefore changes nothing.

@@ -1,4 +1,5 @@
-//! The public state of a round's key generation. It is a function of the log alone.
+//! The public state of a round's key generation (keys.md, sections 4 to 7). It is a
+//! function of the log alone.
 //!
 //! 1. Nodes register single-use transport keys, from the start of the round.
 //! 2. Once there is a manifest, and every node has a key or a quorum has and the wait has timed out,

@@ -1,4 +1,5 @@
-//! The round's state machine: applies ordered records, and decides which batches count.
+//! The round's state machine: applies ordered records, and decides which batches count
+//! (replication.md, sections 4 to 6).
 //!
 //! Its state is a function of the log alone, so it is the same on every node. It never waits for a
 //! bid, so a verification backlog does not delay the close.

@@ -1,5 +1,6 @@
 //! Where each batch stands on its way into the log: whether it is in time, who has acknowledged it,
-//! and whether it can be or has been ordered. It knows batches only by their ids.
+//! and whether it can be or has been ordered. It knows batches only by their ids (replication.md,
+//! sections 2 and 5.2).
 //!
 //! A quorum of acknowledgements is a batch's availability certificate, and a weak quorum, which
 //! includes an honest node, is its weak certificate.
