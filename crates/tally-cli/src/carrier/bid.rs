@@ -103,7 +103,7 @@ pub(super) fn get_close_time(session: &Session) -> Timestamp {
 pub(super) fn describe_close(session: &Session) -> String {
     let close_time = format_time(get_close_time(session));
     match session.status.map(|status| status.phase) {
-        Some(Phase::Bidding) => format!("Bidding closes {close_time}."),
+        Some(Phase::KeyGeneration | Phase::Bidding) => format!("Bidding closes {close_time}."),
         Some(Phase::Cancelled) => "The round is cancelled.".to_owned(),
         Some(_) => format!("Bidding closed {close_time}; new bids are refused."),
         None => format!("The close is {close_time}, unless the round was extended."),

@@ -57,12 +57,19 @@ pub struct Carrier {
     _lock: Option<File>,
 }
 
-/// Returns the current round, unless it has no keys yet.
-fn check_round_is_open(status: RoundStatus) -> anyhow::Result<RoundId> {
+/// Loads the current round, unless it has no keys yet.
+fn load_open_round(
+    status: RoundStatus,
+    load_round: impl Fn(RoundId) -> anyhow::Result<Arc<VerifiedRound>>,
+) -> anyhow::Result<Arc<VerifiedRound>> {
     let cause = match status.phase {
         Phase::AwaitingManifest => "the exchange has not opened it yet",
-        Phase::KeyGeneration => "the committee is still generating its keys",
-        _ => return Ok(status.round),
+        // Statuses can lag behind the first node that has the certified keys.
+        Phase::KeyGeneration => match load_round(status.round) {
+            Ok(round) => return Ok(round),
+            Err(_) => "the committee is still generating its keys",
+        },
+        _ => return load_round(status.round),
     };
     Err(ExitStatus::Unavailable.attach(anyhow!(
         "round {} does not take bids: {cause}",
@@ -129,14 +136,14 @@ impl Session {
                 };
                 // This may be one node's word, which the certified terms or else more nodes confirm.
                 let reported = wait_for_status(&mut watcher)?;
-                let mut round = check_round_is_open(reported).and_then(load_round);
+                let mut round = load_open_round(reported, load_round);
                 match &round {
                     Ok(round) => watcher.add_round(round),
                     Err(_) => watcher.confirm_status(),
                 }
                 let status = wait_for_status(&mut watcher)?;
                 if (status.round, status.phase) != (reported.round, reported.phase) {
-                    round = check_round_is_open(status).and_then(load_round);
+                    round = load_open_round(status, load_round);
                 }
                 (round?, Some(status))
             }
