@@ -103,7 +103,7 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     countLanes("invalid_notice") > 0 &&
       createNotice(
         "error",
-        "The exchange has signed a wrong notice. Anyone can check the evidence with `tally carrier verify --dispute`. It shows your answer on one lane.",
+        "The exchange has signed a wrong notice. Anyone can check the evidence with the command tally carrier verify --dispute. It shows your answer on one lane.",
         createRow(actions.createButton("Download the evidence", saveDispute)),
       ),
   ];
