@@ -3,11 +3,16 @@
 use std::cmp::Reverse;
 
 use rayon::prelude::*;
-use tally_crypto::bid::award::{AnswerCounts, AwardSecret, Decision, decide_lane, open_total};
+use tally_crypto::bid::award::{
+    AnswerCounts, AwardSecret, Ciphertext, Decision, NoticeKey, decide_lane, open_total,
+};
 use tally_protocol::{
     CarrierIndex, Checkpoint, Declarations, ExchangeSigned, LaneAward, LaneIndex, LaneOpenings,
     LaneSummary, Notice, Ranking, SigningKey, Statement, VerifiedRound, derive_award_secret,
 };
+
+/// The most declarations that one thread decrypts at a time.
+const JOB_SIZE: usize = 1_024;
 
 /// The key cannot open the round's declarations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -24,6 +29,7 @@ pub struct Awards<'a> {
     declarations: &'a Declarations,
     /// For each lane, the counts ahead of each rank, then those of all answers.
     counts: Vec<Vec<AnswerCounts>>,
+    notice_keys: Vec<Vec<NoticeKey>>,
     /// For each lane of the manifest, the decision on each declarer, in the order of the draw.
     pub decisions: Vec<Vec<Decision>>,
 }
@@ -62,13 +68,24 @@ impl<'a> Awards<'a> {
         }
         let lanes = declarations.lanes.par_iter().zip(&round.manifest().lanes);
         let lanes = lanes.map(|(lane, terms)| {
-            let answers =
-                (lane.declarers.par_iter()).map(|(_, answer)| secret.decrypt_answer(answer));
-            let answers = answers.collect::<Option<Vec<_>>>()?;
+            let decrypt_chunk = |chunk: &[(CarrierIndex, Ciphertext)]| {
+                let ciphertexts: Vec<_> = chunk.iter().map(|declarer| declarer.1).collect();
+                secret.decrypt_answers(round.award_key(), &ciphertexts)
+            };
+            let chunks = lane.declarers.par_chunks(JOB_SIZE).map(decrypt_chunk);
+            let (answers, notice_keys): (Vec<_>, Vec<_>) = chunks
+                .collect::<Option<Vec<_>>>()?
+                .into_iter()
+                .flatten()
+                .unzip();
             let decisions = decide_lane(terms.demand, &answers);
-            Some((AnswerCounts::count_prefixes(&answers), decisions))
+            Some((
+                (AnswerCounts::count_prefixes(&answers), notice_keys),
+                decisions,
+            ))
         });
-        let (counts, decisions) = lanes.collect::<Option<_>>().ok_or(AwardKeyMismatch)?;
+        let ((counts, notice_keys), decisions) =
+            lanes.collect::<Option<_>>().ok_or(AwardKeyMismatch)?;
         Ok(Self {
             round,
             exchange_key,
@@ -76,6 +93,7 @@ impl<'a> Awards<'a> {
             summaries,
             declarations,
             counts,
+            notice_keys,
             decisions,
         })
     }
@@ -165,8 +183,8 @@ impl<'a> Awards<'a> {
                     self.counts[lane.0 as usize][rank as usize],
                     self.get_total_counts(lane),
                 ];
-                (position.seal_notice(&self.secret, decision, counts))
-                    .expect("the answers were decrypted")
+                let notice_key = &self.notice_keys[lane.0 as usize][rank as usize];
+                position.seal_notice(&self.secret, notice_key, decision, counts)
             };
             let sealed = ranking
                 .get_ranks(carrier)

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeSet, Notice, PublicKey,
@@ -21,6 +21,8 @@ use crate::{
 
 /// A request takes no further notice once it has this many bytes.
 const UPLOAD_SIZE: usize = 512 << 10;
+/// The requests in flight to one node. One alone leaves a link idle for most of each round trip.
+const CONCURRENT_UPLOAD_COUNT: usize = 4;
 /// A node builds every standing before it answers the first request.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// Once a quorum has the awards, the other nodes get as long again, and at least this long.
@@ -159,26 +161,30 @@ impl Client {
         round: RoundId,
         publication: &Publication,
     ) -> (NodeSet, Vec<ClientError>) {
-        let notices = encode_uploads(&publication.notices)
-            .into_iter()
-            .map(|body| ("notices", body));
-        let openings = ("awards", encode_versioned(&publication.openings).into());
-        let requests: &Vec<_> = &notices.chain([openings]).collect();
+        let notices = &encode_uploads(&publication.notices);
+        let openings = &Bytes::from(encode_versioned(&publication.openings));
+        let post_body = async |node, resource, body: &Bytes| {
+            let path = format!("/v1/rounds/{round}/{resource}");
+            let target = (&*path, Some(("application/octet-stream", body.clone())));
+            let response =
+                self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
+            let result = check_response(response.await).await;
+            result
+                .map(drop)
+                .map_err(|failure| ClientError::from_failure(node, failure))
+        };
         let post_all = async |node| {
-            for (resource, body) in requests {
-                let path = format!("/v1/rounds/{round}/{resource}");
-                let target = (&*path, Some(("application/octet-stream", body.clone())));
-                let response =
-                    self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
-                let result = check_response(response.await).await;
-                result.map_err(|failure| ClientError::from_failure(node, failure))?;
-            }
-            Ok(node)
+            let requests = stream::iter(notices).map(|body| post_body(node, "notices", body));
+            requests
+                .buffer_unordered(CONCURRENT_UPLOAD_COUNT)
+                .try_collect::<()>()
+                .await?;
+            post_body(node, "awards", openings).await.map(|()| node)
         };
         let mut uploads: FuturesUnordered<_> =
             self.committee().nodes().iter().map(post_all).collect();
         let (start, mut nodes, mut errors) = (Instant::now(), NodeSet::default(), Vec::new());
-        let mut deadline = start + UPLOAD_TIMEOUT * requests.len() as u32;
+        let mut deadline = start + UPLOAD_TIMEOUT * (notices.len() as u32 + 1);
         while let Ok(Some(result)) = timeout_at(deadline, uploads.next()).await {
             match result {
                 Ok(node) => _ = nodes.insert(node),

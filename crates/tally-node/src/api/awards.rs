@@ -24,7 +24,8 @@ use crate::http::{Connection, HttpError, HttpResult};
 use crate::network::run_blocking;
 use crate::storage::{AwardStore, PostError};
 
-type StoreBody = fn(&Committee, &RoundAwards, &[u8]) -> HttpResult<Result<(), PostError>>;
+/// Returns whether the body had a notice that the node lacked.
+type StoreBody = fn(&Committee, &RoundAwards, &[u8]) -> HttpResult<Result<bool, PostError>>;
 
 /// What a node has of an ended round's awards.
 pub(super) struct RoundAwards {
@@ -111,10 +112,13 @@ impl Api {
         let result = run_blocking(move || {
             let (start, _reservation) = (Instant::now(), reservation);
             let result = store(&self.committee, &awards, &bytes);
-            connection.charge_work(start.elapsed());
+            // Only the exchange can sign new notices, so its upload is not throttled.
+            if !matches!(result, Ok(Ok(true))) {
+                connection.charge_work(start.elapsed());
+            }
             result
         });
-        result.await?.map_err(HttpError::malformed)
+        result.await?.map(drop).map_err(HttpError::malformed)
     }
 }
 
@@ -192,10 +196,15 @@ pub(super) async fn post_notices(
     api.handle_post(connection, round, body, |committee, awards, bytes| {
         let notices: Vec<ExchangeSigned<Notice>> =
             decode_versioned(bytes).map_err(HttpError::malformed)?;
-        for notice in &notices {
-            awards.authenticate(committee, notice, notice.statement.checkpoint)?;
+        let mut new_notices = Vec::new();
+        for notice in notices {
+            if !awards.store.contains_notice(&notice)? {
+                awards.authenticate(committee, &notice, notice.statement.checkpoint)?;
+                new_notices.push(notice);
+            }
         }
-        Ok(awards.store.write_notices(&notices)?)
+        let result = awards.store.write_notices(&new_notices)?;
+        Ok(result.map(|()| !new_notices.is_empty()))
     })
     .await
 }
@@ -216,7 +225,7 @@ pub(super) async fn post_openings(
         let openings: ExchangeSigned<LaneOpenings> =
             decode_versioned(bytes).map_err(HttpError::malformed)?;
         awards.authenticate(committee, &openings, openings.statement.checkpoint)?;
-        Ok(awards.store.publish_openings(bytes)?)
+        Ok(awards.store.publish_openings(bytes)?.map(|()| false))
     })
     .await
 }

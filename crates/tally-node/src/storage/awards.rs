@@ -134,6 +134,10 @@ fn write_sections(
     file.sync_data()
 }
 
+fn encode_section(notice: &ExchangeSigned<Notice>) -> Vec<u8> {
+    [&notice.statement.sealed[..], &notice.signature.0].concat()
+}
+
 impl AwardStore {
     /// Returns the ranges of the standing and of the notice of `carrier`, who is on the roster.
     fn locate_sections(&self, carrier: CarrierIndex) -> Result<[Range<u64>; 2]> {
@@ -176,21 +180,25 @@ impl AwardStore {
         Ok(parts.map(|(sealed, signature)| (sealed.to_vec(), Signature(*signature))))
     }
 
+    /// Returns whether exactly `notice` is stored.
+    pub fn contains_notice(&self, notice: &ExchangeSigned<Notice>) -> Result<bool> {
+        let carrier = notice.statement.carrier;
+        if carrier.0 >= self.carrier_count || notice.signature.0 == [0; SIGNATURE_SIZE] {
+            return Ok(false);
+        }
+        let [_, range] = self.locate_sections(carrier)?;
+        let section = encode_section(notice);
+        Ok(range.end - range.start == section.len() as u64 && self.read_range(range)? == section)
+    }
+
     /// Stores `notices`, whose signatures are verified. They are synced when they are published.
     pub fn write_notices(
         &self,
         notices: &[ExchangeSigned<Notice>],
     ) -> Result<Result<(), PostError>> {
         let is_published = self.is_published.upgradable_read();
-        for ExchangeSigned {
-            statement,
-            signature,
-        } in notices
-        {
-            let (carrier, section) = (
-                statement.carrier,
-                [&statement.sealed[..], &signature.0].concat(),
-            );
+        for notice in notices {
+            let (carrier, section) = (notice.statement.carrier, encode_section(notice));
             if carrier.0 >= self.carrier_count {
                 return Ok(Err(PostError::NoticeSize(carrier)));
             }

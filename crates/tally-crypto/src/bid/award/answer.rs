@@ -1,5 +1,6 @@
 //! What a carrier declares, and who wins (section 2).
 
+use std::borrow::Borrow;
 use std::sync::LazyLock;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
@@ -39,15 +40,23 @@ impl Answer {
         }
     }
 
-    /// Returns the answer whose plaintext, times `G`, is `point`.
-    pub(super) fn from_point(point: &RistrettoPoint) -> Option<Self> {
+    /// Returns the plaintext of each answer, times `G`.
+    pub(super) fn get_points() -> &'static [RistrettoPoint; 3] {
         static POINTS: LazyLock<[RistrettoPoint; 3]> = LazyLock::new(|| {
             Answer::ALL.map(|answer| RistrettoPoint::mul_base(&answer.to_plaintext()))
         });
+        &POINTS
+    }
+
+    /// Returns the answer whose element of `candidates` equals `value`, in constant time.
+    pub(super) fn select<T: ConstantTimeEq + ?Sized>(
+        candidates: &[impl Borrow<T>; 3],
+        value: &T,
+    ) -> Option<Self> {
         let (mut index, mut is_found) = (0u8, Choice::from(0));
-        for (candidate, answer_point) in (0..).zip(&*POINTS) {
-            let is_match = point.ct_eq(answer_point);
-            index.conditional_assign(&candidate, is_match);
+        for (code, candidate) in (0..).zip(candidates) {
+            let is_match = value.ct_eq(candidate.borrow());
+            index.conditional_assign(&code, is_match);
             is_found |= is_match;
         }
         bool::from(is_found).then(|| Self::ALL[usize::from(index)])

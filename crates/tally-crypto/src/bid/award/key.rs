@@ -4,15 +4,18 @@ use std::fmt;
 
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{RistrettoPoint, Scalar};
-use tally_kernel::{Backend, PointBatch};
-use zeroize::{Zeroize, ZeroizeOnDrop};
+use tally_kernel::{Backend, BaseTable, PointBatch};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
-use super::{Answer, AnswerScheme, Ciphertext, fold_elements};
+use super::{Answer, AnswerScheme, Ciphertext, NoticeKey, fold_elements};
 use crate::bid::one_of_many::Shape;
 use crate::bid::{BidLayout, EncryptionKey};
 use crate::encoding::parse_point;
 use crate::transcript::Transcript;
 use crate::{Context, PointBytes, RootSecret};
+
+/// The number of declarations that are decrypted together. Their table stays in the cache.
+const TABLE_SIZE: usize = 32;
 
 /// Public keys that [`AwardKey::new`] refuses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -144,9 +147,42 @@ impl AwardSecret {
             .map(|secret| RistrettoPoint::mul_base(secret).compress().0)
     }
 
-    /// Decrypts the ciphertext of a valid declaration, or returns `None` if it holds no answer.
-    pub fn decrypt_answer(&self, [ephemeral, masked]: &Ciphertext) -> Option<Answer> {
-        Answer::from_point(&(parse_point(masked)? - self.answer_secret * parse_point(ephemeral)?))
+    /// Decrypts the `ciphertexts` of valid declarations, or returns `None` if one holds no answer.
+    pub fn decrypt_answers(
+        &self,
+        key: &AwardKey,
+        ciphertexts: &[Ciphertext],
+    ) -> Option<Vec<(Answer, NoticeKey)>> {
+        let backend = key.verifier_points.get_backend();
+        let halved_secrets = Zeroizing::new(
+            [self.answer_secret, self.notice_secret].map(|secret| secret.div_by_2()),
+        );
+        let plaintexts = backend.import_points(Answer::get_points());
+        let mut decrypted = Vec::with_capacity(ciphertexts.len());
+        for chunk in ciphertexts.chunks(TABLE_SIZE) {
+            let decompress_column = |column: usize| {
+                let encodings: Vec<_> = chunk.iter().map(|ciphertext| ciphertext[column]).collect();
+                backend.decompress(&encodings).ok()
+            };
+            let table = BaseTable::new(&decompress_column(0)?);
+            let products = Zeroizing::new(table.encode_doubled_products(&*halved_secrets));
+            // The kernel adds in variable time, so it gets the public `D − y·G` of every answer,
+            // and the secret `x·R` is only compared with them.
+            let indices = 0..chunk.len() * plaintexts.len();
+            let mut masks =
+                decompress_column(1)?.select(indices.clone().map(|index| index / plaintexts.len()));
+            masks.subtract_each(&plaintexts.select(indices.map(|index| index % plaintexts.len())));
+            let masks = masks.compress();
+            for ([mask, shared_secret], candidates) in
+                products.as_chunks().0.iter().zip(masks.as_chunks().0)
+            {
+                decrypted.push((
+                    Answer::select(candidates, &mask[..])?,
+                    NoticeKey(*shared_secret),
+                ));
+            }
+        }
+        Some(decrypted)
     }
 }
 

@@ -28,7 +28,7 @@ pub use declaration::{
 pub use fold::{fold_bids, fold_verified_bids};
 pub use key::{AwardKey, AwardKeyError, AwardSecret};
 pub use loss::LaneBounds;
-pub use notice::{DISCLOSURE_SIZE, NoticeFault, Position};
+pub use notice::{DISCLOSURE_SIZE, NoticeFault, NoticeKey, Position};
 pub use opening::{open_total, sum_prefixes, verify_total};
 
 pub(super) use fold::fold_elements;

@@ -3,16 +3,18 @@
 //! A notice has no authentication tag. The exchange signs it, so whatever it decrypts to is the
 //! exchange's statement.
 
+use std::fmt;
+
 use curve25519_dalek::RistrettoPoint;
-use zeroize::Zeroizing;
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
 use super::loss::{prove_loss, verify_loss};
 use super::{Answer, AnswerCounts, AwardKey, AwardSecret, Ciphertext, Decision, LaneBounds};
-use crate::Context;
 use crate::bid::BidSecret;
 use crate::encoding::parse_point;
 use crate::transcript::Transcript;
+use crate::{Context, PointBytes};
 
 /// The size in bytes of a disclosure: the answer, the notice's shared secret and a proof.
 pub const DISCLOSURE_SIZE: usize = 1 + 32 + PROOF_SIZE;
@@ -45,6 +47,16 @@ impl AwardKey {
     }
 }
 
+/// The secret `K` that seals one notice. It is wiped on drop.
+#[derive(Zeroize, ZeroizeOnDrop)]
+pub struct NoticeKey(pub(super) PointBytes);
+
+impl fmt::Debug for NoticeKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("NoticeKey(<redacted>)")
+    }
+}
+
 /// A declaration in the ranking of its lane. The committee certifies the ciphertexts.
 #[derive(Clone, Copy, Debug)]
 pub struct Position<'a> {
@@ -65,13 +77,13 @@ pub struct Position<'a> {
 impl Position<'_> {
     /// Encrypts `decision`, with its proof, to the carrier. `counts` are the plaintexts of `ahead`
     /// and `total`. The output is deterministic, and has [`AwardKey::get_notice_size`] bytes.
-    /// Returns `None` if the answer is not canonical.
     pub fn seal_notice(
         &self,
         secret: &AwardSecret,
+        notice_key: &NoticeKey,
         decision: Decision,
         counts: [AnswerCounts; 2],
-    ) -> Option<Vec<u8>> {
+    ) -> Vec<u8> {
         let mut notice = match decision {
             Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
             Decision::Awarded => vec![AWARDED_TAG],
@@ -81,8 +93,7 @@ impl Position<'_> {
             }
         };
         notice.resize(self.key.get_notice_size(self.bounds), 0);
-        let shared_secret = Zeroizing::new(secret.notice_secret * parse_point(&self.answer[0])?);
-        Some(self.apply_keystream(&shared_secret, &notice))
+        self.apply_keystream(notice_key, &notice)
     }
 
     /// Decrypts and checks `notice`. Returns `None` if `secret` is not that of the declared bid.
@@ -91,15 +102,18 @@ impl Position<'_> {
         secret: &BidSecret,
         notice: &[u8],
     ) -> Option<Result<Decision, NoticeFault>> {
-        let shared_secret = Zeroizing::new(secret.randomness * self.key.notice_key);
-        Some(self.check_notice(self.find_answer(secret)?, &shared_secret, notice))
+        Some(self.check_notice(
+            self.find_answer(secret)?,
+            &self.derive_notice_key(secret),
+            notice,
+        ))
     }
 
     /// Returns what lets anyone check the notice of this declaration. It reveals the answer and the
     /// notice, but not the bid's step. Returns `None` if `secret` is not that of the declared bid.
     pub fn disclose_notice(&self, secret: &BidSecret) -> Option<[u8; DISCLOSURE_SIZE]> {
         let mut disclosure = vec![self.find_answer(secret)? as u8];
-        disclosure.extend((secret.randomness * self.key.notice_key).compress().0);
+        disclosure.extend(self.derive_notice_key(secret).0);
         let transcript = self.start_disclosure_transcript(&disclosure);
         let bases = [self.key.answer_key, self.key.notice_key];
         disclosure.extend(prove_equality(transcript, &secret.randomness, &bases));
@@ -114,20 +128,24 @@ impl Position<'_> {
     ) -> Option<Result<Decision, NoticeFault>> {
         let (statement, proof) = disclosure.split_at(DISCLOSURE_SIZE - PROOF_SIZE);
         let answer = *Answer::ALL.get(usize::from(statement[0]))?;
-        let shared_secret = parse_point(statement.last_chunk()?)?;
+        let notice_key = NoticeKey(*statement.last_chunk()?);
         let mask = parse_point(&self.answer[1])? - RistrettoPoint::mul_base(&answer.to_plaintext());
         let pairs = [
             [self.key.answer_key, mask],
-            [self.key.notice_key, shared_secret],
+            [self.key.notice_key, parse_point(&notice_key.0)?],
         ];
         let transcript = self.start_disclosure_transcript(statement);
         verify_equality(transcript, parse_point(&self.answer[0])?, &pairs, proof)
-            .then(|| self.check_notice(answer, &shared_secret, notice))
+            .then(|| self.check_notice(answer, &notice_key, notice))
+    }
+
+    fn derive_notice_key(&self, secret: &BidSecret) -> NoticeKey {
+        NoticeKey((secret.randomness * self.key.notice_key).compress().0)
     }
 
     fn find_answer(&self, secret: &BidSecret) -> Option<Answer> {
         let plaintext = parse_point(&self.answer[1])? - secret.randomness * self.key.answer_key;
-        Answer::from_point(&plaintext)
+        Answer::select(Answer::get_points(), &plaintext)
     }
 
     fn start_disclosure_transcript(&self, statement: &[u8]) -> Transcript {
@@ -140,7 +158,7 @@ impl Position<'_> {
         transcript
     }
 
-    fn apply_keystream(&self, shared_secret: &RistrettoPoint, input: &[u8]) -> Vec<u8> {
+    fn apply_keystream(&self, notice_key: &NoticeKey, input: &[u8]) -> Vec<u8> {
         let mut output = vec![0; input.len()];
         Zeroizing::new(self.key.start_transcript("tally v2 notice", &self.context))
             .append(
@@ -148,7 +166,7 @@ impl Position<'_> {
                     .as_flattened()
                     .as_flattened(),
             )
-            .append(shared_secret.compress().as_bytes())
+            .append(&notice_key.0)
             .derive_stream("keystream")
             .fill(&mut output);
         for (output, input) in output.iter_mut().zip(input) {
@@ -160,13 +178,13 @@ impl Position<'_> {
     fn check_notice(
         &self,
         answer: Answer,
-        shared_secret: &RistrettoPoint,
+        notice_key: &NoticeKey,
         notice: &[u8],
     ) -> Result<Decision, NoticeFault> {
         if notice.len() != self.key.get_notice_size(self.bounds) {
             return Err(NoticeFault::Malformed);
         }
-        let plaintext = self.apply_keystream(shared_secret, notice);
+        let plaintext = self.apply_keystream(notice_key, notice);
         let (tag, body) = (plaintext[0], &plaintext[1..]);
         if tag > OUTRANKED_TAG || (tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0)) {
             return Err(NoticeFault::Malformed);

@@ -19,8 +19,10 @@ fn every_step_declares_its_answer_at_every_clearing_step_in_every_layout() {
                         (Some(step), _) if step <= clearing_step => Answer::Yes,
                         _ => Answer::No,
                     };
-                    let answer = round.secret.decrypt_answer(&declarer.get_ciphertext());
-                    assert_eq!(answer, Some(expected));
+                    assert_eq!(
+                        round.decrypt_lane(std::slice::from_ref(&declarer)),
+                        [expected]
+                    );
                     assert_eq!(declarer.declaration.len(), round.key.declaration_size());
                     declarers.push(declarer);
                 }

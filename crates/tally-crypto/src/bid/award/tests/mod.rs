@@ -106,8 +106,29 @@ impl TestRound {
     }
 
     fn decrypt_lane(&self, lane: &[Declarer]) -> Vec<Answer> {
-        let decrypt = |declarer: &Declarer| self.secret.decrypt_answer(&declarer.get_ciphertext());
-        lane.iter().map(decrypt).collect::<Option<_>>().unwrap()
+        let ciphertexts: Vec<_> = lane.iter().map(Declarer::get_ciphertext).collect();
+        let [answers, portable_answers] = [&self.key, &self.portable_key].map(|key| {
+            let decrypted = self.secret.decrypt_answers(key, &ciphertexts).unwrap();
+            decrypted
+                .iter()
+                .map(|(answer, _)| *answer)
+                .collect::<Vec<_>>()
+        });
+        assert_eq!(answers, portable_answers);
+        answers
+    }
+
+    fn seal_notice(
+        &self,
+        position: &Position<'_>,
+        decision: Decision,
+        counts: [AnswerCounts; 2],
+    ) -> Vec<u8> {
+        let decrypted = self
+            .secret
+            .decrypt_answers(&self.key, &[position.answer])
+            .unwrap();
+        position.seal_notice(&self.secret, &decrypted[0].1, decision, counts)
     }
 
     /// Returns the plaintexts of `ahead` and `total` at `rank`.

@@ -18,16 +18,9 @@ fn honest_notices_have_one_size_and_open_to_the_decisions() {
         for (rank, position) in round.list_positions(&lane, BOUNDS).iter().enumerate() {
             let (secret, decision) = (&lane[rank].secret, decisions[rank]);
             let counts = round.count_answers(&lane, rank);
-            let notice = position
-                .seal_notice(&round.secret, decision, counts)
-                .unwrap();
+            let notice = round.seal_notice(position, decision, counts);
             assert_eq!(notice.len(), round.key.get_notice_size(BOUNDS));
-            assert_eq!(
-                position
-                    .seal_notice(&round.secret, decision, counts)
-                    .unwrap(),
-                notice
-            );
+            assert_eq!(round.seal_notice(position, decision, counts), notice);
             assert_eq!(position.open_notice(secret, &notice), Some(Ok(decision)));
             let disclosure = position.disclose_notice(secret).unwrap();
             assert_eq!(
@@ -55,11 +48,7 @@ fn every_denial_to_a_winner_is_a_provable_fault() {
             if decisions[rank] != Decision::Awarded {
                 continue;
             }
-            let seal = |decision, counts| {
-                position
-                    .seal_notice(&round.secret, decision, counts)
-                    .unwrap()
-            };
+            let seal = |decision, counts| round.seal_notice(position, decision, counts);
             let deny = |counts| (seal(Decision::Outranked, counts), NoticeFault::PassedOver);
             let [ahead, total] = round.count_answers(&lane, rank);
             let cases = [
@@ -96,9 +85,7 @@ fn award_to_a_bid_above_the_price_is_a_fault() {
     let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
     let lane = round.create_lane(&STEPS, 5);
     let position = round.list_positions(&lane, BOUNDS)[1];
-    let notice = position
-        .seal_notice(&round.secret, Decision::Awarded, Default::default())
-        .unwrap();
+    let notice = round.seal_notice(&position, Decision::Awarded, Default::default());
     let verdict = position.open_notice(&lane[1].secret, &notice);
     assert_eq!(verdict, Some(Err(NoticeFault::NoIgnored)));
 }
@@ -108,9 +95,7 @@ fn changed_disclosure_cannot_accuse_an_honest_exchange() {
     let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
     let lane = round.create_lane(&STEPS, 5);
     let positions = round.list_positions(&lane, BOUNDS);
-    let notice = positions[1]
-        .seal_notice(&round.secret, Decision::AbovePrice, Default::default())
-        .unwrap();
+    let notice = round.seal_notice(&positions[1], Decision::AbovePrice, Default::default());
     for index in 0..DISCLOSURE_SIZE {
         let mut disclosure = positions[1].disclose_notice(&lane[1].secret).unwrap();
         disclosure[index] ^= 1;
@@ -150,6 +135,32 @@ fn every_prefix_sum_opens_to_its_counts_only() {
         assert_eq!(
             verify_total(key, &LANE_CONTEXT, sum, &open(wrong_counts)),
             None
+        );
+    }
+}
+
+#[test]
+fn ephemeral_identity_decrypts_and_does_not_affect_its_neighbours() {
+    let mut round = TestRound::new(16, 3, AnswerScheme::Tiered);
+    let lane = round.create_lane(&STEPS.repeat(6), 5);
+    let (mut expected, mut ciphertexts): (_, Vec<_>) = (
+        round.decrypt_lane(&lane),
+        lane.iter().map(Declarer::get_ciphertext).collect(),
+    );
+    expected.insert(3, Answer::Yes);
+    ciphertexts.insert(
+        3,
+        [[0; 32], RistrettoPoint::mul_base(&Scalar::ONE).compress().0],
+    );
+    for key in [&round.key, &round.portable_key] {
+        let decrypted = round.secret.decrypt_answers(key, &ciphertexts).unwrap();
+        assert!(decrypted.iter().map(|(answer, _)| answer).eq(&expected));
+        assert_eq!(decrypted[3].1.0, [0; 32]);
+        assert!(
+            round
+                .secret
+                .decrypt_answers(key, &[[ciphertexts[0][0], ciphertexts[1][1]]])
+                .is_none()
         );
     }
 }

@@ -60,7 +60,7 @@ fn describe_lane(mut round: TestRound) -> Value {
                 Decision::Awarded => "awarded",
                 Decision::Outranked => "outranked",
             },
-            "notice": hex::encode(position.seal_notice(&round.secret, decisions[rank], counts).unwrap()),
+            "notice": hex::encode(round.seal_notice(&position, decisions[rank], counts)),
             "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),
         })
     };
