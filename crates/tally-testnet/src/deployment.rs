@@ -89,7 +89,11 @@ impl Deployment {
             .collect();
         let create_certificate = |node: &NodeAddresses| {
             let (host, _) = node.api_address.rsplit_once(':').unwrap_or_default();
-            rcgen::generate_simple_self_signed([host.to_owned()])
+            // rcgen's default is P-384, whose signature would be most of a handshake's cost.
+            let signing_key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+            let cert =
+                rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&signing_key)?;
+            Ok::<_, rcgen::Error>(rcgen::CertifiedKey { cert, signing_key })
         };
         let certificates = nodes.iter().filter(|_| uses_tls).map(create_certificate);
         let certificates = certificates.collect::<Result<Vec<_>, _>>()?;
