@@ -3,7 +3,7 @@
 mod link;
 mod page;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
-use tally_client::{Client, MAX_WARM_UP_LEAD};
+use tally_client::Client;
 use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
 use tokio::task::JoinSet;
 
@@ -158,11 +158,9 @@ impl Crowd {
         for row in workload.rows.iter().rev() {
             first_send_times_ms[row.carrier.0 as usize] = row.send_at_ms;
         }
-        let closing_rows = workload
-            .rows
-            .iter()
-            .filter(|row| row.send_at_ms >= -(MAX_WARM_UP_LEAD.as_millis() as i64));
-        let closing_carriers: HashSet<_> = closing_rows.map(|row| row.carrier).collect();
+        let last_send_times_ms: HashMap<_, _> = (workload.rows.iter())
+            .map(|row| (row.carrier, row.send_at_ms))
+            .collect();
         let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
         let mut rng = ChaCha8Rng::seed_from_u64(shard.number.into());
         let (mut clients, mut pages, mut tasks) = (HashMap::new(), Vec::new(), JoinSet::new());
@@ -177,7 +175,9 @@ impl Crowd {
                 client: template.create_separate(link.clone()),
                 round: round.clone(),
                 carrier: None,
-                has_closing_bid: closing_carriers.contains(&index),
+                last_send_time_ms: last_send_times_ms
+                    .get(&index)
+                    .map(|time_ms| close_time_ms + *time_ms as f64),
             };
             let mut open_at_ms = -lead_ms * (1.0 - RAMP_FRACTION * rng.random::<f64>());
             let entry = round.manifest().get_carrier(index);

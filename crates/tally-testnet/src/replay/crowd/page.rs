@@ -7,6 +7,8 @@ use tally_client::{Client, ClientError, Watcher};
 use tally_protocol::api::Phase;
 use tally_protocol::{PublicKey, VerifiedRound};
 
+use crate::sleep_until_wall_time;
+
 /// The time after which a page tries again when no node has served a document.
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -15,15 +17,15 @@ pub(super) struct Page {
     /// Each page downloads and verifies its own copy of the terms, and drops it to save memory.
     pub round: Arc<VerifiedRound>,
     pub carrier: Option<PublicKey>,
-    /// Whether the carrier has a bid to send within [`tally_client::MAX_WARM_UP_LEAD`] of the close.
-    pub has_closing_bid: bool,
+    /// The Unix time until which the carrier has unsent bids.
+    pub last_send_time_ms: Option<f64>,
 }
 
 impl Page {
     /// Opens the round, and returns once the result of every lane is verified.
     pub async fn follow_round(self) {
         let mut watcher = self.client.create_watcher();
-        watcher.set_has_unsent_bids(self.has_closing_bid);
+        watcher.set_has_unsent_bids(self.last_send_time_ms.is_some());
         for phase in [Phase::Bidding, Phase::Claiming] {
             while self.load_documents(&mut watcher, phase).await.is_err() {
                 watcher.confirm_status();
@@ -35,11 +37,20 @@ impl Page {
     /// Waits for `phase`, and downloads what it publishes.
     async fn load_documents(&self, watcher: &mut Watcher, phase: Phase) -> Result<(), ClientError> {
         let expected = (self.round.id(), phase);
-        while watcher
-            .wait_until(|status| (status.round, status.phase) >= expected)
-            .await
-            .is_err()
-        {}
+        let wait_for_phase = async |watcher: &mut Watcher| {
+            while watcher
+                .wait_until(|status| (status.round, status.phase) >= expected)
+                .await
+                .is_err()
+            {}
+        };
+        tokio::select! {
+            () = wait_for_phase(watcher) => {}
+            () = sleep_until_wall_time(self.last_send_time_ms.unwrap_or(0.0)) => {
+                watcher.set_has_unsent_bids(false);
+                wait_for_phase(watcher).await;
+            }
+        }
         if phase == Phase::Claiming {
             return self.client.get_result_overview(&self.round).await.map(drop);
         }
