@@ -47,6 +47,13 @@ fn main() {
                 ..slow.clone()
             },
         ),
+        (
+            "10 s delay, reported",
+            Scenario {
+                is_delay_reported: true,
+                ..slow.clone()
+            },
+        ),
         ("10 s backlog, unreported", slow),
         (
             "half are late",

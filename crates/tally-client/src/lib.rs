@@ -44,7 +44,7 @@ pub use document::{
     summarize_statuses,
 };
 pub use download::Download;
-pub use health::{NodeHealth, Profile, get_median, is_status_usable};
+pub use health::{ALTERNATIVE_NODE_COUNT, NodeHealth, Profile, get_median, is_status_usable};
 #[cfg(feature = "http")]
 pub use http::{Client, ClientError, Socket, SocketLayer, SubmitOptions, Watcher};
 pub use operation::{Command, Operation, RequestId};
@@ -54,4 +54,4 @@ pub use prepare::{
 };
 pub use request::{Call, Failure, Request, Response};
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
-pub use watch::{Activity, MAX_WARM_UP_LEAD, WARM_UP_LEAD, Watch};
+pub use watch::{Activity, WARM_UP_LEAD, Watch};

@@ -216,6 +216,9 @@ define_json! {
         pub accepted_claim_count: u64,
         /// The number of stored bids and claims that wait for verification.
         pub verification_backlog: u64,
+        /// How long submissions to this node now wait for a receipt, up to 10 s, or 0 if none waits.
+        #[serde(default)]
+        pub receipt_delay_ms: u64,
         /// Whether this node holds usable key shares.
         pub has_key_share: bool,
         /// The number of nodes that confirmed their key shares.

@@ -69,6 +69,7 @@ impl Replica {
             refused_count: execution.outcomes.refused_count() as u64,
             accepted_claim_count: execution.outcomes.claims.count() as u64,
             verification_backlog: execution.unverified_count() as u64,
+            receipt_delay_ms: 0,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             key_share_alarm: self.share_monitor.get_alarm(context),

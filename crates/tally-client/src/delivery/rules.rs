@@ -39,6 +39,8 @@ const FRESH_REPLY_AGE: Duration = Duration::from_millis(300);
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Rule 4: the factor on [`STALL_TIMEOUT`] while the committee says that it is slow.
 const SLOW_COMMITTEE_FACTOR: u32 = 16;
+/// Rule 4: no second upload before this multiple of the receipt delay that a weak quorum reports.
+const REPORTED_DELAY_FACTOR: u32 = 3;
 /// Rule 4: the factor for an upload that nodes pace, unless the deadline is only a few timeouts away.
 const PACED_FACTOR: u32 = 4;
 
@@ -62,16 +64,17 @@ impl Delivery {
             })
     }
 
-    /// A client's two nodes can both be faulty, so it consults a quorum before it accepts a reason
+    /// A client's two nodes can both be faulty, so it consults more before it accepts a reason
     /// to wait or to stop uploading.
     pub(super) fn get_probe_scope(&self, now: Duration, health: &HealthTable) -> ProbeScope {
-        let is_overdue =
-            |holder: &Holder| now >= holder.arrived_at + health.upload_delay + STALL_TIMEOUT / 2;
-        if self.is_closing
-            || !self.tracker.get_refusing_nodes().is_empty()
-            || self.holders.iter().any(is_overdue)
-        {
+        let is_delay_reported = |holder: &Holder| {
+            now >= holder.arrived_at + health.upload_delay + STALL_TIMEOUT / 2
+                && !health.get_excess_delay(holder.node).is_zero()
+        };
+        if self.is_closing || !self.tracker.get_refusing_nodes().is_empty() {
             ProbeScope::Quorum
+        } else if self.holders.iter().any(is_delay_reported) {
+            ProbeScope::WeakQuorum
         } else if self.holders.iter().any(|holder| health.is_congested(holder.node))
             // A failover would have no time for a handshake.
             || self.get_deadline(health).is_some_and(|deadline| now < deadline && deadline < now + STALL_TIMEOUT / 2)
@@ -247,6 +250,9 @@ impl Delivery {
         }
         // A later submission has its verdicts, so the committee works and the holder is at fault.
         let is_overtaken = health.has_completion_after(uploaded_at + STALL_TIMEOUT / 2);
+        if !is_overtaken && waited < REPORTED_DELAY_FACTOR * health.get_confirmed_delay(now) {
+            return;
+        }
         let is_committee_slow = !is_overtaken && health.is_committee_slow(now);
         let factor = if is_committee_slow {
             SLOW_COMMITTEE_FACTOR
@@ -268,7 +274,15 @@ impl Delivery {
             // The oldest holder may have restarted and lost the submission.
             self.holders.remove(0);
         }
-        let Some((node, _)) = self.choose_node(now, health, refusing) else {
+        // Prefer a node whose report has refuted the delay.
+        let delayed: NodeSet = (self.committee.nodes().iter())
+            .filter(|node| !health.get_excess_delay(*node).is_zero())
+            .collect();
+        let is_live = |(_, condition): &(NodeId, Condition)| *condition < Condition::Isolated;
+        let prompt = self
+            .choose_node(now, health, refusing.union(delayed))
+            .filter(is_live);
+        let Some((node, _)) = prompt.or_else(|| self.choose_node(now, health, refusing)) else {
             return;
         };
         if is_overtaken || health.spend_credits(now) {

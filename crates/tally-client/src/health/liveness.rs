@@ -27,7 +27,8 @@ const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
 const FIRST_REQUEST_ROUND_TRIPS: u32 = 3;
 /// A carrier's entry node and its standby.
 const CARRIER_NODE_COUNT: usize = 2;
-const ALTERNATIVE_NODE_COUNT: usize = 5;
+/// With a third of 21 nodes down, these include a live one 999 times in 1,000.
+pub const ALTERNATIVE_NODE_COUNT: usize = 5;
 
 /// Which nodes a delivery needs statuses of, besides those that it waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +37,9 @@ pub(crate) enum ProbeScope {
     Standby,
     /// Enough to include one without a backlog, unless most have one.
     Alternatives,
-    /// A quorum, of which most are honest, because something is wrong.
+    /// Enough to include an honest node, which confirms or refutes that receipts are late everywhere.
+    WeakQuorum,
+    /// A quorum, of which most are honest, because admission seems to have ended or is refused.
     Quorum,
 }
 
@@ -216,6 +219,7 @@ impl HealthTable {
             (Profile::Pooled, _) => self.committee.nodes(),
             (_, ProbeScope::Standby) => select_nodes(CARRIER_NODE_COUNT),
             (_, ProbeScope::Alternatives) => select_nodes(ALTERNATIVE_NODE_COUNT),
+            (_, ProbeScope::WeakQuorum) => select_nodes(self.committee.weak_quorum()),
             (_, ProbeScope::Quorum) => Some(select_nodes(self.committee.threshold()))
                 .filter(|nodes| nodes.len() == self.committee.threshold())
                 .unwrap_or(self.committee.nodes()),
@@ -230,6 +234,16 @@ impl HealthTable {
         let watch_interval = (age / 8).clamp(PROBE_INTERVAL, REFRESH_INTERVAL) + self.upload_delay;
         let mut due_nodes = NodeSet::default();
         for node in refreshed.union(holders).iter() {
+            let excess_delay = self.get_excess_delay(node);
+            // A node that says that receipts are late is not asked ten times a second whether it runs.
+            let watch_interval = watch_interval.max(excess_delay.min(REFRESH_INTERVAL));
+            // An old report of prompt receipts must not cause a resend.
+            let refresh_interval = match scope {
+                ProbeScope::WeakQuorum if excess_delay.is_zero() => {
+                    REFRESH_INTERVAL + self.upload_delay
+                }
+                _ => refresh_interval,
+            };
             let liveness = self.get_liveness_mut(node);
             let is_uploading = now < liveness.uploading_until;
             let is_watched = holders.contains(node)

@@ -18,6 +18,7 @@ use std::time::Duration;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Committee, NodeId, NodeSet};
 
+pub use self::liveness::ALTERNATIVE_NODE_COUNT;
 use self::liveness::Liveness;
 pub(crate) use self::liveness::{PROBE_INTERVAL, ProbeScope};
 use self::pacing::Pacing;

@@ -7,7 +7,7 @@ use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::{ItemKind, NodeId, RoundId, Timestamp};
 
 use super::liveness::MAX_REFRESH_INTERVAL;
-use super::{HealthTable, NodeRecord, Profile};
+use super::{Condition, HealthTable, NodeRecord, Profile};
 
 /// The round trip that is assumed before the first probe returns.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -19,6 +19,10 @@ const CONGESTED_BACKLOG: u64 = 5_000;
 /// A limit within the normal variation would steer all clients to half of the nodes, and fill their
 /// uplinks.
 const LAGGING_BACKLOG: u64 = 1_000;
+/// The longest receipt delay that is believed, which is also assumed of a node with a backlog.
+const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(10);
+/// A healthy committee's receipts take less than this.
+const NORMAL_RECEIPT_DELAY: Duration = Duration::from_millis(500);
 
 /// Returns whether the node takes submissions and reports the present round and phase.
 pub fn is_status_usable(status: &NodeStatus) -> bool {
@@ -51,6 +55,14 @@ pub(super) struct Summary {
     backlog: u64,
     /// Its backlog is then low only because it has not fetched what it missed.
     is_resuming: bool,
+    receipt_delay: Duration,
+}
+
+impl Summary {
+    /// Returns whether the node reports a cause of late receipts, whatever their present delay.
+    fn is_slow(self) -> bool {
+        self.backlog >= CONGESTED_BACKLOG || self.is_resuming || self.quorum_round_trip.is_none()
+    }
 }
 
 /// The medians over the nodes that have answered.
@@ -59,6 +71,7 @@ pub(super) struct Medians {
     round_trip: Option<Duration>,
     path_delay: Option<Duration>,
     backlog: u64,
+    receipt_delay: Duration,
     deadlines: Option<(RoundId, [Option<Duration>; 2])>,
 }
 
@@ -99,6 +112,7 @@ impl HealthTable {
             quorum_round_trip: quorum_delay_ms.map(|delay_ms| Duration::from_millis(*delay_ms)),
             backlog: status.verification_backlog,
             is_resuming: status.is_resuming,
+            receipt_delay: MAX_RECEIPT_DELAY.min(Duration::from_millis(status.receipt_delay_ms)),
         });
         self.update_medians(now);
     }
@@ -137,6 +151,10 @@ impl HealthTable {
             path_delay: get_lower_median(self.nodes.iter().filter_map(NodeRecord::get_path_delay)),
             backlog: get_lower_median(self.list_summaries().map(|summary| summary.backlog))
                 .unwrap_or(0),
+            receipt_delay: get_lower_median(
+                self.list_summaries().map(|summary| summary.receipt_delay),
+            )
+            .unwrap_or_default(),
             deadlines: get_median(self.list_summaries().map(|summary| summary.round))
                 .map(get_deadlines),
         };
@@ -169,8 +187,10 @@ impl HealthTable {
             .backlog
             .saturating_mul(2)
             .saturating_add(LAGGING_BACKLOG);
-        (self.get_record(node).summary)
-            .is_some_and(|summary| summary.backlog > limit || summary.is_resuming)
+        let max_delay = 2 * self.medians.receipt_delay + 2 * NORMAL_RECEIPT_DELAY;
+        (self.get_record(node).summary).is_some_and(|summary| {
+            summary.backlog > limit || summary.is_resuming || summary.receipt_delay > max_delay
+        })
     }
 
     /// Returns whether `node` reports a backlog that delays receipts.
@@ -220,11 +240,33 @@ impl HealthTable {
     /// Returns whether most nodes report a backlog or no quorum, so that a missing receipt is not the
     /// fault of one node.
     pub fn is_committee_slow(&self, now: Duration) -> bool {
-        self.is_reported_by_majority(now, |summary| {
-            summary.backlog >= CONGESTED_BACKLOG
-                || summary.is_resuming
-                || summary.quorum_round_trip.is_none()
-        })
+        self.is_reported_by_majority(now, Summary::is_slow)
+    }
+
+    fn get_receipt_delay(&self, node: NodeId) -> Duration {
+        match self.get_record(node).summary {
+            Some(summary) if summary.is_slow() => MAX_RECEIPT_DELAY,
+            Some(summary) => summary.receipt_delay,
+            None => Duration::ZERO,
+        }
+    }
+
+    /// Returns how much later than normal `node` says that its receipts are.
+    pub fn get_excess_delay(&self, node: NodeId) -> Duration {
+        (self.get_receipt_delay(node)).saturating_sub(NORMAL_RECEIPT_DELAY)
+    }
+
+    /// Returns the receipt delay that a whole weak quorum reports, and so an honest node.
+    pub fn get_confirmed_delay(&self, now: Duration) -> Duration {
+        let nodes =
+            self.list_preferred_nodes(now, Condition::Isolated, self.committee.weak_quorum());
+        let delays: Vec<_> = nodes.map(|node| self.get_receipt_delay(node)).collect();
+        let is_complete = delays.len() == self.committee.weak_quorum();
+        delays
+            .into_iter()
+            .min()
+            .filter(|_| is_complete)
+            .unwrap_or_default()
     }
 
     /// Returns whether most nodes have stopped admitting items of this `kind` for `round`.

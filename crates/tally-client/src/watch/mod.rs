@@ -19,7 +19,7 @@ use self::schedule::{Assessment, CLOCK_TOLERANCE, Schedule, assess_report};
 use self::survey::{SURVEY_DELAY, Survey};
 pub use self::table::Activity;
 use self::table::StatusTable;
-use crate::health::{Condition, HealthTable};
+use crate::health::{ALTERNATIVE_NODE_COUNT, Condition, HealthTable};
 use crate::operation::RequestTable;
 use crate::{Call, Command, Failure, NodeHealth, Operation, RequestId, Response, RoundStatus};
 
@@ -36,11 +36,11 @@ const MAX_SPREAD: Duration = Duration::from_secs(120);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// A carrier that still has bids to send connects to a weak quorum at least this long before the
+/// A carrier that still has bids to send connects to its alternatives at least this long before the
 /// close.
 pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
 /// It does so at a random time up to this long before the close, within the nodes' idle timeout.
-pub const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
+const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Purpose {
@@ -190,7 +190,7 @@ impl Watch {
                 != status.close_time
         {
             for node in
-                health.list_preferred_nodes(now, Condition::Isolated, self.committee.weak_quorum())
+                health.list_preferred_nodes(now, Condition::Isolated, ALTERNATIVE_NODE_COUNT)
             {
                 self.requests
                     .send_request(now, node, Call::Status, (node, Purpose::Check));
@@ -401,7 +401,8 @@ impl Operation for Watch {
             if has_answered {
                 let threshold = self.committee.threshold();
                 let failed_fraction = 1.0 - threshold as f64 / self.committee.node_count() as f64;
-                let spread = self.get_spread(failed_fraction, threshold, RECONNECT_DELAY);
+                // The other nodes also take over the uploads, so idle pages come at half the rate.
+                let spread = self.get_spread(2.0 * failed_fraction, threshold, RECONNECT_DELAY);
                 self.next_poll_at =
                     (self.next_poll_at).max(now + spread.mul_f64(health.draw_fraction()));
             } else if self.is_unavailable() {

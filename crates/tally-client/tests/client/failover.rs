@@ -68,6 +68,38 @@ fn two_nodes_cannot_excuse_a_stall_by_reporting_a_backlog() {
 }
 
 #[test]
+fn reported_delay_causes_no_resend_and_costs_a_weak_quorum_of_connections() {
+    let [_, scenario] = create_scenarios();
+    let run = Scenario {
+        commit_delay: ms(6_000),
+        is_delay_reported: true,
+        ..scenario
+    }
+    .run();
+    assert_eq!(
+        (run.count_verdicts(None), run.get_upload_count()),
+        (200, 200)
+    );
+    assert_eq!(run.connection_count, 200 * 7);
+    assert!(run.probe_count < 200 * 25, "{}", run.probe_count);
+}
+
+#[test]
+fn faulty_nodes_cannot_postpone_a_resend_by_reporting_a_delay() {
+    let [_, scenario] = create_scenarios();
+    let scenario = Scenario {
+        is_delay_reported: true,
+        ..scenario
+    };
+    let latencies = scenario
+        .with_fault(Fault::CensoringWithDelay, 6, ms(0))
+        .run()
+        .get_latencies();
+    assert_eq!(latencies.len(), 200);
+    assert!(latencies[199] < ms(3_000), "{:?}", latencies[199]);
+}
+
+#[test]
 fn resuming_nodes_get_no_uploads_once_known() {
     let run = Scenario::new(300, ms(3_000))
         .with_fault(Fault::Resuming, 7, ms(0))

@@ -46,6 +46,8 @@ pub enum Fault {
     Censoring,
     /// It drops submissions, and reports a backlog.
     CensoringWithBacklog,
+    /// It drops submissions, and reports that receipts are late.
+    CensoringWithDelay,
     /// It has no backlog and gives no verdict, because it is still fetching what it missed.
     Resuming,
     /// It declines every submission with this code.
@@ -74,6 +76,8 @@ pub struct Scenario {
     pub commit_delay: Duration,
     /// Whether the nodes' statuses report a verification backlog.
     pub is_backlog_reported: bool,
+    /// Whether they report `commit_delay` as their receipt delay.
+    pub is_delay_reported: bool,
     pub close: Duration,
     pub options: DeliveryOptions,
 }
@@ -91,6 +95,7 @@ impl Scenario {
             fault_at: Duration::ZERO,
             commit_delay: ms(300),
             is_backlog_reported: false,
+            is_delay_reported: false,
             close: ms(3_600_000),
             options: DeliveryOptions::default(),
         }
@@ -119,7 +124,7 @@ impl Scenario {
             let node_count = if self.is_client_shared {
                 committee.node_count()
             } else if self.start_times[seed as usize] + WARM_UP_LEAD > self.close {
-                committee.weak_quorum()
+                ALTERNATIVE_NODE_COUNT
             } else {
                 1
             };
@@ -461,6 +466,11 @@ impl Model {
             100_000
         } else {
             0
+        };
+        status.receipt_delay_ms = match self.get_fault(now, node) {
+            Some(Fault::CensoringWithDelay) => u64::MAX,
+            _ if self.scenario.is_delay_reported => self.scenario.commit_delay.as_millis() as u64,
+            _ => 0,
         };
         status.is_resuming = self.get_fault(now, node) == Some(Fault::Resuming);
         Response::Status(Box::new(status))
