@@ -160,6 +160,8 @@ define_json! {
         DuplicateIdentity,
         /// A peer has another committee file, key or protocol version.
         IncompatiblePeer,
+        /// The node's verdicts or totals contradict its recorded outcomes, so it releases no share.
+        ExecutionHalted,
     }
 
     /// A condition that needs an operator.
@@ -312,12 +314,13 @@ impl NodeStatus {
 
 impl AlarmKind {
     /// Every kind.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::KeyGenerationStalled,
         Self::CertificateExpiring,
         Self::CertificateInvalid,
         Self::DuplicateIdentity,
         Self::IncompatiblePeer,
+        Self::ExecutionHalted,
     ];
 }
 

@@ -1,6 +1,6 @@
 //! Describes a replica's state for operators and the public page.
 
-use tally_protocol::api::{EndedRound, HoldStatus, NodeStatus, Phase};
+use tally_protocol::api::{Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase};
 use tally_protocol::{Conclusion, ItemKind, NodeSet, TimeoutPhase};
 
 use crate::Replica;
@@ -75,7 +75,7 @@ impl Replica {
             key_share_alarm: self.share_monitor.get_alarm(context),
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
-            alarms: Vec::new(),
+            alarms: Vec::from_iter(self.get_halt_alarm()),
             faulty_nodes: faulty_nodes.iter().collect(),
             peers: self.peers.get_statuses(context),
             proposals: ledger
@@ -85,6 +85,27 @@ impl Replica {
                 .collect(),
             ended_rounds: ended_rounds.collect(),
         }
+    }
+
+    fn get_halt_alarm(&self) -> Option<Alarm> {
+        let cause = match (
+            self.execution.diverged_height,
+            self.decryption.partial.mismatched_lane,
+        ) {
+            (Some(height), _) => {
+                format!("its verdicts on block {height} differ from the recorded outcomes")
+            }
+            (_, Some(lane)) => format!(
+                "its total of lane {} differs from the accepted bids",
+                lane.0
+            ),
+            (None, None) => return None,
+        };
+        Some(Alarm {
+            kind: AlarmKind::ExecutionHalted,
+            peer: None,
+            detail: format!("this node has halted: {cause}"),
+        })
     }
 
     fn get_phase(&self) -> Phase {
@@ -112,16 +133,8 @@ impl Replica {
                 "waiting for {what}: {count} of the {threshold} needed"
             ))
         };
-        if let Some(height) = self.execution.diverged_height {
-            return Some(format!(
-                "this node has halted: its verdicts on block {height} differ from the recorded outcomes"
-            ));
-        }
-        if let Some(lane) = self.decryption.partial.mismatched_lane {
-            return Some(format!(
-                "this node has halted: its total of lane {} differs from the accepted bids",
-                lane.0
-            ));
+        if let Some(alarm) = self.get_halt_alarm() {
+            return Some(alarm.detail);
         }
         let live_count = self.peers.live().len() + 1;
         if live_count < threshold {

@@ -51,7 +51,7 @@ impl Api {
             .call(Priority::High, |current| current.replica.get_status());
         let mut status = call.await?;
         status.missing_archives = self.inventory.list_missing();
-        status.alarms = self.metrics.alarms.list_active();
+        status.alarms.extend(self.metrics.alarms.list_active());
         status.receipt_delay_ms = self.receipt_delay.get_delay(Instant::now()).as_millis() as u64;
         let tag = status.get_state_tag();
         (self.status.state_tag)
