@@ -1,5 +1,5 @@
 //! Detects that fewer nodes hold key shares than decryption needs, and publishes this node's
-//! statements for or against voiding the round (`docs/spec/keys.md`).
+//! statements for or against voiding the round (`docs/spec/keys.md`, section 10).
 
 use std::time::Duration;
 

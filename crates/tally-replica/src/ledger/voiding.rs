@@ -1,4 +1,4 @@
-//! The conditions for voiding a closed round that cannot be decrypted (`docs/spec/keys.md`).
+//! The conditions for voiding a closed round that cannot be decrypted (`docs/spec/keys.md`, 10.4).
 
 use tally_protocol::{Committee, NodeId, NodeSet};
 
