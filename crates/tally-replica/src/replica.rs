@@ -85,6 +85,7 @@ impl Replica {
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
+        mempool.acknowledge_unordered(&stored.batches);
         let checkpointer = Checkpointer::new(&context, stored.archive_plan);
         let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =
@@ -239,7 +240,7 @@ impl Replica {
                 mempool.handle_acknowledgement(context, &view, peer, &message);
             }
             Message::Fetch(ids) => mempool.handle_fetch(context, peer, &ids),
-            Message::Missing(ids) => mempool.handle_missing(peer, &ids),
+            Message::Missing(ids) => mempool.handle_missing(context, peer, &ids),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
             Message::GetCommit(height) => consensus.handle_commit_request(peer, height),
             Message::Commit(commit) => consensus.handle_commit(context, mempool, commit),

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -26,24 +27,44 @@ const SCAN_THREAD_COUNT: usize = 16;
 /// The content kinds of batches. `Header::kind` is the index here plus one.
 const KINDS: [Option<ItemKind>; 3] = [None, Some(ItemKind::Bid), Some(ItemKind::Claim)];
 
+/// Where a batch's bytes are. The index has one for each batch of the round, so it is small.
 #[derive(Clone)]
 struct Location {
     file: Arc<File>,
-    record: Record,
+    offset: u64,
+    length: u32,
 }
 
 impl Location {
-    fn get_id(&self) -> Option<BatchId> {
-        let Header { kind, digest, .. } = self.record.header;
-        Some(BatchId {
+    /// Returns `None` if `record` is not a batch.
+    fn from_record(file: &Arc<File>, record: &Record) -> Option<(BatchId, Self)> {
+        let Header {
+            kind,
+            digest,
+            length,
+            ..
+        } = record.header;
+        let id = BatchId {
             kind: *KINDS.get(usize::from(kind).checked_sub(1)?)?,
             digest: Digest(digest),
-        })
+        };
+        let (file, offset) = (file.clone(), record.end() - u64::from(length));
+        Some((
+            id,
+            Self {
+                file,
+                offset,
+                length,
+            },
+        ))
     }
 
-    fn read_batch(&self) -> Option<Batch> {
-        let batch = Batch::parse(self.record.read_payload(&self.file).ok()?.into()).ok()?;
-        (Some(batch.id()) == self.get_id()).then_some(batch)
+    fn read_batch(&self, id: &BatchId) -> Option<Batch> {
+        let mut bytes = vec![0; self.length as usize];
+        self.file.read_exact_at(&mut bytes, self.offset).ok()?;
+        Batch::parse(bytes.into())
+            .ok()
+            .filter(|batch| batch.id() == *id)
     }
 }
 
@@ -71,12 +92,12 @@ impl BatchIndex {
                     .map(|thread| thread.join().expect("no scan panics"))
                     .collect()
             });
-            for scan in scans {
-                let locations = scan?;
-                index.reserve(locations.len());
-                for (id, location) in locations {
-                    ids.extend(index.insert(id, location).is_none().then_some(id));
-                }
+            let scans = scans.into_iter().collect::<Result<Vec<_>>>()?;
+            let batch_count = scans.iter().map(Vec::len).sum();
+            index.reserve(batch_count);
+            ids.reserve(batch_count);
+            for (id, location) in scans.into_iter().flatten() {
+                ids.extend(index.insert(id, location).is_none().then_some(id));
             }
         }
         Ok((Self(RwLock::new(index)), ids))
@@ -100,7 +121,7 @@ impl BatchIndex {
 impl BatchSource for BatchIndex {
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
         let location = self.0.read().get(id)?.clone();
-        let batch = location.read_batch();
+        let batch = location.read_batch(id);
         if batch.is_none() {
             tracing::warn!(batch = %id.digest, "a stored batch is damaged or unreadable");
         }
@@ -129,16 +150,12 @@ fn scan_segment(
         .map_or(0, |record| record.header.synced_length)
         .max(prefix.end);
     let records = prefix.summaries.into_iter().flatten().chain(records);
-    let locations = records.map(|record| Location {
-        file: file.clone(),
-        record,
-    });
-    Ok(locations
-        .filter(|location| {
-            location.record.end() <= synced_length || location.read_batch().is_some()
-        })
-        .filter_map(|location| Some((location.get_id()?, location)))
-        .collect())
+    let check_record = |record: Record| {
+        let is_synced = record.end() <= synced_length;
+        Location::from_record(&file, &record)
+            .filter(|(id, location)| is_synced || location.read_batch(id).is_some())
+    };
+    Ok(records.filter_map(check_record).collect())
 }
 
 /// The segment that is being written.
@@ -230,14 +247,14 @@ impl BatchWriter {
                 kind: kind as u8 + 1,
                 digest: id.digest.0,
             };
-            let (file, offset) = (reader.clone(), appender.len());
+            let offset = appender.len();
             appender
                 .append(&self.codec.encode_header(&header, offset))
                 .and_then(|()| appender.append(batch.bytes()))
                 .with_path("write", path)?;
             let record = Record { offset, header };
             unindexed.push(record);
-            locations.push((id, Location { file, record }));
+            locations.extend(Location::from_record(reader, &record));
         }
         appender.flush().with_path("write", path)?;
         appender.file.sync_data().with_path("sync", path)?;

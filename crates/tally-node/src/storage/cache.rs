@@ -3,7 +3,6 @@
 //! The replica can compute all of these again, so an error here is logged and does not stop the node.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -15,6 +14,7 @@ use parking_lot::Mutex;
 use tally_protocol::Committee;
 use tally_replica::{CacheKey, CacheWrite};
 
+use super::appender::Appender;
 use super::files::{PathContext, open_or_create};
 use super::log::Log;
 use super::record::{HEADER_SIZE, Header, RecordCodec};
@@ -30,8 +30,6 @@ pub(super) const FILE_NAMES: [&str; 3] = [
 ];
 /// Bounds the verification that is repeated after a power loss.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
-/// A snapshot is synced in parts of this size, so a sync of batches waits for at most one.
-const SNAPSHOT_PART_SIZE: usize = 2 << 20;
 
 pub(crate) struct Cache {
     directory: PathBuf,
@@ -121,17 +119,17 @@ impl Cache {
         }
     }
 
+    /// It bypasses the page cache, so a sync of batches never waits for megabytes of dirty pages.
     fn replace_snapshot(&self, payload: &[u8]) -> Result<()> {
         let path = self.directory.join(SNAPSHOT_FILE_NAME);
         let temporary_path = path.with_extension("tmp");
-        let mut file = open_or_create(&temporary_path)?;
+        let mut appender = Appender::new(open_or_create(&temporary_path)?);
         let header = self.codec.encode_header(&Header::for_payload(payload), 0);
-        let mut parts = payload.chunks(SNAPSHOT_PART_SIZE);
-        file.set_len(0)
-            .and_then(|()| file.write_all(&header))
-            .and_then(|()| {
-                parts.try_for_each(|part| file.write_all(part).and_then(|()| file.sync_data()))
-            })
+        (appender.file.set_len(0))
+            .and_then(|()| appender.append(&header))
+            .and_then(|()| appender.append(payload))
+            .and_then(|()| appender.flush())
+            .and_then(|()| appender.file.sync_data())
             .and_then(|()| fs::rename(&temporary_path, &path))
             .with_path("replace", &path)
     }

@@ -59,16 +59,10 @@ impl Record {
         self.offset + HEADER_SIZE as u64 + u64::from(self.header.length)
     }
 
-    /// Reads the payload without checking it.
-    pub fn read_payload(&self, file: &File) -> io::Result<Vec<u8>> {
-        let mut payload = vec![0; self.header.length as usize];
-        file.read_exact_at(&mut payload, self.offset + HEADER_SIZE as u64)?;
-        Ok(payload)
-    }
-
     /// Reads the payload of a record that is not a batch, or returns `None` if it is damaged.
     pub fn read_checked_payload(&self, file: &File) -> io::Result<Option<Vec<u8>>> {
-        let payload = self.read_payload(file)?;
+        let mut payload = vec![0; self.header.length as usize];
+        file.read_exact_at(&mut payload, self.offset + HEADER_SIZE as u64)?;
         Ok((blake3::hash(&payload) == self.header.digest).then_some(payload))
     }
 }

@@ -73,19 +73,24 @@ impl Backlog {
         self.is_starved = false;
     }
 
-    /// Starts jobs until `max_job_count` of them are running.
-    pub fn start_jobs(
+    /// Takes further blocks into the window. Without `may_fetch` it stops at one that lacks a batch.
+    pub fn extend_window(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         mempool: &mut Mempool,
         verifier: &Verifier,
-        max_job_count: usize,
+        may_fetch: bool,
     ) {
         while self.window.1 < WINDOW_ITEM_COUNT
             && let Some(PendingBlock {
                 block, item_count, ..
             }) = self.blocks.get(self.window.0)
             && verifier.can_verify(&block.batches[0])
+            && (may_fetch
+                || block
+                    .batches
+                    .iter()
+                    .all(|id| mempool.is_synced(context, id)))
         {
             for id in &block.batches {
                 mempool.require(context, *id);
@@ -95,6 +100,16 @@ impl Backlog {
             self.window = (self.window.0 + 1, self.window.1 + item_count);
             self.is_starved = false;
         }
+    }
+
+    /// Starts jobs until `max_job_count` of them are running.
+    pub fn start_jobs(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        verifier: &Verifier,
+        max_job_count: usize,
+    ) {
         while !self.is_starved && self.running_job_count < max_job_count {
             let mut job_size = 0;
             let is_taken = |(Input { id, .. }, item_count): &mut (Input, usize)| {

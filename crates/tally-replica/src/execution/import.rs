@@ -26,7 +26,7 @@ const EMPTY_BACKOFF: Duration = Duration::from_millis(500);
 /// The same after it has not replied. Its range held up every later one.
 const TIMEOUT_BACKOFF: Duration = Duration::from_secs(3);
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_REQUEST_COUNT: usize = 6;
+const MAX_REQUEST_COUNT: usize = 10;
 /// A range takes no further block once it has this many batches. Their outcomes usually take 0.8 MB.
 const RANGE_BATCH_COUNT: usize = 1024;
 /// No block is requested that is further than this from the first waiting one, in batches or in blocks.
@@ -52,7 +52,7 @@ struct Request {
 #[derive(Default)]
 pub(crate) struct Importer {
     requests: BTreeMap<NodeId, Request>,
-    last_peer: NodeId,
+    last_peer: Option<NodeId>,
     /// The time before which each peer is not asked.
     backoffs: BTreeMap<NodeId, Duration>,
     next_request: Duration,
@@ -64,7 +64,7 @@ pub(crate) struct Importer {
 
 impl Importer {
     /// Returns whether this node is far behind, and peers supply its outcomes or are about to. Fetching
-    /// and verifying old batches would then delay the import, and so this node's first signature.
+    /// old batches would then delay the import, and so this node's first signature.
     pub(super) fn is_importing_in_bulk(
         &self,
         context: &mut Context,
@@ -115,19 +115,21 @@ impl Importer {
                 deadline: Some(context.schedule(Timer::OutcomeImport, timeout)),
             };
             self.requests.insert(peer, request);
-            self.last_peer = peer;
+            self.last_peer = Some(peer);
             context.send(peer, Message::GetOutcomes(indices));
         }
     }
 
     fn select_peer(&self, context: &mut Context, voters: NodeSet) -> Option<NodeId> {
+        // Nodes that return together start at different peers.
+        let last_peer = self.last_peer.unwrap_or(context.node);
         let is_available = |peer: &NodeId| {
             !self.requests.contains_key(peer)
                 && (self.backoffs.get(peer))
                     .is_none_or(|end| context.poll_deadline(Timer::OutcomeImport, *end))
         };
         let available = voters.iter().filter(is_available);
-        available.min_by_key(|peer| *peer <= self.last_peer)
+        available.min_by_key(|peer| *peer <= last_peer)
     }
 
     /// Returns the first range of the window that is neither checked nor requested.
@@ -212,5 +214,60 @@ impl Importer {
     /// Returns the outcomes of the block at `index`, if a peer has supplied them.
     pub(super) fn take_block(&mut self, index: u32) -> Option<CertifiedOutcomes> {
         self.checked.remove(&index)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::ItemKind;
+
+    use super::*;
+    use crate::BatchId;
+    use crate::harness::create_digest;
+
+    fn create_blocks(block_count: u64, batch_count: usize) -> WaitingBlocks {
+        let id = BatchId {
+            kind: Some(ItemKind::Bid),
+            digest: create_digest(0),
+        };
+        let create_block = |height| OrderedBlock {
+            height,
+            id: id.digest,
+            batches: vec![id; batch_count],
+            ticket: Default::default(),
+        };
+        (1..=block_count)
+            .map(|height| (create_block(height), Duration::ZERO))
+            .collect()
+    }
+
+    /// Requests every range of the window, each from another peer.
+    fn request_all(importer: &mut Importer, blocks: &WaitingBlocks) -> Vec<Range<u32>> {
+        let mut ranges = Vec::new();
+        while let Some(indices) = importer.find_unrequested(100, blocks) {
+            let peer = (1..)
+                .map(NodeId)
+                .find(|peer| !importer.requests.contains_key(peer));
+            ranges.push(indices.clone());
+            let request = Request {
+                indices,
+                heights: Vec::new(),
+                deadline: None,
+            };
+            importer.requests.insert(peer.unwrap(), request);
+        }
+        ranges
+    }
+
+    #[test]
+    fn ranges_cover_the_window_once_and_a_failed_one_is_requested_again() {
+        for (batch_count, range_length) in [(1, 256), (32, 32), (1024, 1)] {
+            let (mut importer, blocks) = (Importer::default(), create_blocks(5_000, batch_count));
+            let starts = (0..16).map(|number| 100 + number * range_length);
+            let expected = Vec::from_iter(starts.map(|start| start..start + range_length));
+            assert_eq!(request_all(&mut importer, &blocks), expected);
+            importer.requests.remove(&NodeId(3));
+            assert_eq!(request_all(&mut importer, &blocks), expected[2..3]);
+        }
     }
 }

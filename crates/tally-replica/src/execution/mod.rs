@@ -356,17 +356,25 @@ impl Execution {
         self.execute_blocks(context, &verifier.totals);
         self.confirm_blocks(context, &verifier.totals);
         let is_importing = self.importer.is_importing_in_bulk(context, &self.blocks);
-        if !is_importing {
+        if is_importing {
+            // Receipts may be waiting for this node's verdicts on the last blocks.
+            let newest = self
+                .blocks
+                .iter()
+                .rev()
+                .flat_map(|(block, _)| &block.batches);
+            (newest.take(PREFETCHED_BATCH_COUNT)).for_each(|id| mempool.require(context, *id));
+        } else {
             self.prefetch_batches(context, mempool);
         }
         if may_verify {
             self.scheduler.start_jobs(context, &verifier);
-        }
-        if may_verify && !is_importing {
             // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
             let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
             let max_job_count = (context.worker_count() + usize::from(is_final))
                 .saturating_sub(self.scheduler.running_job_count());
+            self.backlog
+                .extend_window(context, mempool, &verifier, !is_importing);
             self.backlog
                 .start_jobs(context, mempool, &verifier, max_job_count);
         }
@@ -380,6 +388,7 @@ impl Execution {
             &verifier.totals,
             &self.receipts,
             self.outcomes.list.len(),
+            self.backlog.item_count(),
         );
     }
 

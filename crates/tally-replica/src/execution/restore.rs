@@ -52,8 +52,16 @@ impl Snapshotter {
         totals: &Arc<Totals>,
         receipts: &Receipts,
         outcome_count: usize,
+        backlog_count: usize,
     ) {
-        if self.new_bid_count < context.limits().snapshot_bid_count.max(1)
+        // A snapshot costs as much as verifying a few thousand bids. So a node that catches up risks
+        // repeating a third of its remaining work instead.
+        if self.new_bid_count
+            < context
+                .limits()
+                .snapshot_bid_count
+                .max(backlog_count / 3)
+                .max(1)
             || !context.poll_deadline(Timer::Snapshot, self.next_start)
         {
             return;

@@ -30,6 +30,8 @@ use crate::job::Output;
 use crate::mempool::Mempool;
 use crate::{BatchId, Deadline};
 
+const IDLE_QUEUE_CAPACITY: usize = 256;
+
 /// A record's index among the round's records, and its batch.
 type Position = (u64, BatchId);
 
@@ -223,7 +225,12 @@ impl Ledger {
     /// Applies entries until one is not ready, and returns the next block whose items count.
     pub fn advance(&mut self, context: &mut Context) -> Option<OrderedBlock> {
         loop {
-            match self.queue.pop_front()? {
+            let Some(entry) = self.queue.pop_front() else {
+                // At a start the queue held the whole log.
+                self.queue.shrink_to(IDLE_QUEUE_CAPACITY);
+                return None;
+            };
+            match entry {
                 Entry::Items(mut block) => {
                     let open_kind = self.deadline().map(|deadline| deadline.kind);
                     block.batches.retain(|id| id.kind == open_kind);

@@ -16,6 +16,10 @@ pub(crate) const WINDOW: usize = 16;
 /// How long a batch may trail its first acknowledgement, besides two round trips.
 const FETCH_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// How long a peer that lacked one batch is asked last. It is usually catching up itself.
+const MISS_PENALTY: Duration = Duration::from_secs(2);
+/// A peer is asked for this many batches before the next one is. Fewer, larger packets cost less CPU.
+const GROUP_SIZE: usize = 4;
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -39,6 +43,8 @@ pub(super) struct Fetcher {
     sequence: u64,
     /// The outstanding requests to each peer, with the times at which they were sent.
     requests: BTreeMap<NodeId, Vec<(PendingFetch, Duration)>>,
+    /// When each peer's [`MISS_PENALTY`] ends.
+    penalties: BTreeMap<NodeId, Duration>,
 }
 
 impl Fetcher {
@@ -107,8 +113,15 @@ impl Fetcher {
         requests.any(|(fetch, _)| fetch.id == *id)
     }
 
+    /// Notes that `peer` does not have batch `id`.
+    pub fn handle_missing(&mut self, context: &Context, peer: NodeId, id: &BatchId) {
+        self.penalties
+            .insert(peer, context.now.monotonic + MISS_PENALTY);
+        self.handle_reply(peer, id);
+    }
+
     /// Ends the request to `peer` for `id`. The batch is requested elsewhere if it is still missing.
-    pub fn handle_reply(&mut self, peer: NodeId, id: &BatchId) {
+    fn handle_reply(&mut self, peer: NodeId, id: &BatchId) {
         self.end_requests(peer, |fetch, _| fetch.id == *id);
     }
 
@@ -170,7 +183,16 @@ impl Fetcher {
             let candidates = holders.intersection(peers.live()).difference(fetch.tried);
             let get_load = |peer: &NodeId| self.requests.get(peer).map_or(0, Vec::len);
             // Starting at a different node on each receiver spreads requests for the same batch.
-            let get_rank = |peer: &NodeId| (get_load(peer), peer.0.wrapping_sub(context.node.0));
+            let get_rank = |peer: &NodeId| {
+                let group_size = messages.get(peer).map_or(0, Vec::len);
+                (
+                    get_load(peer) >= WINDOW,
+                    self.penalties.get(peer) > Some(&context.now.monotonic),
+                    group_size.is_multiple_of(GROUP_SIZE),
+                    get_load(peer),
+                    peer.0.wrapping_sub(context.node.0),
+                )
+            };
             let peer = candidates
                 .iter()
                 .min_by_key(get_rank)

@@ -76,16 +76,19 @@ pub(crate) struct Mempool {
 }
 
 impl Mempool {
-    /// Starts with the batches on disk. Those that stay unordered are acknowledged again.
+    /// Starts with the batches on disk.
     pub fn new(stored: &[BatchId]) -> Self {
-        let mut mempool = Self {
+        Self {
             store: Store::new(stored),
             ..Self::default()
-        };
-        for id in stored {
-            mempool.acknowledger.add_synced(*id, Duration::ZERO);
         }
-        mempool
+    }
+
+    /// Acknowledges again those of the `stored` batches that the stored log has not ordered.
+    pub fn acknowledge_unordered(&mut self, stored: &[BatchId]) {
+        for id in stored.iter().filter(|id| !self.availability.is_settled(id)) {
+            self.acknowledger.add_synced(*id, Duration::ZERO);
+        }
     }
 
     /// Forgets the unordered batches of `kind`, which can no longer count.
@@ -340,10 +343,10 @@ impl Mempool {
         }
     }
 
-    pub fn handle_missing(&mut self, peer: NodeId, ids: &[BatchId]) {
+    pub fn handle_missing(&mut self, context: &Context, peer: NodeId, ids: &[BatchId]) {
         ids.iter()
             .take(fetch::WINDOW)
-            .for_each(|id| self.fetcher.handle_reply(peer, id));
+            .for_each(|id| self.fetcher.handle_missing(context, peer, id));
     }
 
     /// Takes responsibility for another node's batch. Returns `false` if it is unordered and this

@@ -1,4 +1,4 @@
-//! Gives a node that catches up altered, incomplete, reordered or uncertified outcomes.
+//! Gives a node that catches up altered, incomplete, reordered, unrequested or uncertified outcomes.
 
 use rand::RngExt;
 use tally_protocol::merkle::MerkleTree;
@@ -12,15 +12,17 @@ pub(super) struct FalseOutcomes;
 
 impl Behaviour for FalseOutcomes {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        let (start, mut blocks) = match message {
+        let (mut start, mut blocks) = match message {
             Message::Outcomes { start, blocks } if !blocks.is_empty() => (start, blocks),
             message => return context.forward_message(recipients, message),
         };
         let index = context.random.random_range(0..blocks.len());
-        match context.random.random_range(0..5) {
+        match context.random.random_range(0..7) {
             0 => _ = blocks.remove(index),
             1 => blocks[index..].reverse(),
             2 => _ = blocks[index].outcomes.pop(),
+            5 => start += 1,
+            6 => _ = blocks[index].certificate.signatures.pop(),
             choice => {
                 let block = &mut blocks[index];
                 for outcome in &mut block.outcomes {

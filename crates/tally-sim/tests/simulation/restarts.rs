@@ -1,7 +1,7 @@
 //! Stored outcomes, snapshots and imports. Every crash can also damage the caches.
 
 use tally_protocol::NodeId;
-use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Milestone, Scenario, select_nodes};
+use tally_sim::{Damage, Fault, FaultEnd, MaliciousBehaviour, Milestone, Scenario, select_nodes};
 
 use crate::{end_at, run_to_result};
 
@@ -54,5 +54,42 @@ fn node_that_imports_from_lying_peers_is_needed_for_the_result() {
         let report = run_to_result(&scenario);
         assert!(report.malicious_action_count > 0);
         assert!(report.job_counts["verify_backlog"] > 0);
+    }
+}
+
+/// The node misses dozens of blocks, and two of the peers that it asks for them lie.
+#[test]
+fn node_with_an_empty_disk_imports_in_bulk_across_restarts_and_signs_with_a_bare_quorum() {
+    for seed in 0..8 {
+        let mut scenario = create_busy_round(seed, 7, 5);
+        scenario.rounds[0].carrier_count = 100;
+        let (wipe_time, restart_time) = (
+            Milestone::Close.offset_by(-2_000),
+            Milestone::Close.offset_by(-1_200),
+        );
+        let wipe = Fault::Crash {
+            nodes: select_nodes([7]),
+            data: Damage::Empty,
+            key: Damage::Intact,
+        };
+        let mut scenario = scenario
+            .with_fault(wipe_time, FaultEnd::After(100), wipe)
+            .with_fault(
+                restart_time,
+                FaultEnd::After(100),
+                Fault::crash(select_nodes([7])),
+            )
+            .with_fault(
+                wipe_time,
+                end_at(Milestone::Result),
+                Fault::crash(select_nodes([5, 6])),
+            );
+        scenario.malicious = [1, 2]
+            .map(|node| (NodeId(node), MaliciousBehaviour::FalseOutcomes))
+            .into();
+        let report = run_to_result(&scenario);
+        assert!(report.commit_times.len() > 48, "{report:?}");
+        assert!(report.malicious_action_count > 0);
+        assert!(report.job_counts["check_outcomes"] > 0);
     }
 }

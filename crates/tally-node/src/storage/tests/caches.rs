@@ -203,9 +203,10 @@ fn corrupt_torn_or_foreign_caches_are_read_as_missing() {
         disk.flip_byte(SNAPSHOT, offset);
     }
     disk.flip_byte("data/round-1/outcomes", HEADER_SIZE as u64);
-    for name in [SNAPSHOT, "data/round-1/certificates"] {
-        let file = disk.open_file(name);
-        file.set_len(file.metadata().unwrap().len() - 1).unwrap();
-    }
+    disk.open_file(SNAPSHOT)
+        .set_len(HEADER_SIZE as u64 + 1)
+        .unwrap();
+    let certificates = disk.open_file("data/round-1/certificates");
+    (certificates.set_len(certificates.metadata().unwrap().len() - 1)).unwrap();
     assert_eq!(read_all(disk.open_round().cache), ["second"]);
 }
