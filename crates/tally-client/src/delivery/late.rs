@@ -75,7 +75,7 @@ impl Delivery {
             nodes = self.late_check.entry_nodes.iter().copied().collect();
         }
         self.next_wakeup = Some(self.next_poll_at);
-        let nodes = nodes.difference(self.pending).iter();
+        let nodes = nodes.difference(self.get_pending()).iter();
         nodes
             .map(|node| self.start_query(now, node, self.tracker.get_late_ids()))
             .collect()

@@ -108,8 +108,10 @@ pub struct Delivery {
     tracker: ItemTracker,
     late_check: LateCheck,
     holders: Vec<Holder>,
-    /// The nodes with a pending upload or outcome query.
-    pending: NodeSet,
+    /// The nodes with a pending upload, and those with a pending outcome query. A query can wait
+    /// for seconds, so it does not keep a node from getting an upload.
+    uploading: NodeSet,
+    querying: NodeSet,
     /// The nodes that failed, declined or lied since every node was last tried.
     failed: NodeSet,
     /// The nodes that answered with a final error.
@@ -154,7 +156,8 @@ impl Delivery {
             ends_at: now.saturating_add(options.timeout),
             late_check: LateCheck::default(),
             holders: Vec::new(),
-            pending: NodeSet::default(),
+            uploading: NodeSet::default(),
+            querying: NodeSet::default(),
             failed: NodeSet::default(),
             rejecting: NodeSet::default(),
             is_closing: false,
@@ -215,13 +218,16 @@ impl Delivery {
         if request.call == Call::Status {
             return;
         }
-        self.pending.remove(node);
         if matches!(request.call, Call::Outcomes { .. }) {
+            self.querying.remove(node);
             self.queried.insert(node);
-        } else if !matches!(response, Response::Failed(_))
-            && let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node)
-        {
-            upload.answered_after = Some(now.saturating_sub(self.created_at));
+        } else {
+            self.uploading.remove(node);
+            if !matches!(response, Response::Failed(_))
+                && let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node)
+            {
+                upload.answered_after = Some(now.saturating_sub(self.created_at));
+            }
         }
         self.late_check.handle_response(now, request, &response);
         let mut is_declined = false;
@@ -298,6 +304,10 @@ impl Delivery {
         health.get_deadline(header.round, header.kind).or(hint)
     }
 
+    fn get_pending(&self) -> NodeSet {
+        self.uploading.union(self.querying)
+    }
+
     fn get_holders(&self) -> NodeSet {
         self.holders.iter().map(|holder| holder.node).collect()
     }
@@ -363,7 +373,7 @@ impl Delivery {
         self.poll_outcomes(now, health, refusing, &mut requests);
         let probes = health.take_due_probes(
             now,
-            self.get_holders().union(self.pending),
+            self.get_holders().union(self.get_pending()),
             age,
             self.get_probe_scope(now, health),
         );

@@ -92,7 +92,7 @@ impl Delivery {
         health: &mut HealthTable,
         excluded: NodeSet,
     ) -> Option<(NodeId, Condition)> {
-        let excluded = excluded.union(self.pending).union(self.get_holders());
+        let excluded = excluded.union(self.uploading).union(self.get_holders());
         let untried = health.choose_node(now, excluded.union(self.failed));
         if untried.is_some_and(|(_, condition)| condition < Condition::Unreachable) {
             return untried;
@@ -113,7 +113,7 @@ impl Delivery {
             sent_at: now,
             arrived_at: now,
         });
-        self.pending.insert(node);
+        self.uploading.insert(node);
         self.late_check.add_upload(node);
         self.uploads.push(Upload {
             node,
@@ -150,9 +150,10 @@ impl Delivery {
         if now < self.next_upload_at {
             return;
         }
+        let pending = self.get_pending();
         // No reply will show whether such a holder has restarted and lost the submission.
         let is_lost = |holder: &Holder| {
-            !self.pending.contains(holder.node) && health.is_unreachable(now, holder.node)
+            !pending.contains(holder.node) && health.is_unreachable(now, holder.node)
         };
         self.holders.retain(|holder| !is_lost(holder));
         let conditions = self
@@ -316,7 +317,7 @@ impl Delivery {
         let is_live =
             |health: &HealthTable, node| health.get_condition(now, node) < Condition::Unreachable;
         let pending_count = self
-            .pending
+            .get_pending()
             .iter()
             .filter(|node| is_live(health, *node))
             .count();
@@ -330,26 +331,26 @@ impl Delivery {
         let discount = if now < self.started_at + POLL_INTERVAL {
             0
         } else {
-            self.pending.intersection(lagging).len()
+            self.get_pending().intersection(lagging).len()
         };
         // A node that has just answered without a verdict keeps its slot until the next poll.
         let idle_count = self
             .polled
-            .difference(self.pending)
+            .difference(self.get_pending())
             .difference(refusing)
             .len();
         for _ in pending_count - discount + idle_count..expected_count {
             let excluded = refusing.union(self.polled);
             let idle_holders = self
                 .get_holders()
-                .difference(self.pending)
+                .difference(self.get_pending())
                 .difference(excluded)
                 .difference(lagging);
             let holder = idle_holders
                 .iter()
                 .find(|node| health.get_condition(now, *node) < Condition::Isolated);
             let node = holder.or_else(|| {
-                let excluded = excluded.union(self.pending);
+                let excluded = excluded.union(self.get_pending());
                 // A faulty node can stay without an answer, so the nodes take turns.
                 [
                     excluded.union(self.queried).union(lagging),
@@ -377,7 +378,7 @@ impl Delivery {
     }
 
     pub(super) fn start_query(&mut self, now: Duration, node: NodeId, ids: Vec<ItemId>) -> Request {
-        self.pending.insert(node);
+        self.querying.insert(node);
         let header = self.submission.header();
         let query = OutcomesRequest {
             kind: header.kind,

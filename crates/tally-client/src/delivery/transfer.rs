@@ -470,9 +470,11 @@ impl Operation for Transfer {
             }
             return;
         }
-        self.remove_flights(now, &mut health.lock(), |flight| {
-            (flight.index, flight.node) == (index, request.node)
-        });
+        if matches!(request.call, Call::Submit { .. }) {
+            self.remove_flights(now, &mut health.lock(), |flight| {
+                (flight.index, flight.node) == (index, request.node)
+            });
+        }
         let delivery = &mut self.deliveries[index];
         let is_unknown =
             |delivery: &Delivery, item_index: usize| delivery.items()[item_index].latency.is_none();

@@ -6,6 +6,7 @@ mod failover;
 mod fixture;
 #[cfg(feature = "http")]
 mod http;
+mod last_node;
 mod late;
 mod link;
 mod model;
