@@ -87,6 +87,9 @@ On processes, 13 clocks an hour ahead for 12 s sealed nothing, and the other 8 n
   page, which keeps the first verdict. The simulator reads the final report, so it passed. A command that was repeated after the
   outage did not know its entry nodes at all. Now `late` is passed on last, and a resend asks every node. The price is up to
   6 s more for a late bid whose entry node is down.
+- **The last live node never got the bid.** A process test of the previous point seemed to need a fast machine, but 3 of 14
+  runs failed on repetition. The client had asked that node for outcomes while its upload to a dead node was failing, and a pending
+  query excluded a node from uploads. Queries and uploads are now tracked apart.
 - **The status misled.** It showed a claim deadline in the past while the period was suspended, and nothing when a round
   that took bids had only 13 key shares.
 

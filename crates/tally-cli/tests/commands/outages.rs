@@ -126,7 +126,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
         for id in CARRIERS {
             let (workspace, line) = (
                 &workspace,
-                format!("carrier submit prices.csv --directory {id} --timeout 5s"),
+                format!("carrier submit prices.csv --directory {id} --timeout 15s"),
             );
             scope.spawn(move || workspace.run_command(&line, 3));
         }
@@ -210,6 +210,7 @@ fn restored_data_directories_do_not_reopen_an_ended_round() {
     (2..=4).for_each(|node| workspace.restart_node(node));
     workspace.wait_for_status(|status| status["round"] == 2 && status["live_node_count"] == 3);
     workspace.restart_node(1);
+    workspace.wait_for_status(|status| status["live_node_count"] == 4);
     let archive = workspace.run_json("round archive --round 1 --wait 2m", 0);
     assert_eq!(archive["audit"]["bid_count"], 2);
 }
@@ -220,12 +221,13 @@ fn bid_on_an_entry_node_that_misses_the_close_is_not_called_late() {
     let (mut workspace, close_time) = open_round("--close +40s --outage-hold 0s");
     workspace.run_command("carrier prepare prices.csv --directory A", 0);
     (1..=3).for_each(|node| workspace.stop_node(node));
-    workspace.run_command("carrier submit --directory A --timeout 5s", 3);
+    workspace.run_command("carrier submit --directory A --timeout 15s", 3);
     workspace.stop_node(4);
     sleep_past(&close_time);
     (1..=3).for_each(|node| workspace.restart_node(node));
     workspace.run_command("round result --wait 2m", 0);
     workspace.restart_node(4);
+    workspace.wait_for_status(|status| status["live_node_count"] == 4);
     let line = "carrier submit --directory A";
     workspace.assert_output(line, 1, "not_recorded_before_close");
 }
