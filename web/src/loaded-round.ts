@@ -3,6 +3,7 @@
 import {
   type DocumentKind,
   Download,
+  type EndingView,
   type Identity,
   type LaneResultView,
   type LaneView,
@@ -64,6 +65,11 @@ async function downloadDocument<T>(
   throw new Error("downloadCopies ends only by throwing");
 }
 
+/** Loads how round `id` ended. A round that was cancelled early has this, but no terms. */
+export function downloadEnding(network: Network, id: number): Promise<EndingView> {
+  return downloadDocument(network, id, "ending", (bytes) => network.decodeEnding(id, bytes));
+}
+
 export class LoadedRound {
   readonly terms: RoundView;
   readonly lanes: LaneView[];
@@ -96,14 +102,18 @@ export class LoadedRound {
     return this.loadResource(RESOURCES[kind], (bytes) => {
       this.core.addDocument(kind, bytes);
       this.documents[kind] = bytes;
-      if (this.documents.overview) this.results = this.core.listResults();
+      if (this.documents.overview ?? this.documents.result) this.results = this.core.listResults();
       queueMicrotask(this.onChange);
     });
   }
 
   /** Loads each lane's number of awards, with the exchange's proofs if it has posted them. */
   async loadAwardCounts(): Promise<void> {
-    if (this.terms.hasPublicClaims) return this.loadDocument("claims");
+    if (this.terms.hasPublicClaims) {
+      // The claims name carriers by their index on the roster.
+      await this.loadDocument("roster");
+      return this.loadDocument("claims");
+    }
     await this.loadDocument("totals");
     await this.loadDocument("openings").catch(() => undefined);
   }

@@ -7,7 +7,14 @@ import { JobRunner } from "./jobs";
 import { Monitor } from "./monitor";
 import { createBanner } from "./round/banner";
 import { createRoundView } from "./round/view";
-import { createElement, createNotice, formatError, openDialog } from "./ui/dom";
+import {
+  closeRoundDialogs,
+  createChangeGuard,
+  createElement,
+  createNotice,
+  formatError,
+  openDialog,
+} from "./ui/dom";
 
 /** Returns the bytes that the `<template>` with `id` holds in base64. */
 function readEmbeddedBytes(id: string): Uint8Array<ArrayBuffer> {
@@ -67,6 +74,8 @@ async function startPage(): Promise<void> {
   await initializeModule({ module_or_path: module });
   const monitor = new Monitor(new Network(committeeText, loadNodeSeed()));
   const jobs = new JobRunner(module, committeeText);
+  const roundGuard = createChangeGuard();
+  monitor.subscribe(() => roundGuard([monitor.selectedRound], closeRoundDialogs));
   const views = [
     {
       name: "round",

@@ -1,9 +1,16 @@
 // Follows the committee's status, and loads the verified documents of the selected round.
 
-import { type CommitteeView, type Network, type Overview, type Phase, Watch } from "tally-web";
+import {
+  type CommitteeView,
+  type EndingView,
+  type Network,
+  type Overview,
+  type Phase,
+  Watch,
+} from "tally-web";
 
 import { runOperation } from "./http";
-import { LoadedRound, RETRY_INTERVAL_MS } from "./loaded-round";
+import { LoadedRound, RETRY_INTERVAL_MS, downloadEnding } from "./loaded-round";
 import { Observable, Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
 
@@ -11,6 +18,8 @@ export type { LoadedRound };
 
 /** The curves of this many lanes are a smaller download than a carrier's receipts. */
 const MAX_PRELOADED_CURVE_COUNT = 100;
+/** Nodes delete old rounds, so a missing ending is requested again only rarely. */
+const ENDING_RETRY_INTERVAL_MS = 60_000;
 
 /** The phase of the selected round, which may also be an earlier or a future one. */
 export type RoundPhase = Phase | "completed";
@@ -23,6 +32,9 @@ export class Monitor extends Observable {
   /** Why a document that should exist is not loaded. */
   loadError: string | undefined;
   readonly #rounds = new Map<number | undefined, LoadedRound>();
+  readonly #endings = new Map<number | undefined, EndingView>();
+  readonly #requestedEndings = new Set<number>();
+  #closeTimer: number | undefined;
   readonly #watch: Watch;
   readonly #watchWakeup = new Wakeup();
   readonly #loadWakeup = new Wakeup();
@@ -31,15 +43,16 @@ export class Monitor extends Observable {
     super();
     this.committee = network.describe();
     this.#watch = new Watch(network, performance.now(), Date.now());
-    this.overview = this.#watch.getOverview();
+    this.overview = this.#watch.getOverview(performance.now());
   }
 
-  /** The requested round, or else the latest one that has opened. */
+  /** The requested round, or else the latest one that the exchange has created. */
   get selectedRound(): number | undefined {
     const { progress } = this.overview;
     if (this.requestedRound !== undefined || !progress) return this.requestedRound;
-    const isOpened = progress.phase !== "awaiting_manifest" && progress.phase !== "key_generation";
-    return isOpened ? progress.round : Math.max(progress.round - 1, this.committee.firstRound);
+    return progress.phase !== "awaiting_manifest"
+      ? progress.round
+      : Math.max(progress.round - 1, this.committee.firstRound);
   }
 
   /** The selected round, once its manifest and keys are verified. */
@@ -47,10 +60,23 @@ export class Monitor extends Observable {
     return this.#rounds.get(this.selectedRound);
   }
 
+  /** How the selected round ended, once that is verified. */
+  get ending(): EndingView | undefined {
+    return this.#endings.get(this.selectedRound);
+  }
+
+  /** The close of the selected round, including extensions. */
+  get closeTime(): number | undefined {
+    const { progress } = this.overview;
+    const current = progress?.round === this.selectedRound ? progress?.closeTime : undefined;
+    return this.ending?.closeTime ?? current;
+  }
+
   get phase(): RoundPhase | undefined {
     const { progress, cancelledRounds } = this.overview;
     const round = this.selectedRound;
     if (!progress || round === undefined) return undefined;
+    if (this.ending) return this.ending.closeTime === undefined ? "cancelled" : "completed";
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";
     return cancelledRounds.includes(round) ? "cancelled" : "completed";
@@ -97,9 +123,28 @@ export class Monitor extends Observable {
   }
 
   #update(): void {
-    this.overview = this.#watch.getOverview();
+    this.overview = this.#watch.getOverview(performance.now());
+    // Bidding ends by the clock, also if no node says so.
+    clearTimeout(this.#closeTimer);
+    const deadline = this.getDeadline();
+    if (deadline && deadline.remainingMs > 0 && deadline.remainingMs < 3_600_000)
+      this.#closeTimer = window.setTimeout(() => this.#update(), deadline.remainingMs + 10);
+    void this.#loadEnding();
     this.#loadWakeup.set();
     this.notify();
+  }
+
+  async #loadEnding(): Promise<void> {
+    const id = this.selectedRound;
+    if (id === undefined || id >= (this.overview.progress?.round ?? id)) return;
+    if (this.#requestedEndings.has(id)) return;
+    this.#requestedEndings.add(id);
+    try {
+      this.#endings.set(id, await downloadEnding(this.network, id));
+      this.#update();
+    } catch {
+      setTimeout(() => this.#requestedEndings.delete(id), ENDING_RETRY_INTERVAL_MS);
+    }
   }
 
   async #loadDocuments(): Promise<never> {

@@ -9,7 +9,11 @@ import { type Browser, type Locator, type Page, chromium } from "playwright-core
 
 export const PASSPHRASE = "correct freight staple";
 const DESKTOP = { width: 1280, height: 900 };
+const TABLET = { width: 740, height: 1024 };
+/** The narrowest window in which tables have columns. */
+const SMALL_DESKTOP = { width: 960, height: 900 };
 const PHONE = { width: 360, height: 740 };
+const MIN_LANE_WIDTH = 150;
 
 export function findProgram(name: string): string {
   return execFileSync("which", [name], { encoding: "utf8" }).trim();
@@ -105,13 +109,13 @@ export async function unlockKey(page: Page, passphrase = PASSPHRASE): Promise<vo
 }
 
 /**
- * Returns the page's accessibility violations and horizontal overflow, at desktop and
- * phone widths. If `TALLY_SCREENSHOTS` names a directory, it also saves screenshots there.
+ * Returns the page's accessibility violations and horizontal overflow, at phone, tablet and
+ * desktop widths. If `TALLY_SCREENSHOTS` names a directory, it also saves screenshots there.
  */
 export async function findLayoutFaults(page: Page, name: string): Promise<string[]> {
   const faults: string[] = [];
   await page.evaluate(axe.source);
-  for (const viewport of [PHONE, DESKTOP]) {
+  for (const viewport of [PHONE, TABLET, SMALL_DESKTOP, DESKTOP]) {
     await page.setViewportSize(viewport);
     const directory = process.env.TALLY_SCREENSHOTS;
     if (directory) {
@@ -120,6 +124,18 @@ export async function findLayoutFaults(page: Page, name: string): Promise<string
     }
     const overflow = await page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
     if (overflow > 0) faults.push(`${name} is ${overflow} px too wide at ${viewport.width} px`);
+    const laneWidths = await page
+      .locator("td.wide:visible")
+      .evaluateAll((cells) => cells.map((cell) => cell.clientWidth));
+    if (laneWidths.some((width) => width < MIN_LANE_WIDTH))
+      faults.push(`${name} squeezes the lanes' names at ${viewport.width} px`);
+    const overflowing = await page
+      .locator(":is(th, td):not(.wide):visible")
+      .evaluateAll(
+        (cells) => cells.find((cell) => cell.scrollWidth > cell.clientWidth + 1)?.textContent,
+      );
+    if (overflowing)
+      faults.push(`${name}: "${overflowing}" overflows its cell at ${viewport.width} px`);
     const { violations } = await page.evaluate<axe.AxeResults>(
       "axe.run({ resultTypes: ['violations'] })",
     );

@@ -13,10 +13,20 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { pathToFileURL } from "node:url";
 import { promisify } from "node:util";
 
-const BINARY = resolve(
-  process.env.TALLY_BINARY ?? join(import.meta.dirname, "../../target/debug/tally"),
-);
-const TEMPLATE = join(import.meta.dirname, "../dist/template.html");
+/** A `tally` program, the page that belongs to it, and the settings that its nodes need in tests. */
+export interface Build {
+  binary: string;
+  template: string;
+  settings: Record<string, number>;
+}
+
+export const CURRENT_BUILD: Build = {
+  binary: resolve(
+    process.env.TALLY_BINARY ?? join(import.meta.dirname, "../../target/debug/tally"),
+  ),
+  template: join(import.meta.dirname, "../dist/template.html"),
+  settings: { "policy.min_period_ms": 0 },
+};
 
 const CERTIFICATE_COMMAND =
   "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout api.key -out api.pem -subj /CN=node " +
@@ -24,6 +34,7 @@ const CERTIFICATE_COMMAND =
 
 interface Node {
   apiUrl: string;
+  settings: Record<string, string>;
   process?: ChildProcess;
 }
 
@@ -61,6 +72,8 @@ export class Committee {
   readonly pageUrl = pathToFileURL(join(this.directory, "tally.html")).href;
   readonly nodes: Node[] = [];
 
+  constructor(private build = CURRENT_BUILD) {}
+
   async start(nodeCount: number, scheme: "http" | "https" = "http"): Promise<void> {
     process.once("exit", () => this.stop());
     for (const signal of ["SIGINT", "SIGTERM"]) process.once(signal, () => process.exit(1));
@@ -75,7 +88,6 @@ export class Committee {
         string,
         string,
       ];
-      this.nodes.push({ apiUrl: `${scheme}://${apiAddress}` });
       await this.run(
         `identity create --key-directory keys-${index} --peer-address ${peerAddress} --api-url ${scheme}://${apiAddress} --output member-${index}.toml --name`,
         index === 0 ? "<b>Firm</b> & Sons" : `Firm ${index + 1}`,
@@ -87,15 +99,9 @@ export class Committee {
         data_directory: `data-${index}`,
         peer_listen: peerAddress,
         api_listen: apiAddress,
-        "policy.min_period_ms": 0,
         ...(hasTls && { "api.tls_certificate": "api.pem", "api.tls_key": "api.key" }),
       };
-      this.writeFile(
-        `node-${index}.toml`,
-        Object.entries(settings)
-          .map(([name, value]) => `${name} = ${JSON.stringify(value)}\n`)
-          .join(""),
-      );
+      this.nodes.push({ apiUrl: `${scheme}://${apiAddress}`, settings });
     }
     await this.run(
       `committee assemble --exchange-key ${exchangeKey}`,
@@ -115,14 +121,19 @@ export class Committee {
 
   /** Returns the output of `tally page`. */
   pinPage(name: string): Promise<string> {
-    return this.run(`page --output ${name} --template`, TEMPLATE);
+    return this.run(`page --output ${name} --template`, this.build.template);
   }
 
   /** Runs `tally` with the words of `command` and then `extraArguments`, and returns its output. */
   async run(command: string, ...extraArguments: string[]): Promise<string> {
     const options = { cwd: this.directory, maxBuffer: 1 << 28 };
-    return (await promisify(execFile)(BINARY, [...command.split(" "), ...extraArguments], options))
-      .stdout;
+    return (
+      await promisify(execFile)(
+        this.build.binary,
+        [...command.split(" "), ...extraArguments],
+        options,
+      )
+    ).stdout;
   }
 
   writeFile(name: string, content: string | Buffer): string {
@@ -138,8 +149,12 @@ export class Committee {
   /** Starts `node`, and waits until it has caught up. */
   async startNode(node: Node): Promise<void> {
     const index = this.nodes.indexOf(node);
+    const lines = Object.entries({ ...node.settings, ...this.build.settings }).map(
+      ([name, value]) => `${name} = ${JSON.stringify(value)}\n`,
+    );
+    this.writeFile(`node-${index}.toml`, lines.join(""));
     const log = openSync(join(this.directory, `node-${index}.log`), "a");
-    node.process = spawn(BINARY, ["node", "--config", `node-${index}.toml`], {
+    node.process = spawn(this.build.binary, ["node", "--config", `node-${index}.toml`], {
       cwd: this.directory,
       stdio: ["ignore", log, log],
     });
@@ -151,6 +166,18 @@ export class Committee {
         () => false,
       );
     });
+  }
+
+  async stopNodes(nodes: Node[], signal: NodeJS.Signals): Promise<void> {
+    for (const { process } of nodes) if (process?.kill(signal)) await once(process, "exit");
+  }
+
+  /** Restarts every node with `build`, and replaces the page. */
+  async upgrade(build: Build): Promise<void> {
+    await this.stopNodes(this.nodes, "SIGTERM");
+    this.build = build;
+    await this.pinPage("tally.html");
+    await Promise.all(this.nodes.map((node) => this.startNode(node)));
   }
 
   async #getStatus({ apiUrl }: Node): Promise<{ is_recovering: boolean }> {

@@ -232,7 +232,7 @@ testWhileBidding(
     const blankSheet = await downloadFile(carrier, "Download lane sheet as xlsx");
     await uploadFile(carrier, "Upload a filled-in sheet", blankSheet.name, blankSheet.content);
     await waitForText(carrier, "Read 0 prices");
-    const sheet = `\ufeffOur rates\n\nLane;Price\nchi-dal;1.751,00 €\nATL-MIA;$1,000.00\n${HOSTILE_ID};140\nLAX-PHX;decoy\nSEA-PDX;\n`;
+    const sheet = `\ufeffOur rates\n\nLane;Price\nchi-dal;1.751,00 €\nATL-MIA;€1,000.00\n${HOSTILE_ID};140\nLAX-PHX;decoy\nSEA-PDX;\n`;
     await uploadFile(carrier, "Upload a filled-in sheet", "prices.csv", sheet);
     await clickButton(carrier, "Review bids");
     await waitForText(getRow(carrier.getByRole("dialog"), "CHI-DAL"), "1,752.50");
@@ -261,7 +261,7 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
     await sendPrice(carrier, "007", "900");
     await waitForBid(carrier, "007", "Not yet known");
     await waitUntil("the bid is uploaded", () => uploads.length > 0);
-    await waitForText(visitor, "Only 2 nodes are live, and 3 are needed.");
+    await waitForText(visitor, "Receipts are delayed: 2 of 4 nodes answer, and 3 are needed.");
     await checkLayout(carrier, "no-quorum");
     await carrier.reload();
     const uploadCount = uploads.length;
@@ -376,7 +376,7 @@ test("the public view shows verified results and awards, despite a corrupt first
     await route.fulfill({ response, body });
   });
   await visitor.reload();
-  await waitForFigure(visitor, "Shortfall", "3");
+  await waitForText(visitor, "and 3 on cleared lanes whose winners did not claim.");
   assert.equal(resultRequestCount, 2);
 
   const results = getCard(visitor, "Results");
@@ -400,7 +400,7 @@ test("exports and receipts equal the command line's, and verify against the arch
   for (const [label, command] of [
     ["results", "result"],
     ["curves", "curves"],
-    ["awards", "awards"],
+    ["awards", "awards --public"],
   ]) {
     await committee.run(`round ${command ?? ""} --round 1 --output expected.csv`);
     const { content } = await downloadFile(visitor, `Download ${label ?? ""} as csv`);

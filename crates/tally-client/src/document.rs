@@ -4,8 +4,9 @@ use serde::Serialize;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
-    Committee, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultError,
-    ResultOverview, Roster, RosterEntry, RoundError, RoundId, Timestamp, VerifiedRound,
+    Committee, EndingError, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedEnding,
+    PublishedResult, ResultError, ResultOverview, Roster, RosterEntry, RoundEnding, RoundError,
+    RoundId, Timestamp, VerifiedRound,
 };
 
 /// The largest round, result or claim list that a driver has to read.
@@ -66,6 +67,9 @@ pub enum DocumentError {
     /// The committee did not certify these declarations, or the exchange did not sign this reply.
     #[error(transparent)]
     Award(#[from] tally_protocol::AwardError),
+    /// The committee did not end the round in this way.
+    #[error(transparent)]
+    Ending(#[from] EndingError),
     /// The carrier did not sign this item.
     #[error("an item is not signed by the carrier for this round")]
     Submission,
@@ -155,6 +159,15 @@ pub fn decode_claims(
     let claims: PublishedClaims = decode_versioned(bytes)?;
     claims.verify(round, result)?;
     Ok(claims)
+}
+
+/// Decodes and verifies the body of `GET /v1/rounds/{round}/ending`.
+pub fn decode_ending(
+    committee: &Committee,
+    round: RoundId,
+    bytes: &[u8],
+) -> Result<RoundEnding, DocumentError> {
+    Ok(decode_versioned::<PublishedEnding>(bytes)?.verify(committee, round)?)
 }
 
 /// How far the committee is.

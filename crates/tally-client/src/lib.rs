@@ -40,8 +40,8 @@ pub use book::{
 pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
     Document, DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_curve,
-    decode_overview, decode_result, decode_roster_entry, decode_round, decode_whole_round,
-    summarize_statuses,
+    decode_ending, decode_overview, decode_result, decode_roster_entry, decode_round,
+    decode_whole_round, summarize_statuses,
 };
 pub use download::Download;
 pub use health::{ALTERNATIVE_NODE_COUNT, NodeHealth, Profile, get_median, is_status_usable};
@@ -54,4 +54,4 @@ pub use prepare::{
 };
 pub use request::{Call, Failure, Request, Response};
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
-pub use watch::{Activity, WARM_UP_LEAD, Watch};
+pub use watch::{Activity, Availability, Outlook, WARM_UP_LEAD, Watch};

@@ -96,6 +96,9 @@ define_json! {
         pub node: NodeId,
         /// Whether it was heard recently.
         pub is_live: bool,
+        /// Whether it says that it is catching up after a start.
+        #[serde(default)]
+        pub is_recovering: bool,
         /// Whether it says that it holds usable key shares.
         pub has_key_share: bool,
         /// Its round.

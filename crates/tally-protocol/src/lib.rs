@@ -11,6 +11,7 @@ mod certificate;
 mod checkpoint;
 mod committee;
 pub mod encoding;
+mod ending;
 mod enrolment;
 mod hash_many;
 mod ids;
@@ -38,6 +39,7 @@ pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
 pub use checkpoint::{Checkpoint, Conclusion};
 pub use committee::{Committee, CommitteeError, CommitteeFile, Member};
+pub use ending::{EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
 pub use manifest::{

@@ -235,6 +235,7 @@ impl Peers {
             PeerStatus {
                 node,
                 is_live: self.live.contains(node),
+                is_recovering: heartbeat.is_some_and(|heartbeat| heartbeat.is_recovering),
                 has_key_share: heartbeat.is_some_and(|heartbeat| heartbeat.has_key_share),
                 round: peer.round,
                 height: heartbeat.map_or(0, |heartbeat| heartbeat.height),

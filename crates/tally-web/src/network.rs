@@ -1,7 +1,7 @@
 //! The pinned committee, and what the page has learnt about its nodes.
 
-use tally_client::{NodeHealth, decode_round};
-use tally_protocol::{Committee, RoundId};
+use tally_client::{NodeHealth, decode_ending, decode_round};
+use tally_protocol::{Committee, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -21,6 +21,15 @@ define_views! {
         weak_quorum: usize,
         first_round: u64,
         nodes: Vec<NodeView>,
+    }
+
+    /// How a round ended. It has exactly one of the fields.
+    pub struct EndingView {
+        /// A Unix time that includes extensions.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        close_time: Option<f64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cancellation_reason: Option<String>,
     }
 }
 
@@ -58,6 +67,21 @@ impl Network {
             nodes: nodes.collect(),
         };
         Ok(view.into_ts()?)
+    }
+
+    /// Verifies that `bytes` show how `round` ended.
+    #[wasm_bindgen(js_name = decodeEnding)]
+    pub fn decode_ending(&self, round: f64, bytes: &[u8]) -> Result<Ts<EndingView>, JsError> {
+        let (close_time, cancellation_reason) =
+            match decode_ending(&self.committee, RoundId(round as u64), bytes)? {
+                RoundEnding::Completed { close_time } => (Some(close_time.0 as f64), None),
+                RoundEnding::Cancelled { reason } => (None, Some(reason)),
+            };
+        Ok(EndingView {
+            close_time,
+            cancellation_reason,
+        }
+        .into_ts()?)
     }
 
     /// Verifies that the committee certified `bytes` as the manifest and keys of `round`.

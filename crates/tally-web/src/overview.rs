@@ -1,9 +1,12 @@
 //! What a [`Watch`] knows, for display.
 
+use tally_client::Availability;
+use tally_protocol::NodeSet;
 use tally_protocol::api::Phase;
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
+use crate::convert_time;
 use crate::operation::Watch;
 
 define_views! {
@@ -16,9 +19,14 @@ define_views! {
         close_time: Option<f64>,
         /// A Unix time.
         #[serde(skip_serializing_if = "Option::is_none")]
+        hold_end_time: Option<f64>,
+        /// A Unix time.
+        #[serde(skip_serializing_if = "Option::is_none")]
         claim_deadline: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         delay_reason: Option<String>,
+        /// Whether the following counts are known.
+        has_counts: bool,
         accepted_bid_count: f64,
         refused_count: f64,
         accepted_claim_count: f64,
@@ -26,38 +34,44 @@ define_views! {
 
     /// What the nodes say.
     pub struct Overview {
-        /// Whether so few nodes answer that the rest may be out of date.
-        is_unavailable: bool,
+        /// See [`tally_client::Availability`].
+        #[tsify(type = r#""connecting" | "available" | "delayed" | "partly_reachable" | "unreachable""#)]
+        availability: Availability,
         #[serde(skip_serializing_if = "Option::is_none")]
         progress: Option<Progress>,
         /// The nodes' Unix time minus the page's monotonic time.
         clock_offset_ms: f64,
-        /// The nodes that at least half of the answering nodes hear.
-        live_nodes: Vec<u8>,
+        ready_nodes: Vec<u8>,
+        recovering_nodes: Vec<u8>,
         cancelled_rounds: Vec<u64>,
     }
 }
 
 #[wasm_bindgen]
 impl Watch {
-    /// Returns what is known so far.
+    /// Returns what is known at `now_ms`.
     #[wasm_bindgen(js_name = getOverview)]
-    pub fn get_overview(&self) -> Result<Ts<Overview>, JsError> {
+    pub fn get_overview(&self, now_ms: f64) -> Result<Ts<Overview>, JsError> {
         let activity = self.machine.get_activity();
+        let outlook = self.machine.get_outlook(convert_time(now_ms));
+        let list_ids = |nodes: NodeSet| nodes.iter().map(|node| node.0).collect();
         let overview = Overview {
-            is_unavailable: self.machine.is_unavailable(),
-            progress: self.machine.status().map(|status| Progress {
+            availability: outlook.availability,
+            progress: outlook.status.map(|status| Progress {
                 round: status.round.0 as f64,
                 phase: status.phase,
                 close_time: status.close_time.map(|time| time.0 as f64),
+                hold_end_time: outlook.hold_end_time.map(|time| time.0 as f64),
                 claim_deadline: status.claim_deadline.map(|time| time.0 as f64),
                 delay_reason: activity.delay_reason,
+                has_counts: self.machine.status().is_some(),
                 accepted_bid_count: activity.accepted_bid_count as f64,
                 refused_count: activity.refused_count as f64,
                 accepted_claim_count: activity.accepted_claim_count as f64,
             }),
             clock_offset_ms: self.machine.get_clock_offset_ms() as f64,
-            live_nodes: activity.live_nodes.iter().map(|node| node.0).collect(),
+            ready_nodes: list_ids(outlook.ready_nodes),
+            recovering_nodes: list_ids(outlook.recovering_nodes),
             cancelled_rounds: activity
                 .cancelled_rounds
                 .iter()

@@ -76,8 +76,9 @@ define_views! {
         clearing_price: Option<Price>,
         #[serde(skip_serializing_if = "Option::is_none")]
         winner_count: Option<u32>,
+        /// The demand that is known to be left: all of it unless the lane has cleared.
         #[serde(skip_serializing_if = "Option::is_none")]
-        shortfall: Option<u32>,
+        unfilled: Option<u32>,
         #[serde(skip_serializing_if = "Option::is_none")]
         undisclosed: Option<u32>,
     }
@@ -284,7 +285,10 @@ impl Round {
                 clearing_step: result.clearing_step,
                 clearing_price: result.clearing_step.map(|step| lane.get_price(step)),
                 winner_count: count.map(|count| count.awarded),
-                shortfall: count.map(|count| count.shortfall),
+                unfilled: match result.clearing_step {
+                    Some(_) => count.map(|count| count.shortfall),
+                    None => Some(lane.demand),
+                },
                 undisclosed: count.map(|count| count.undisclosed),
             }
         }))

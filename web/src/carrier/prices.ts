@@ -16,7 +16,7 @@ import {
   createNotice,
   createUserText,
   formatError,
-  openDialog,
+  openRoundDialog,
   setChildren,
 } from "../ui/dom";
 import { formatCount, formatPrice } from "../ui/format";
@@ -373,7 +373,7 @@ export class PricesCard extends Observable {
     const roundedCount = rows.filter((row) => isRoundedUp(row.offer)).length;
     const hiddenCount = rows.filter((row) => row.offer.isHidden).length;
     const discardedCount = this.listUnsentLanes().length - rows.length;
-    const dialog = openDialog(
+    const dialog = openRoundDialog(
       `Review ${formatCount(rows.length, "bid")}`,
       createNotice(
         "warning",

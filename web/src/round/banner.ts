@@ -5,6 +5,7 @@ import {
   type Child,
   createChangeGuard,
   createElement,
+  createHint,
   createNotice,
   createUserText,
   setChildren,
@@ -13,25 +14,45 @@ import { formatCountdown, formatTime } from "../ui/format";
 
 const STAGES = ["Keys", "Bidding", "Tally", "Claims", "Awards"];
 
-const PHASES: Record<RoundPhase, { stageIndex: number; description: string }> = {
+const PHASES: Record<
+  RoundPhase,
+  { stageIndex: number; description: string; stalledDescription?: string }
+> = {
   awaiting_manifest: { stageIndex: -1, description: "The exchange has not opened this round yet." },
-  key_generation: { stageIndex: 0, description: "The nodes are generating the round's keys." },
+  key_generation: {
+    stageIndex: 0,
+    description: "The nodes are generating the round's keys.",
+    stalledDescription: "The round has no keys yet.",
+  },
   bidding: { stageIndex: 1, description: "Bidding is open." },
   closing: {
     stageIndex: 2,
     description: "Bidding has closed. The nodes are agreeing on the set of bids.",
+    stalledDescription: "Bidding has closed.",
   },
   decrypting: {
     stageIndex: 2,
     description: "Bidding has closed. The nodes are decrypting the lane totals.",
+    stalledDescription: "Bidding has closed.",
   },
   claiming: { stageIndex: 3, description: "The result is published. Carriers can claim awards." },
   concluding: {
     stageIndex: 4,
     description: "Claims have closed. The nodes are certifying them.",
+    stalledDescription: "The result is published.",
   },
   completed: { stageIndex: STAGES.length, description: "The round is complete." },
   cancelled: { stageIndex: -1, description: "The round was cancelled. No bid was decrypted." },
+};
+
+/** What waits for a quorum in each phase of the current round. */
+const DELAYS: Partial<Record<RoundPhase, string>> = {
+  key_generation: "The start of bidding is delayed",
+  bidding: "Receipts are delayed",
+  closing: "The result is delayed",
+  decrypting: "The result is delayed",
+  claiming: "Receipts are delayed, and the claim period is paused",
+  concluding: "The awards are delayed",
 };
 
 function createStages(currentIndex: number): HTMLElement[] {
@@ -47,40 +68,72 @@ function createStages(currentIndex: number): HTMLElement[] {
   );
 }
 
+/** Returns why receipts or the result are delayed, or why the page cannot tell. */
+function describeAvailability({ overview, committee, phase }: Monitor): string | undefined {
+  const { availability, readyNodes, recoveringNodes } = overview;
+  if (availability === "unreachable")
+    return "No node answers, so this page may be out of date. Your connection or the committee is down; the page keeps trying.";
+  if (availability === "partly_reachable")
+    return `This page reaches fewer than ${committee.weakQuorum} nodes, so it may be out of date. Those nodes hear the others, so check your connection.`;
+  if (availability !== "delayed") return undefined;
+  const consequence = (phase && DELAYS[phase]) ?? "The next round is delayed";
+  const liveCount = readyNodes.length + recoveringNodes.length;
+  const recovering = recoveringNodes.length ? ` (${recoveringNodes.length} still catching up)` : "";
+  return `${consequence}: ${liveCount} of ${committee.nodes.length} nodes answer${recovering}, and ${committee.threshold} are needed.`;
+}
+
 function listWarnings(monitor: Monitor): string[] {
-  const { overview, committee, phase, round } = monitor;
-  const { progress } = overview;
-  const warnings: string[] = [];
-  if (overview.isUnavailable) {
+  const { overview, phase, round, closeTime, loadError } = monitor;
+  const progress =
+    overview.progress?.round === monitor.selectedRound ? overview.progress : undefined;
+  const outage = describeAvailability(monitor);
+  const warnings = [outage];
+  if (!outage && progress?.holdEndTime) {
     warnings.push(
-      `Fewer than ${committee.weakQuorum} nodes answer, so this page may be out of date. Check your connection; the page keeps trying.`,
+      `An outage at the close holds the result until ${formatTime(progress.holdEndTime)}. The exchange can still extend or cancel the round.`,
     );
-  } else if (progress && progress.round === monitor.selectedRound) {
-    if (overview.liveNodes.length < committee.threshold) {
-      warnings.push(
-        `Only ${overview.liveNodes.length} nodes are live, and ${committee.threshold} are needed. Receipts and the result are delayed until enough return.`,
-      );
-    } else if (progress.delayReason && phase !== "awaiting_manifest")
-      warnings.push(`The nodes report: ${progress.delayReason}`);
-  }
-  if (
-    phase === "bidding" &&
-    round &&
-    progress?.closeTime &&
-    progress.closeTime > round.terms.closeTime
-  ) {
+  } else if (!outage && progress?.delayReason && phase !== "awaiting_manifest")
+    warnings.push(`The nodes report: ${progress.delayReason}`);
+  if (phase === "bidding" && round && closeTime && closeTime > round.terms.closeTime) {
     warnings.push(
       `The round was extended. It was to close on ${formatTime(round.terms.closeTime)}.`,
     );
   }
-  if (monitor.loadError && phase !== "cancelled") warnings.push(monitor.loadError);
-  return warnings;
+  if (phase !== "cancelled") warnings.push(loadError);
+  return warnings.filter((warning) => warning !== undefined);
+}
+
+/** Returns the round's date and the reason for its cancellation, unless the countdown has the date. */
+function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] {
+  const planned = round?.terms.closeTime;
+  if (phase === "cancelled") {
+    const reason = ending?.cancellationReason;
+    return [
+      planned !== undefined && `Bidding was to close on ${formatTime(planned)}. `,
+      ...(reason ? ["The exchange's reason: ", createUserText(reason)] : []),
+    ];
+  }
+  if (phase === "bidding") return [];
+  if (closeTime === undefined)
+    return [planned !== undefined && `Bidding was to close on ${formatTime(planned)}.`];
+  return [
+    `Bidding ${phase === "key_generation" ? "closes" : "closed"} on ${formatTime(closeTime)}.`,
+    planned !== undefined && closeTime > planned && ` It was extended from ${formatTime(planned)}.`,
+  ];
+}
+
+function describePhase({ phase, overview }: Monitor): string {
+  if (!phase) return "Asking the nodes for the current round.";
+  // Without a quorum, the nodes make no progress with what the phase's description says they do.
+  const isStalled = overview.availability === "delayed" || overview.availability === "unreachable";
+  return (isStalled ? PHASES[phase].stalledDescription : undefined) ?? PHASES[phase].description;
 }
 
 export function createBanner(monitor: Monitor): HTMLElement {
   const eyebrow = createElement("p", { className: "eyebrow" });
   const title = createElement("h1");
   const description = createElement("p", { role: "status" });
+  const history = createHint();
   const stages = createElement("ol", { className: "stages", ariaLabel: "Stages" });
   const [label, remaining, time] = [
     createElement("span"),
@@ -92,7 +145,8 @@ export function createBanner(monitor: Monitor): HTMLElement {
 
   const updateCountdown = () => {
     const deadline = monitor.getDeadline();
-    countdown.hidden = !deadline;
+    const isPaused = monitor.phase === "claiming" && monitor.overview.availability === "delayed";
+    countdown.hidden = !deadline || deadline.remainingMs <= 0 || isPaused;
     if (!deadline) return;
     label.textContent = monitor.phase === "bidding" ? "Bidding closes in" : "Claims close in";
     remaining.textContent = formatCountdown(deadline.remainingMs);
@@ -106,20 +160,23 @@ export function createBanner(monitor: Monitor): HTMLElement {
     updateCountdown();
     const { phase, round, selectedRound } = monitor;
     const messages = listWarnings(monitor);
-    guard([phase, round, selectedRound, messages.join()], () => {
-      const name = selectedRound === undefined ? "Connecting…" : `Round ${selectedRound}`;
-      const heading: Child = round?.terms.title ? createUserText(round.terms.title) : undefined;
-      eyebrow.textContent = heading ? name : "";
-      setChildren(title, heading ?? name);
-      document.title = `${name} · tally`;
-      description.textContent = phase
-        ? PHASES[phase].description
-        : "Asking the nodes for the current round.";
-      setChildren(stages, ...createStages(phase ? PHASES[phase].stageIndex : -1));
-      setChildren(warnings, ...messages.map((message) => createNotice("warning", message)));
-    });
+    const text = describePhase(monitor);
+    guard(
+      [phase, text, round, selectedRound, monitor.ending, monitor.closeTime, messages.join()],
+      () => {
+        const name = selectedRound === undefined ? "Connecting…" : `Round ${selectedRound}`;
+        const heading: Child = round?.terms.title ? createUserText(round.terms.title) : undefined;
+        eyebrow.textContent = heading ? name : "";
+        setChildren(title, heading ?? name);
+        document.title = `${name} · tally`;
+        description.textContent = text;
+        setChildren(history, ...describeHistory(monitor));
+        setChildren(stages, ...createStages(phase ? PHASES[phase].stageIndex : -1));
+        setChildren(warnings, ...messages.map((message) => createNotice("warning", message)));
+      },
+    );
   });
-  const heading = createElement("div", {}, eyebrow, title, description);
+  const heading = createElement("div", {}, eyebrow, title, description, history);
   return createElement(
     "section",
     { className: "card banner" },

@@ -141,7 +141,7 @@ export function createPlot(curve: Curve, width: number): HTMLElement {
       readout.textContent = `At ${formatPrice(curve.getPrice(step))}, ${formatCount(curve.supply[step] ?? 0, "carrier")} would haul.`;
   };
   slider.oninput = () => showStep(slider.valueAsNumber);
-  svg.onpointermove = (event) => {
+  svg.onpointerdown = svg.onpointermove = (event) => {
     const bounds = svg.getBoundingClientRect();
     const x = ((event.clientX - bounds.left) * width) / bounds.width;
     showStep(

@@ -18,11 +18,11 @@ import {
   createRow,
   createUserText,
   formatError,
-  openDialog,
+  openRoundDialog,
   setChildren,
 } from "../ui/dom";
 import { formatCount, formatPrice } from "../ui/format";
-import { type Column, LaneTable, renderLane } from "../ui/table";
+import { type Column, LaneTable, type TableCard, renderLane } from "../ui/table";
 import { createExportButtons } from "./exports";
 import { type Curve, createPlot, createSparkline } from "./plot";
 
@@ -56,17 +56,17 @@ function createCarrierList(title: string, carrierIds: string[]): Child[] {
 }
 
 function openLaneDialog(round: LoadedRound, row: Row): void {
-  const { lane, status, clearingPrice, shortfall } = row;
+  const { lane, status, clearingPrice, unfilled } = row;
   const explanations: Record<LaneStatus, string | undefined> = {
-    cleared: shortfall
-      ? `Shortfall: ${formatCount(shortfall, "carrier")} fewer than the demand claimed an award.`
+    cleared: unfilled
+      ? `Shortfall: ${formatCount(unfilled, "carrier")} fewer than the demand claimed an award.`
       : undefined,
-    uncleared: "Supply is below demand at every price.",
+    uncleared: "Supply is below demand at every price, so nobody is awarded the lane.",
     withheld: `The lane has fewer than ${round.terms.minBids} bids, so its total stays encrypted.`,
     no_bids: "No carrier bid on this lane.",
   };
   const explanation = explanations[status];
-  const dialog = openDialog(
+  const dialog = openRoundDialog(
     createElement("span", {}, ...renderLane(lane)),
     createFigures([
       ["Clearing price", clearingPrice ? formatPrice(clearingPrice) : "None"],
@@ -102,12 +102,27 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
   }
 }
 
+function sumValues(rows: Row[], getValue: (row: Row) => number | undefined): number {
+  return rows.reduce((sum, row) => sum + (getValue(row) ?? 0), 0);
+}
+
+function describeUnfilledDemand(rows: Row[], hasAwards: boolean): string {
+  const sumUnfilled = (isCleared: boolean) =>
+    formatCount(
+      sumValues(rows, (row) => ((row.status === "cleared") === isCleared ? row.unfilled : 0)),
+    );
+  const cleared = hasAwards
+    ? `, and ${sumUnfilled(true)} on cleared lanes whose winners did not claim.`
+    : ". It grows where winners do not claim.";
+  return `Unfilled demand: ${sumUnfilled(false)} on lanes that did not clear${cleared}`;
+}
+
 export function createResultsCard(
   round: LoadedRound,
   results: LaneResultView[],
   hasEnded: boolean,
   jobs: JobRunner,
-): HTMLElement {
+): TableCard {
   const rows = round.lanes.flatMap((lane): Row[] => {
     const result = results[lane.index];
     return result ? [{ ...result, lane }] : [];
@@ -150,12 +165,12 @@ export function createResultsCard(
           undisclosed ? "Undisclosed" : winnerCount !== undefined && formatCount(winnerCount),
       },
       {
-        title: "Shortfall",
-        render: ({ shortfall }) =>
-          !!shortfall && createBadge("warning", `${formatCount(shortfall)} short`),
+        title: "Unfilled",
+        render: ({ unfilled }) =>
+          !!unfilled && createBadge("warning", `${formatCount(unfilled)} short`),
       },
     );
-    filters.Shortfall = (row) => !!row.shortfall;
+    filters.Unfilled = (row) => !!row.unfilled;
     exports.push(["awards", "Awards"]);
   }
   columns.push({
@@ -189,38 +204,45 @@ export function createResultsCard(
   table.setRows(rows);
 
   const sumRows = (getValue: (row: Row) => number | undefined) =>
-    formatCount(rows.reduce((sum, row) => sum + (getValue(row) ?? 0), 0));
+    formatCount(sumValues(rows, getValue));
   const figures: [string, Child][] = [
     [
       "Lanes cleared",
       `${sumRows((row) => Number(row.status === "cleared"))} of ${formatCount(rows.length)}`,
     ],
     ["Bids counted", sumRows((row) => row.bidCount)],
+    ["Demand", sumRows((row) => row.lane.demand)],
   ];
+  const hasUndisclosed = rows.some((row) => row.undisclosed);
   if (hasAwards)
-    figures.push(
-      ["Awards", sumRows((row) => row.winnerCount)],
-      ["Shortfall", sumRows((row) => row.shortfall)],
-      ["Undisclosed", sumRows((row) => row.undisclosed)],
-    );
+    figures.push([
+      hasUndisclosed ? "Awards, at least" : "Awards",
+      sumRows((row) => row.winnerCount),
+    ]);
+  figures.push([
+    hasAwards && !hasUndisclosed ? "Unfilled" : "Unfilled, at least",
+    sumRows((row) => row.unfilled),
+  ]);
+  if (hasUndisclosed) figures.push(["Undisclosed", sumRows((row) => row.undisclosed)]);
   const actions = new Actions();
   const loadCounts = async () => {
     await round.loadAwardCounts();
     if (!round.documents.openings) throw new Error("The exchange has not posted the awards yet.");
   };
-  return createCard(
+  const element = createCard(
     "Results",
     createHint(
       "This browser verified the committee's signatures on these figures. Select a lane for its curve",
       claims ? " and awards." : ".",
     ),
     createFigures(figures),
+    createHint(describeUnfilledDemand(rows, hasAwards)),
     totals &&
       createHint(
         "Only the exchange and each winner know who won. A count stays undisclosed where it could point to a winner.",
       ),
     hasEnded &&
-      !claims &&
+      (!hasAwards || hasUndisclosed) &&
       !openings &&
       createRow(actions.createButton("Load the award counts", loadCounts)),
     table.element,
@@ -231,4 +253,5 @@ export function createResultsCard(
     ),
     actions.errors,
   );
+  return { table, element };
 }

@@ -1,6 +1,6 @@
 // The public view of a round: counts and lanes before the result, the result, and the nodes.
 
-import type { LaneView } from "tally-web";
+import type { LaneView, Overview } from "tally-web";
 
 import type { JobRunner } from "../jobs";
 import type { LoadedRound, Monitor } from "../monitor";
@@ -13,15 +13,16 @@ import {
   createElement,
   createFigures,
   createHint,
+  createNotice,
   createUserText,
   setChildren,
 } from "../ui/dom";
 import { formatCount, formatPrice } from "../ui/format";
-import { LaneTable, renderLane } from "../ui/table";
+import { LaneTable, type TableCard, renderLane } from "../ui/table";
 import { createExportButtons } from "./exports";
 import { createResultsCard } from "./results";
 
-function createLanesCard(round: LoadedRound, jobs: JobRunner): HTMLElement {
+function createLanesCard(round: LoadedRound, jobs: JobRunner): TableCard {
   const table = new LaneTable<LaneView>({
     label: "lanes",
     getLane: (lane) => lane,
@@ -39,7 +40,19 @@ function createLanesCard(round: LoadedRound, jobs: JobRunner): HTMLElement {
     { className: "row exports" },
     createExportButtons(round, "lanes", "Lane sheet", jobs, actions),
   );
-  return createCard("Lanes", table.element, exports, actions.errors);
+  return { table, element: createCard("Lanes", table.element, exports, actions.errors) };
+}
+
+function isNodeListKnown({ availability }: Overview): boolean {
+  return availability !== "connecting" && availability !== "unreachable";
+}
+
+function describeLoading({ phase, round, loadError }: Monitor): string | undefined {
+  if (loadError) return undefined;
+  if (phase === "claiming" || phase === "concluding" || phase === "completed")
+    return round?.results ? undefined : "Loading the result…";
+  const hasTerms = phase === "bidding" || phase === "closing" || phase === "decrypting";
+  return hasTerms && !round ? "Loading the lanes…" : undefined;
 }
 
 function listFigures({
@@ -51,14 +64,14 @@ function listFigures({
 }: Monitor): [string, string][] {
   const { progress } = overview;
   if (!progress || progress.round !== selectedRound) return [];
-  const liveCount = !overview.isUnavailable
-    ? `${overview.liveNodes.length} of ${committee.nodes.length}`
+  const liveCount = isNodeListKnown(overview)
+    ? `${overview.readyNodes.length} of ${committee.nodes.length}`
     : "Unknown";
   const figures: [string, string][] = [[`Live nodes (${committee.threshold} needed)`, liveCount]];
-  if (!round) return figures;
+  if (!round || !progress.hasCounts) return figures;
   figures.push(
     ["Bids accepted", formatCount(progress.acceptedBidCount)],
-    ["Refused", formatCount(progress.refusedCount)],
+    ["Refused, not counting late bids", formatCount(progress.refusedCount)],
   );
   if (phase === "claiming" || phase === "concluding")
     figures.push(["Claims accepted", formatCount(progress.acceptedClaimCount)]);
@@ -68,13 +81,13 @@ function listFigures({
 
 function listNodes({ committee, overview }: Monitor): Child[] {
   return committee.nodes.map(({ id, name }) => {
-    const isLive = overview.liveNodes.includes(id);
-    const badge =
-      overview.isUnavailable || !overview.progress
-        ? createBadge("neutral", "Unknown")
-        : isLive
-          ? createBadge("good", "Live")
-          : createBadge("error", "Down");
+    const badge = overview.recoveringNodes.includes(id)
+      ? createBadge("warning", "Catching up")
+      : overview.readyNodes.includes(id)
+        ? createBadge("good", "Live")
+        : isNodeListKnown(overview)
+          ? createBadge("error", "Down")
+          : createBadge("neutral", "Unknown");
     return createElement(
       "li",
       {},
@@ -86,9 +99,12 @@ function listNodes({ committee, overview }: Monitor): Child[] {
 
 export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement {
   const activity = createElement("div");
+  const loading = createElement("div", { className: "loading", role: "status" });
   const lanes = createElement("div");
+  let shown: { round: LoadedRound; table: TableCard["table"] } | undefined;
   const nodes = createElement("ul", { className: "nodes" });
-  const [activityGuard, lanesGuard, nodesGuard] = [
+  const [activityGuard, loadingGuard, lanesGuard, nodesGuard] = [
+    createChangeGuard(),
     createChangeGuard(),
     createChangeGuard(),
     createChangeGuard(),
@@ -107,21 +123,29 @@ export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement 
           ),
       ),
     );
-    lanesGuard([round, round?.results, monitor.phase === "completed"], () =>
-      setChildren(
-        lanes,
+    const hasEnded = monitor.phase === "completed";
+    lanesGuard([round, round?.results, hasEnded], () => {
+      const previous = shown?.round === round ? shown?.table.getState() : undefined;
+      const card =
         round &&
-          (round.results
-            ? createResultsCard(round, round.results, monitor.phase === "completed", jobs)
-            : createLanesCard(round, jobs)),
-      ),
+        (round.results
+          ? createResultsCard(round, round.results, hasEnded, jobs)
+          : createLanesCard(round, jobs));
+      setChildren(lanes, card?.element);
+      if (previous) card?.table.restoreState(previous);
+      shown = card && { round, table: card.table };
+    });
+    const message = describeLoading(monitor);
+    loadingGuard([message], () =>
+      setChildren(loading, message && createNotice("neutral", message)),
     );
-    nodesGuard([overview.isUnavailable, overview.liveNodes.join()], () =>
-      setChildren(nodes, ...listNodes(monitor)),
+    nodesGuard(
+      [overview.availability, overview.readyNodes.join(), overview.recoveringNodes.join()],
+      () => setChildren(nodes, ...listNodes(monitor)),
     );
   });
   const hint = createHint(
     `A receipt or a result needs ${monitor.committee.threshold} nodes. The phase, the counts and this list are what the nodes report; they are not signed.`,
   );
-  return createElement("div", {}, activity, lanes, createCard("Committee", hint, nodes));
+  return createElement("div", {}, activity, loading, lanes, createCard("Committee", hint, nodes));
 }

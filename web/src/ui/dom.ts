@@ -93,3 +93,13 @@ export function openDialog(title: Child, ...children: Child[]): HTMLDialogElemen
   dialog.showModal();
   return dialog;
 }
+
+/** As `openDialog`, for content of the selected round. */
+export function openRoundDialog(title: Child, ...children: Child[]): HTMLDialogElement {
+  return Object.assign(openDialog(title, ...children), { className: "of-round" });
+}
+
+export function closeRoundDialogs(): void {
+  for (const dialog of document.querySelectorAll<HTMLDialogElement>("dialog.of-round"))
+    dialog.close();
+}

@@ -20,6 +20,20 @@ export interface TableOptions<Row> {
   filters?: Record<string, (row: Row) => boolean>;
 }
 
+/** What the user has chosen in a table. */
+interface TableState {
+  search: string;
+  filter: string;
+  pageIndex: number;
+  isSearchFocused: boolean;
+}
+
+/** A card whose table can take over from that of the card that it replaces. */
+export interface TableCard {
+  element: HTMLElement;
+  table: Pick<LaneTable<unknown>, "getState" | "restoreState">;
+}
+
 const PAGE_SIZE = 25;
 
 export function renderLane(lane: LaneView): Child[] {
@@ -140,6 +154,24 @@ export class LaneTable<Row> {
     this.#rows = rows;
     this.#toolbar.hidden = rows.length <= 5 && !this.#search.value && !this.#filter.value;
     this.#showPage(this.#pageIndex);
+  }
+
+  getState(): TableState {
+    return {
+      search: this.#search.value,
+      filter: this.#filter.value,
+      pageIndex: this.#pageIndex,
+      isSearchFocused: document.activeElement === this.#search,
+    };
+  }
+
+  /** The table must be in the document, so that it can take the focus. */
+  restoreState({ search, filter, pageIndex, isSearchFocused }: TableState): void {
+    this.#search.value = search;
+    this.#filter.value = filter in (this.options.filters ?? {}) ? filter : "";
+    this.#pageIndex = pageIndex;
+    this.setRows(this.#rows);
+    if (isSearchFocused) this.#search.focus({ preventScroll: true });
   }
 
   selectFilter(name: string): void {

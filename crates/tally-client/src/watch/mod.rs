@@ -5,6 +5,7 @@
 //! weak quorum. A node could also withhold a change, so another is asked when one is overdue, and
 //! every few minutes otherwise (journal/crowd.md).
 
+mod outlook;
 mod schedule;
 mod survey;
 mod table;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, NodeId, NodeSet, Timestamp, VerifiedRound};
 
+pub use self::outlook::{Availability, Outlook};
 use self::schedule::{Assessment, CLOCK_TOLERANCE, Schedule, assess_report};
 use self::survey::{SURVEY_DELAY, Survey};
 pub use self::table::Activity;

@@ -16,8 +16,6 @@ const MAX_AGE: Duration = Duration::from_secs(90);
 /// What the nodes report besides the round's phase and deadlines. None of it is signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Activity {
-    /// The nodes that at least half of the last answering nodes hear.
-    pub live_nodes: NodeSet,
     /// The number of accepted bids.
     pub accepted_bid_count: u64,
     /// The number of items that the log refused.
@@ -88,24 +86,30 @@ impl StatusTable {
         get_median(self.0.values().map(|entry| entry.clock_offset_ms))
     }
 
-    pub fn get_activity(&self, committee: &Committee, current: RoundStatus) -> Activity {
-        let newest = self
-            .0
-            .values()
-            .map(|entry| entry.received_at)
-            .max()
-            .unwrap_or_default();
-        let recent = self.list_statuses(newest.saturating_sub(COUNT_WINDOW));
-        let is_live = |node: &NodeId| {
-            let hears_node = |(reporter, status): &(NodeId, &NodeStatus)| {
-                reporter == node
-                    || status
-                        .peers
-                        .iter()
-                        .any(|peer| peer.node == *node && peer.is_live)
-            };
-            2 * recent.clone().filter(hears_node).count() >= recent.clone().count().max(1)
+    fn get_newest_time(&self) -> Duration {
+        let times = self.0.values().map(|entry| entry.received_at);
+        times.max().unwrap_or_default()
+    }
+
+    /// Returns the nodes for which `is_reported` holds in at least half of the last statuses.
+    pub fn find_reported_nodes(
+        &self,
+        committee: &Committee,
+        is_reported: fn(&NodeStatus, NodeId) -> bool,
+    ) -> NodeSet {
+        let recent = self.list_statuses(self.get_newest_time().saturating_sub(COUNT_WINDOW));
+        let has_majority = |node: &NodeId| {
+            let reports = recent
+                .clone()
+                .filter(|(_, status)| is_reported(status, *node));
+            2 * reports.count() >= recent.clone().count().max(1)
         };
+        committee.nodes().iter().filter(has_majority).collect()
+    }
+
+    pub fn get_activity(&self, committee: &Committee, current: RoundStatus) -> Activity {
+        let newest = self.get_newest_time();
+        let recent = self.list_statuses(newest.saturating_sub(COUNT_WINDOW));
         let get_count = |get_field: fn(&NodeStatus) -> u64| {
             let statuses = recent
                 .clone()
@@ -122,7 +126,6 @@ impl StatusTable {
                 .clone()
                 .any(|(_, status)| status.delay_reason.is_some());
         Activity {
-            live_nodes: committee.nodes().iter().filter(is_live).collect(),
             accepted_bid_count: get_count(|status| status.accepted_bid_count),
             refused_count: get_count(|status| status.refused_count),
             accepted_claim_count: get_count(|status| status.accepted_claim_count),

@@ -246,6 +246,7 @@ pub fn create_connected_status(
     let create_peer = |peer| PeerStatus {
         node: peer,
         is_live: is_live(peer),
+        is_recovering: false,
         has_key_share: true,
         round: ROUND,
         height: 0,

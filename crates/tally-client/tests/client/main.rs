@@ -1,6 +1,7 @@
 //! The client against a model of the committee, and against mock nodes over HTTP.
 
 mod book;
+mod ending;
 mod evidence;
 mod failover;
 mod fixture;

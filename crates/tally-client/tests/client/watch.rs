@@ -422,3 +422,50 @@ fn download_leaves_a_node_that_trickles() {
     let harness = download_document(|is_first| if is_first { 100.0 } else { 500_000.0 });
     assert!(harness.now < ms(15_000) && harness.request_count == 2);
 }
+
+#[test]
+fn outlook_ends_bidding_by_the_clock_when_no_node_answers() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.open_round(ms(1_000), |_, _| {});
+    for (end, phase) in [
+        (CLOSE - ms(500), Phase::Bidding),
+        (CLOSE + ms(500), Phase::Closing),
+    ] {
+        harness.watch_until(end, harness.committee.nodes(), |_, _| {});
+        let outlook = harness.operation.get_outlook(harness.now);
+        assert_eq!(
+            (
+                outlook.availability,
+                outlook.status.map(|status| status.phase)
+            ),
+            (Availability::Unreachable, Some(phase))
+        );
+    }
+}
+
+#[test]
+fn outlook_tells_an_outage_from_a_bad_connection() {
+    for (live_count, availability) in [
+        (5, Availability::Delayed),
+        (21, Availability::PartlyReachable),
+    ] {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        let down = harness.committee.nodes().iter().skip(5).collect();
+        harness.watch_until(ms(2_000), down, |_, status| {
+            status.phase = Phase::Decrypting;
+            status
+                .peers
+                .retain(|peer| usize::from(peer.node.0) <= live_count);
+        });
+        let outlook = harness.operation.get_outlook(harness.now);
+        assert_eq!(
+            (outlook.availability, outlook.ready_nodes.len()),
+            (availability, live_count)
+        );
+        assert_eq!(
+            outlook.status.map(|status| status.phase),
+            Some(Phase::Decrypting)
+        );
+        assert_eq!(harness.operation.status(), None);
+    }
+}

@@ -29,6 +29,7 @@ pub(super) enum Document {
     Claims,
     Declarations,
     Totals,
+    Ending,
 }
 
 type Encoder = Box<dyn FnOnce() -> Vec<u8> + Send>;
@@ -70,6 +71,10 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
         Document::Declarations => {
             let published = api.read_declarations(id).await?;
             Box::new(move || encode_versioned(&published))
+        }
+        Document::Ending => {
+            let ending = api.get_ending(id).await?;
+            Box::new(move || encode_versioned(&*ending))
         }
         Document::Totals => {
             let published = api.read_declarations(id).await?;
@@ -162,6 +167,8 @@ define_handlers! {
     get_declarations: "/v1/rounds/{round}/declarations", Declarations, "A `PublishedDeclarations`";
     /// Get the sum of each lane's encrypted answers, once the round has ended.
     get_totals: "/v1/rounds/{round}/declarations/totals", Totals, "A `PublishedTotals`";
+    /// Get the final close of a round that has ended, or the reason for its cancellation.
+    get_ending: "/v1/rounds/{round}/ending", Ending, "A `PublishedEnding`";
 }
 
 /// Get one lane's curve, with the proof that it belongs to the result's overview.

@@ -1,9 +1,9 @@
-//! Receipts and carriers' accepted items, for the rounds that have ended.
+//! Receipts, carriers' accepted items and the ending, for the rounds that have ended.
 
 use std::sync::Arc;
 
-use tally_protocol::{Answer, Answers, ItemId, RoundId};
-use tally_replica::{Request, StoredOutcomes};
+use tally_protocol::{Answer, Answers, ItemId, PublishedEnding, RoundId};
+use tally_replica::{BatchSource, Request, StoredOutcomes};
 
 use super::Api;
 use super::sources::create_unavailable_error;
@@ -28,6 +28,36 @@ impl Api {
         let load = async move { api.read_disk(read).await };
         self.get_caches(round)
             .outcomes
+            .get_or_load(round, load)
+            .await
+    }
+
+    pub(super) async fn get_ending(
+        self: &Arc<Self>,
+        round: RoundId,
+    ) -> HttpResult<Arc<PublishedEnding>> {
+        let (api, reader) = (self.clone(), self.clone());
+        let read = move || {
+            let stored = reader.storage.open_ended_round(round)?;
+            let ending = stored.and_then(|stored| {
+                let batches = stored
+                    .plan
+                    .records
+                    .iter()
+                    .map(|id| stored.files.read_batch(id));
+                let batches = batches.collect::<Option<Vec<_>>>()?;
+                let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
+                Some(PublishedEnding::new(
+                    &reader.committee,
+                    stored.checkpoint,
+                    records,
+                ))
+            });
+            ending.ok_or_else(|| create_unavailable_error("ending", round))
+        };
+        let load = async move { api.read_disk(read).await };
+        self.get_caches(round)
+            .endings
             .get_or_load(round, load)
             .await
     }

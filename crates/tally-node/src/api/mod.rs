@@ -121,6 +121,7 @@ impl Api {
                 "/v1/rounds/{round}/carriers/{key}/submissions",
                 get(carriers::get_submissions),
             )
+            .route("/v1/rounds/{round}/ending", get(documents::get_ending))
             .route("/v1/rounds/{round}/claims", get(documents::get_claims))
             .route(
                 "/v1/rounds/{round}/declarations",

@@ -39,6 +39,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         documents::get_claims,
         documents::get_declarations,
         documents::get_totals,
+        documents::get_ending,
         awards::get_standing,
         awards::get_notice,
         awards::get_openings,

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{
-    Certificate, Checkpoint, Conclusion, PublishedResult, RoundId, VerifiedRound, build_curve_tree,
+    Certificate, Checkpoint, Conclusion, PublishedEnding, PublishedResult, RoundId, VerifiedRound,
+    build_curve_tree,
 };
 use tally_replica::{ArchivePlan, Replica};
 
@@ -28,6 +29,8 @@ pub(super) struct Caches {
     pub documents: Cache<(RoundId, Document), Representations>,
     pub archives: Cache<RoundId, Archive>,
     pub outcomes: Cache<RoundId, EndedOutcomes>,
+    /// Each takes 2 kB, but loading one indexes the round's batches.
+    pub endings: Cache<RoundId, PublishedEnding>,
 }
 
 impl Default for Caches {
@@ -38,6 +41,7 @@ impl Default for Caches {
             documents: Cache::new(8),
             archives: Cache::new(1),
             outcomes: Cache::new(2),
+            endings: Cache::new(256),
         }
     }
 }

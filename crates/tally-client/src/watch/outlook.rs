@@ -1,0 +1,143 @@
+//! What to tell a person about the round, also while too few nodes answer to establish its status.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
+use tally_protocol::{NodeId, NodeSet, Timestamp};
+
+use super::{POLL_WAIT, Watch};
+use crate::{Failure, RoundStatus, get_median};
+
+/// A node whose last status is older than this has missed a poll.
+const MAX_STATUS_AGE: Duration = POLL_WAIT.saturating_mul(2);
+
+/// Whether the committee can give receipts and results, as far as the caller can tell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Availability {
+    /// No request has an answer yet.
+    Connecting,
+    /// A quorum is live and has caught up.
+    Available,
+    /// The nodes that answer report that fewer are.
+    Delayed,
+    /// Too few nodes answer to establish the status, although they hear a quorum.
+    PartlyReachable,
+    /// No node answers.
+    Unreachable,
+}
+
+/// The state of the round and of the nodes, for display. Nothing may be decided by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outlook {
+    /// [`Watch::status`], or else the least advanced report. Bidding ends by the clock.
+    pub status: Option<RoundStatus>,
+    /// See [`Availability`].
+    pub availability: Availability,
+    /// The nodes that are live and have caught up.
+    pub ready_nodes: NodeSet,
+    /// The nodes that are live, but still catch up after a start.
+    pub recovering_nodes: NodeSet,
+    /// When an outage hold ends, if most answering nodes report one.
+    pub hold_end_time: Option<Timestamp>,
+}
+
+fn is_reported_live(status: &NodeStatus, node: NodeId) -> bool {
+    status.node == node
+        || status
+            .peers
+            .iter()
+            .any(|peer| peer.node == node && peer.is_live)
+}
+
+fn is_reported_recovering(status: &NodeStatus, node: NodeId) -> bool {
+    let is_peer = status
+        .peers
+        .iter()
+        .any(|peer| peer.node == node && peer.is_live && peer.is_recovering);
+    is_peer || (status.node == node && status.is_recovering)
+}
+
+impl Watch {
+    /// Returns what is known at `now`.
+    pub fn get_outlook(&self, now: Duration) -> Outlook {
+        let statuses = self.table.list_statuses(now.saturating_sub(MAX_STATUS_AGE));
+        let answers = statuses.filter(|(node, _)| !self.failures.contains_key(node));
+        let answers = Vec::from_iter(answers.map(|(_, status)| status));
+        let (live_nodes, recovering_nodes) = self.find_live_nodes(!answers.is_empty());
+        let ready_nodes = live_nodes.difference(recovering_nodes);
+        let is_silent = answers.is_empty() && self.accepted.is_some();
+        let availability = match (self.is_unavailable(), live_nodes.is_empty()) {
+            (false, _) if self.accepted.is_none() => Availability::Connecting,
+            // The polled node has failed, and the next one is being asked.
+            (false, true) if is_silent && self.failures.len() < self.committee.weak_quorum() => {
+                Availability::Connecting
+            }
+            (_, true) => Availability::Unreachable,
+            _ if ready_nodes.len() < self.committee.threshold() => Availability::Delayed,
+            (true, _) => Availability::PartlyReachable,
+            (false, _) => Availability::Available,
+        };
+        let reports = answers.iter().map(|status| RoundStatus::from(*status));
+        let least_advanced =
+            reports.min_by_key(|report| (report.round, report.phase, report.close_time));
+        let unconfirmed = least_advanced
+            .filter(|report| self.is_unavailable() && report.phase != Phase::Cancelled);
+        let status = self
+            .accepted
+            .or(unconfirmed)
+            .map(|status| self.apply_close(now, status, &answers));
+        let hold = get_median(answers.iter().map(|status| Some(status.hold?.end_time)));
+        Outlook {
+            status,
+            availability,
+            ready_nodes,
+            recovering_nodes,
+            hold_end_time: hold
+                .flatten()
+                .filter(|_| status.is_some_and(|status| status.phase == Phase::Closing)),
+        }
+    }
+
+    /// Returns the live nodes, and those of them that are catching up.
+    fn find_live_nodes(&self, has_answers: bool) -> (NodeSet, NodeSet) {
+        let is_recovering = |failure: &Failure| matches!(failure, Failure::Api(error) if error.code == ErrorCode::Recovering);
+        if !has_answers {
+            let failures = self
+                .failures
+                .iter()
+                .filter(|(_, failure)| is_recovering(failure));
+            let nodes = failures.map(|(node, _)| *node).collect();
+            return (nodes, nodes);
+        }
+        let live_nodes = self
+            .table
+            .find_reported_nodes(&self.committee, is_reported_live);
+        let recovering = self
+            .table
+            .find_reported_nodes(&self.committee, is_reported_recovering);
+        (live_nodes.union(recovering), recovering)
+    }
+
+    /// Ends bidding at the close, unless the nodes report an extension that is not yet confirmed.
+    fn apply_close(
+        &self,
+        now: Duration,
+        status: RoundStatus,
+        answers: &[&NodeStatus],
+    ) -> RoundStatus {
+        let reported = get_median(answers.iter().map(|status| status.close_time)).flatten();
+        let time =
+            Timestamp((now.as_millis() as u64).saturating_add_signed(self.get_clock_offset_ms()));
+        match status.close_time.max(reported) {
+            Some(close_time) if status.phase == Phase::Bidding && close_time <= time => {
+                RoundStatus {
+                    phase: Phase::Closing,
+                    ..status
+                }
+            }
+            _ => status,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! One node cannot forge the reason for a cancellation or the time of a close.
+
+use tally_client::decode_ending;
+use tally_protocol::encoding::encode_versioned;
+use tally_protocol::*;
+
+use crate::fixture::*;
+
+fn verify_ending(ending: &PublishedEnding, round: RoundId) -> Option<RoundEnding> {
+    decode_ending(
+        &create_offline_committee(),
+        round,
+        &encode_versioned(ending),
+    )
+    .ok()
+}
+
+#[test]
+fn cancellation_is_the_one_that_the_checkpoint_names() {
+    let committee = create_offline_committee();
+    let create_proposal = |reason: &str| Proposal {
+        round: ROUND,
+        motion: Motion::Cancel {
+            reason: reason.to_owned(),
+        },
+    };
+    let conclusion = Conclusion::Cancelled(create_proposal("storm").get_digest(&committee));
+    let mut ending = PublishedEnding {
+        checkpoint: certify(
+            &committee,
+            Checkpoint {
+                round: ROUND,
+                conclusion,
+            },
+        ),
+        cancellation: Some(create_proposal("storm")),
+        seals: Vec::new(),
+    };
+    assert_eq!(
+        verify_ending(&ending, ROUND),
+        Some(RoundEnding::Cancelled {
+            reason: "storm".to_owned()
+        })
+    );
+    assert_eq!(verify_ending(&ending, RoundId(2)), None);
+    ending.cancellation = Some(create_proposal("Send your prices by mail."));
+    assert_eq!(verify_ending(&ending, ROUND), None);
+}
+
+#[test]
+fn close_needs_the_seals_of_a_quorum_for_one_deadline() {
+    let committee = create_offline_committee();
+    let result = create_result(&create_round(&committee, ROUND), [[0; 3]; 3]);
+    let conclusion = Conclusion::completed(result.certificate.statement, &[]);
+    let create_seal = |node, round, deadline| {
+        let body = RecordBody::DatedSeal {
+            kind: ItemKind::Bid,
+            deadline,
+            time: deadline,
+        };
+        Signed::new(
+            &committee,
+            node,
+            &get_node_key(node),
+            Record { round, body },
+        )
+    };
+    let nodes = committee.nodes().iter().take(committee.threshold());
+    let seals = Vec::from_iter(nodes.map(|node| create_seal(node, ROUND, CLOSE_TIME)));
+    let checkpoint = certify(
+        &committee,
+        Checkpoint {
+            round: ROUND,
+            conclusion,
+        },
+    );
+    let mut ending = PublishedEnding::new(&committee, checkpoint, &seals);
+    assert_eq!(
+        verify_ending(&ending, ROUND),
+        Some(RoundEnding::Completed {
+            close_time: CLOSE_TIME
+        })
+    );
+    let node = seals[1].signer;
+    let forged = Signed {
+        signer: node,
+        ..seals[0].clone()
+    };
+    for seal in [
+        seals[0].clone(),
+        forged,
+        create_seal(node, RoundId(2), CLOSE_TIME),
+        create_seal(node, ROUND, Timestamp(1)),
+    ] {
+        ending.seals[1] = seal;
+        assert_eq!(verify_ending(&ending, ROUND), None);
+    }
+}

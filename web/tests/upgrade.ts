@@ -1,0 +1,148 @@
+// What the page of version 0.1.0 stored and exported opens whole in this one:
+// `npm run test:upgrade -- OLD_TALLY OLD_TEMPLATE`. The tests share a browser profile and run in order.
+
+import assert from "node:assert/strict";
+import { resolve } from "node:path";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  choosePassphrase,
+  clickButton,
+  downloadFile,
+  getCard,
+  getRow,
+  importKey,
+  launchBrowser,
+  openPage,
+  unlockKey,
+  uploadFile,
+  waitForFigure,
+  waitForText,
+} from "./browser";
+import { CURRENT_BUILD, Committee } from "./committee";
+
+const [binary, template] = process.argv.slice(2).map((path) => resolve(path));
+assert.ok(binary && template, "expected the arguments OLD_TALLY and OLD_TEMPLATE");
+
+const LANES =
+  "lane_id,origin,destination,min_price,price_step,demand\nFULL,Reno,Boise,100,10,3\nTHIN,Reno,Provo,100,10,1\n";
+const RIVALS = ["B", "C", "D", "E"];
+
+type Download = Awaited<ReturnType<typeof downloadFile>>;
+
+const committee = new Committee({ binary, template, settings: {} });
+let browser: Browser;
+let page: Page;
+let keyFile: Buffer;
+/** The old page's exports of rounds 1 and 2. */
+const oldExports: { book: Download; receipts: Download }[] = [];
+
+async function reviewPrice(laneId: string, price: string, buttonName: string): Promise<void> {
+  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
+  await clickButton(page, "Review bids");
+  await clickButton(page, buttonName);
+}
+
+async function exportBids(): Promise<void> {
+  oldExports.push({
+    book: await downloadFile(page, "Download saved bids"),
+    receipts: await downloadFile(page, "Download receipts"),
+  });
+}
+
+async function waitForBid(viewer: Page, laneId: string, ...texts: string[]): Promise<void> {
+  for (const text of texts) await waitForText(getRow(getCard(viewer, "Your bids"), laneId), text);
+}
+
+/** Asserts that the bids and receipts of `round` are those that the old page had. */
+async function assertRestored(viewer: Page, round: 1 | 2): Promise<void> {
+  await waitForBid(viewer, "FULL", "Accepted", round === 1 ? "110.00" : "130.00");
+  await waitForBid(viewer, "THIN", round === 1 ? "Accepted" : "Not sent", "200.00");
+  if (round === 1) await waitForText(getRow(getCard(viewer, "Your awards"), "FULL"), "Awarded");
+  const listOldColumns = (file?: Download) =>
+    file?.content
+      .toString()
+      .trim()
+      .split("\n")
+      .map((row) => row.split(",").slice(0, 5));
+  assert.deepEqual(
+    listOldColumns(await downloadFile(viewer, "Download receipts")),
+    listOldColumns(oldExports[round - 1]?.receipts),
+  );
+}
+
+before(async () => {
+  await committee.start(4);
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
+  page.on("dialog", (dialog) => void dialog.accept());
+});
+
+after(async () => {
+  committee.stop();
+  await browser.close();
+});
+
+test("the old page wins a lane in one round, and has an unsent bid in the next", async () => {
+  await clickButton(page, "Create a key");
+  await choosePassphrase(page);
+  keyFile = (await downloadFile(page, "Download key backup")).content;
+  await page.getByLabel("Your carrier ID").fill("MC-1");
+  const request = await downloadFile(page, "Download enrolment request");
+  await committee.run("exchange roster enrol", committee.writeFile(request.name, request.content));
+  await committee.openRound(LANES, "--close +30s --claim-period 20s");
+  await page.getByLabel("Price for lane THIN").fill("200");
+  await reviewPrice("FULL", "110", "Encrypt and send");
+  for (const [index, id] of RIVALS.entries())
+    await committee.run(
+      `carrier submit --directory ${id}`,
+      committee.writeFile("prices.csv", `lane_id,price\nFULL,${150 + 20 * index}`),
+    );
+  await clickButton(page, "Claim 1 lane");
+  await waitForText(getRow(getCard(page, "Your awards"), "FULL"), "Awarded");
+  await waitForText(page, "The round is complete.");
+  await exportBids();
+
+  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await reviewPrice("FULL", "130", "Encrypt and send");
+  await waitForBid(page, "FULL", "Accepted");
+  await reviewPrice("THIN", "200", "Encrypt, send later");
+  await waitForBid(page, "THIN", "Not sent");
+  await exportBids();
+  await page.goto("about:blank");
+  await committee.upgrade(CURRENT_BUILD);
+});
+
+test("the new page opens the exported key and saved bids in another browser", async () => {
+  for (const round of [1, 2] as const) {
+    const other = await openPage(browser, `${committee.pageUrl}#bid/${round}`);
+    await importKey(other, keyFile);
+    const book = oldExports[round - 1]?.book;
+    assert.ok(book);
+    await uploadFile(other, "Load saved bids", book.name, book.content);
+    await assertRestored(other, round);
+    await other.context().close();
+  }
+});
+
+test("the new page opens what the old one stored, and sends its unsent bid", async () => {
+  await page.goto(`${committee.pageUrl}#bid/1`);
+  await unlockKey(page);
+  await waitForText(page, "Enrolled as MC-1");
+  await assertRestored(page, 1);
+  await page.getByLabel("Round", { exact: true }).selectOption("Round 2");
+  await assertRestored(page, 2);
+  await clickButton(page, "Send 1 bid");
+  await waitForBid(page, "THIN", "Accepted", "200.00");
+});
+
+test("the new page shows the old round's date, result and public awards", async () => {
+  await page.goto(`${committee.pageUrl}#round/1`);
+  await waitForText(page, "Bidding closed on");
+  await waitForFigure(page, "Awards", "1");
+  await waitForFigure(page, "Unfilled", "3");
+  await clickButton(page, /^FULL/);
+  await waitForText(page.getByRole("dialog"), "MC-1");
+});
