@@ -15,7 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, Interest};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -127,10 +127,17 @@ impl Server {
     }
 
     async fn serve_socket(&self, socket: TcpStream, connection: &Arc<Connection>) {
-        let socket = ClientSocket::new(socket, connection.clone());
         let Some(tls) = &self.tls else {
+            let socket = ClientSocket::new(socket, connection.clone());
             return self.serve_stream(socket, connection).await;
         };
+        // A client that gave up while it was in the listen queue must not cost a signature.
+        let readiness = timeout(connection.timeout, socket.ready(Interest::READABLE)).await;
+        if !matches!(readiness, Ok(Ok(readiness)) if !readiness.is_read_closed()) {
+            self.metrics.failed_handshakes.inc();
+            return;
+        }
+        let socket = ClientSocket::new(socket, connection.clone());
         let handshake = tls.accept(BufReader::with_capacity(16 << 10, socket));
         let Ok(Ok(stream)) = timeout(connection.timeout, handshake).await else {
             self.metrics.failed_handshakes.inc();
