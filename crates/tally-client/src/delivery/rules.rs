@@ -5,7 +5,8 @@
 //!
 //! 1. **No holder.** Upload at once, with backoff after repeated failures.
 //! 2. **Every holder is unreachable or isolated.** Upload to a node in better condition, if one is
-//!    known to answer. If none does, the fault is on the client's side or everywhere.
+//!    known to answer. If none does, the fault is on the client's side or everywhere. A holder
+//!    that still reaches a weak quorum is only left for a node that has reported a quorum.
 //! 3. **The deadline is near, and no holder has been heard since its upload.** There is no time to
 //!    find out, so upload to several nodes.
 //! 4. **The holder has the upload, but gives no verdict.** Poll outcomes. Upload again only with
@@ -26,6 +27,8 @@ use crate::{Call, Request};
 
 /// How long a node may hold a request while it waits for verdicts.
 pub(super) const MAX_WAIT: Duration = Duration::from_secs(5);
+/// A query waits longer the older its submission is, since an outage makes thousands of them wait.
+const MAX_QUERY_WAIT: Duration = Duration::from_secs(20);
 /// The shortest time between two polls, in case a node answers without waiting.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Rule 1: the first and the longest delay between uploads that keep failing.
@@ -176,7 +179,12 @@ impl Delivery {
                 if best >= Condition::Isolated && self.holders.len() < self.get_holder_limit() =>
             {
                 let candidate = self.choose_node(now, health, refusing);
-                if let Some((node, _)) = candidate.filter(|(_, condition)| *condition < best) {
+                let is_stored =
+                    (self.holders.iter()).any(|holder| health.can_store(now, holder.node));
+                let is_better = |(node, condition): &(NodeId, Condition)| {
+                    *condition < best && (!is_stored || health.has_quorum(*node))
+                };
+                if let Some((node, _)) = candidate.filter(is_better) {
                     self.start_upload(now, node, requests);
                 }
             }
@@ -251,7 +259,10 @@ impl Delivery {
         }
         // A later submission has its verdicts, so the committee works and the holder is at fault.
         let is_overtaken = health.has_completion_after(uploaded_at + STALL_TIMEOUT / 2);
-        if !is_overtaken && waited < REPORTED_DELAY_FACTOR * health.get_confirmed_delay(now) {
+        let backoff = 1 << self.stall_count.min(6);
+        if !is_overtaken
+            && waited < REPORTED_DELAY_FACTOR * backoff * health.get_confirmed_delay(now)
+        {
             return;
         }
         let is_committee_slow = !is_overtaken && health.is_committee_slow(now);
@@ -267,7 +278,7 @@ impl Delivery {
         let is_deadline_near = !is_committee_slow
             && deadline
                 .is_some_and(|deadline| now < deadline && deadline < now + STALL_TIMEOUT / 4);
-        let timeout = STALL_TIMEOUT * factor * (1 << self.stall_count.min(6));
+        let timeout = STALL_TIMEOUT * factor * backoff;
         if waited < timeout && !is_deadline_near {
             return;
         }
@@ -348,7 +359,12 @@ impl Delivery {
                 .difference(lagging);
             let holder = idle_holders
                 .iter()
-                .find(|node| health.get_condition(now, *node) < Condition::Isolated);
+                .find(|node| health.get_condition(now, *node) < Condition::Isolated)
+                .or_else(|| {
+                    idle_holders
+                        .iter()
+                        .find(|node| health.can_store(now, *node))
+                });
             let node = holder.or_else(|| {
                 let excluded = excluded.union(self.get_pending());
                 // A faulty node can stay without an answer, so the nodes take turns.
@@ -387,7 +403,7 @@ impl Delivery {
         let call = Call::Outcomes {
             round: header.round,
             query,
-            wait: MAX_WAIT,
+            wait: (now.saturating_sub(self.started_at) / 2).clamp(MAX_WAIT, MAX_QUERY_WAIT),
         };
         Request {
             node,

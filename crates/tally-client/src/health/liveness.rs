@@ -226,7 +226,7 @@ impl HealthTable {
         };
         let is_wide = self.profile == Profile::Carrier && scope != ProbeScope::Standby;
         let refresh_interval = if is_wide {
-            SLOW_REFRESH_INTERVAL
+            SLOW_REFRESH_INTERVAL.max(age)
         } else {
             (age / 2).clamp(REFRESH_INTERVAL, SLOW_REFRESH_INTERVAL)
         };
@@ -236,7 +236,8 @@ impl HealthTable {
         for node in refreshed.union(holders).iter() {
             let excess_delay = self.get_excess_delay(node);
             // A node that says that receipts are late is not asked ten times a second whether it runs.
-            let watch_interval = watch_interval.max(excess_delay.min(REFRESH_INTERVAL));
+            let max_interval = (age / 2).clamp(REFRESH_INTERVAL, 2 * SLOW_REFRESH_INTERVAL);
+            let watch_interval = watch_interval.max(excess_delay.min(max_interval));
             // An old report of prompt receipts must not cause a resend.
             let refresh_interval = match scope {
                 ProbeScope::WeakQuorum if excess_delay.is_zero() => {
@@ -244,14 +245,16 @@ impl HealthTable {
                 }
                 _ => refresh_interval,
             };
-            let liveness = self.get_liveness_mut(node);
+            let liveness = self.get_liveness(node);
             let is_uploading = now < liveness.uploading_until;
             let is_watched = holders.contains(node)
                 && !is_uploading
                 && liveness.get_awaited_since().is_none()
                 && !is_recent(liveness.heard_at, now, PROBE_INTERVAL / 2)
                 && !is_recent(liveness.probed_at, now, watch_interval);
-            if is_watched || !is_recent(liveness.probed_at, now, refresh_interval) {
+            let is_due = is_watched || !is_recent(liveness.probed_at, now, refresh_interval);
+            if is_due && (holders.contains(node) || self.take_request_permit(now).is_ok()) {
+                let liveness = self.get_liveness_mut(node);
                 liveness.probed_at = Some(now);
                 if !is_uploading {
                     liveness.unanswered_since.get_or_insert(now);
@@ -297,7 +300,9 @@ impl HealthTable {
             None => self.get_reply_time(node) + MIN_SILENCE_TIMEOUT,
         };
         let timeout = MIN_SILENCE_TIMEOUT.max(3 * self.round_trip());
-        timeout.max(own_allowance.min(REFRESH_INTERVAL)) + self.upload_delay
+        // A node that is behind with receipts is often slow to answer probes too.
+        let load_allowance = self.get_excess_delay(node).min(2 * REFRESH_INTERVAL);
+        timeout.max(own_allowance.min(REFRESH_INTERVAL)) + self.upload_delay + load_allowance
     }
 
     /// Returns when `node` becomes unreachable unless it is heard.

@@ -21,6 +21,8 @@ const CONGESTED_BACKLOG: u64 = 5_000;
 const LAGGING_BACKLOG: u64 = 1_000;
 /// The longest receipt delay that is believed, which is also assumed of a node with a backlog.
 const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(10);
+/// The receipt delay that is assumed of a node without a quorum.
+const OUTAGE_DELAY: Duration = Duration::from_secs(40);
 /// A healthy committee's receipts take less than this.
 const NORMAL_RECEIPT_DELAY: Duration = Duration::from_millis(500);
 
@@ -52,6 +54,8 @@ pub(super) struct Summary {
     deadlines: [Option<Duration>; 2],
     /// The node's round trip to its nearest quorum, if it reaches one.
     quorum_round_trip: Option<Duration>,
+    /// Whether it reaches enough peers for its batches to count once there is a quorum again.
+    can_store: bool,
     backlog: u64,
     /// Its backlog is then low only because it has not fetched what it missed.
     is_resuming: bool,
@@ -96,6 +100,7 @@ impl HealthTable {
         let quorum_delay_ms = delays_ms
             .get(self.committee.threshold() - 1)
             .filter(|_| !status.is_recovering);
+        let can_store = delays_ms.len() > self.committee.weak_quorum();
         let record = self.get_record_mut(node);
         // The status travelled one way, and a submission has to travel back.
         let round_trip = record.liveness.round_trip.unwrap_or(INITIAL_ROUND_TRIP);
@@ -110,6 +115,7 @@ impl HealthTable {
             deadlines: [status.close_time, status.claim_deadline]
                 .map(|time| time.map(convert_deadline)),
             quorum_round_trip: quorum_delay_ms.map(|delay_ms| Duration::from_millis(*delay_ms)),
+            can_store,
             backlog: status.verification_backlog,
             is_resuming: status.is_resuming,
             receipt_delay: MAX_RECEIPT_DELAY.min(Duration::from_millis(status.receipt_delay_ms)),
@@ -167,6 +173,17 @@ impl HealthTable {
 
     pub(super) fn is_isolated(&self, node: NodeId) -> bool {
         (self.get_record(node).summary).is_some_and(|summary| summary.quorum_round_trip.is_none())
+    }
+
+    /// Returns whether `node` has reported a quorum.
+    pub fn has_quorum(&self, node: NodeId) -> bool {
+        (self.get_record(node).summary).is_some_and(|summary| summary.quorum_round_trip.is_some())
+    }
+
+    /// Returns whether `node` answers, and has reported that a weak quorum of peers stores its batches.
+    pub fn can_store(&self, now: Duration, node: NodeId) -> bool {
+        !self.is_unreachable(now, node)
+            && (self.get_record(node).summary).is_some_and(|summary| summary.can_store)
     }
 
     /// Returns whether the path through `node` to a quorum is much longer than most.
@@ -245,6 +262,7 @@ impl HealthTable {
 
     fn get_receipt_delay(&self, node: NodeId) -> Duration {
         match self.get_record(node).summary {
+            Some(summary) if summary.quorum_round_trip.is_none() => OUTAGE_DELAY,
             Some(summary) if summary.is_slow() => MAX_RECEIPT_DELAY,
             Some(summary) => summary.receipt_delay,
             None => Duration::ZERO,

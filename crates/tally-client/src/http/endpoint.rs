@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use hyper::Uri;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -21,6 +22,9 @@ use tower::ServiceExt;
 use super::ClientError;
 
 pub(super) type BoxError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Later retransmissions of a SYN are so rare that a new attempt notices sooner that a link is back.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The byte stream to a node, below TLS.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -174,6 +178,7 @@ impl Endpoint {
             std::future::ready(std::io::Result::Ok(addresses.clone().into_iter()))
         }));
         connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         connector.enforce_http(false);
         let mut socket: Box<dyn Socket> = match &self.proxy {
             None => Box::new(connector.oneshot(self.uri.clone()).await?.into_inner()),

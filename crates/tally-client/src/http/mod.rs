@@ -184,7 +184,7 @@ pub struct Client(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     committee: Committee,
-    pools: Vec<Pool>,
+    pools: Vec<Arc<Pool>>,
     health: NodeHealth,
     created_at: Instant,
 }
@@ -207,12 +207,12 @@ impl Client {
     /// Returns another carrier's client, which shares only the committee and the TLS settings with
     /// this one. Its sockets pass through `layer`.
     pub fn create_separate(&self, layer: Arc<dyn SocketLayer>) -> Self {
-        let create_pool = |pool: &Pool| Pool::new(pool.endpoint.clone(), Some(layer.clone()));
+        let create_pool = |pool: &Arc<Pool>| Pool::new(pool.endpoint.clone(), Some(layer.clone()));
         let pools = self.0.pools.iter().map(create_pool).collect();
         Self::from_pools(self.committee().clone(), pools, Profile::Carrier)
     }
 
-    fn from_pools(committee: Committee, pools: Vec<Pool>, profile: Profile) -> Self {
+    fn from_pools(committee: Committee, pools: Vec<Arc<Pool>>, profile: Profile) -> Self {
         Self(Arc::new(Shared {
             health: NodeHealth::with_profile(&committee, RandomState::new().hash_one(()), profile),
             committee,

@@ -18,6 +18,11 @@ use super::endpoint::{BoxError, Endpoint, Protocol, SocketLayer};
 /// Flow control windows that keep a 1 Gbit/s path with an 80 ms round trip busy.
 const STREAM_WINDOW: u32 = 16 << 20;
 const CONNECTION_WINDOW: u32 = 64 << 20;
+/// A handshake outlives the request that started it. Otherwise a busy node would spend its time on
+/// connections that their clients have already abandoned (journal/crowd.md).
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// For the same reason, a connection is only replaced when it has not answered for this long.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
 
 enum Sender {
     Http1(http1::SendRequest<Full<Bytes>>),
@@ -33,6 +38,8 @@ struct State {
     is_http1: bool,
     /// When the headers of a response last arrived.
     answered_at: Option<Instant>,
+    /// When the first request that has timed out since then was sent.
+    silent_since: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -42,18 +49,18 @@ pub(super) struct Pool {
     state: Mutex<State>,
     /// These make concurrent requests share one name lookup and one handshake.
     lookup_lock: tokio::sync::Mutex<()>,
-    handshake_lock: tokio::sync::Mutex<()>,
+    handshake_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Pool {
-    pub fn new(endpoint: Arc<Endpoint>, layer: Option<Arc<dyn SocketLayer>>) -> Self {
-        Self {
+    pub fn new(endpoint: Arc<Endpoint>, layer: Option<Arc<dyn SocketLayer>>) -> Arc<Self> {
+        Arc::new(Self {
             endpoint,
             layer,
             state: Mutex::default(),
             lookup_lock: tokio::sync::Mutex::default(),
-            handshake_lock: tokio::sync::Mutex::default(),
-        }
+            handshake_lock: Arc::default(),
+        })
     }
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
@@ -63,7 +70,7 @@ impl Pool {
     /// Sends `request`, and returns at the response's headers. `header_timeout` starts once the
     /// node's name is resolved.
     pub async fn send_request(
-        &self,
+        self: &Arc<Self>,
         request: Request<Full<Bytes>>,
         header_timeout: Duration,
     ) -> Result<Response<Incoming>, BoxError> {
@@ -73,17 +80,22 @@ impl Pool {
             self.exchange(self.get_sender(addresses).await?, request)
                 .await
         };
-        let result = timeout(header_timeout, exchange)
-            .await
-            .unwrap_or_else(|_| Err(format!("no response within {header_timeout:?}").into()));
+        let result = timeout(header_timeout, exchange).await;
         let mut state = self.lock_state();
-        match result {
-            Ok(_) => state.answered_at = Some(Instant::now()),
-            // The node may have moved, or a NAT may have dropped the connection without a reset.
-            Err(_) if state.answered_at < Some(started_at) => *state = State::default(),
-            Err(_) => {}
+        let is_broken = match result {
+            Ok(Ok(_)) => {
+                (state.answered_at, state.silent_since) = (Some(Instant::now()), None);
+                false
+            }
+            _ if state.answered_at >= Some(started_at) => false,
+            Ok(Err(_)) => true,
+            Err(_) => state.silent_since.get_or_insert(started_at).elapsed() >= MAX_SILENCE,
+        };
+        // The node may have moved, or a NAT may have dropped the connection without a reset.
+        if is_broken {
+            *state = State::default();
         }
-        result
+        result.unwrap_or_else(|_| Err(format!("no response within {header_timeout:?}").into()))
     }
 
     async fn get_addresses(&self) -> Result<Vec<SocketAddr>, BoxError> {
@@ -105,14 +117,17 @@ impl Pool {
         Some(Sender::Http1(state.http1.swap_remove(index)))
     }
 
-    async fn get_sender(&self, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
-        let guard = self.handshake_lock.lock().await;
+    async fn get_sender(self: &Arc<Self>, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
+        let guard = self.handshake_lock.clone().lock_owned().await;
         if let Some(sender) = self.take_open_sender() {
             return Ok(sender);
         }
-        let _guard = (!self.lock_state().is_http1).then_some(guard);
-        // The handshake's state is large, and most requests do not need it.
-        Box::pin(self.open_sender(addresses)).await
+        let (pool, guard) = (self.clone(), (!self.lock_state().is_http1).then_some(guard));
+        let handshake = async move {
+            let _guard = guard;
+            timeout(HANDSHAKE_TIMEOUT, pool.open_sender(addresses)).await?
+        };
+        tokio::spawn(handshake).await?
     }
 
     async fn open_sender(&self, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
@@ -129,7 +144,8 @@ impl Pool {
             .handshake(TokioIo::new(socket))
             .await?;
         tokio::spawn(connection);
-        self.lock_state().http2 = Some(sender.clone());
+        let mut state = self.lock_state();
+        (state.http2, state.silent_since) = (Some(sender.clone()), None);
         Ok(Sender::Http2(sender))
     }
 

@@ -32,6 +32,7 @@ const POLL_WAIT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time over which the clients of a failed node spread their moves to others.
 const RECONNECT_DELAY: Duration = Duration::from_secs(2);
+const BIDDING_RECONNECT_FACTOR: f64 = 6.0;
 /// Connections that all carriers open at once are spread so that a node gets one per this interval.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_SPREAD: Duration = Duration::from_secs(120);
@@ -216,6 +217,22 @@ impl Watch {
         (HANDSHAKE_INTERVAL.mul_f64(handshake_count)).clamp(minimum, MAX_SPREAD)
     }
 
+    /// Returns the time over which the pages of failed nodes move to the others. Those also take over
+    /// the uploads, so during bidding the pages come more slowly, but in time for the result.
+    fn get_reconnect_spread(&self, now: Duration) -> Duration {
+        let threshold = self.committee.threshold();
+        let failed_fraction = 1.0 - threshold as f64 / self.committee.node_count() as f64;
+        let get_spread =
+            |factor: f64| self.get_spread(factor * failed_fraction, threshold, RECONNECT_DELAY);
+        let close_time = self.accepted.and_then(|status| status.close_time);
+        let limit = close_time.map_or(Duration::ZERO, |time| {
+            self.convert_time(time) + RECONNECT_DELAY
+        });
+        limit
+            .saturating_sub(now)
+            .clamp(get_spread(1.0), get_spread(BIDDING_RECONNECT_FACTOR))
+    }
+
     fn is_clock_plausible(&self, offset_ms: i64) -> bool {
         u128::from(offset_ms.abs_diff(self.clock_offset_ms)) <= CLOCK_TOLERANCE.as_millis()
     }
@@ -307,9 +324,10 @@ impl Watch {
         if let Err(time) = health.take_request_permit(now) {
             return Some(time);
         }
-        // A backlog passes, and a crowd that moved because of one would only cause handshakes.
+        // A backlog or a lost quorum is often everywhere, and a crowd that moved because of one would
+        // only cause handshakes. A check finds the changes that such a node misses.
         self.home
-            .take_if(|(node, _)| health.get_condition(now, *node) >= Condition::Isolated);
+            .take_if(|(node, _)| health.is_unreachable(now, *node));
         let node = match self.home {
             Some((node, _)) => node,
             None => health.choose_node(now, NodeSet::default())?.0,
@@ -401,10 +419,7 @@ impl Operation for Watch {
             // Only the loss of a node that has answered is common to a whole crowd.
             let has_answered = self.home.take().is_some_and(|(_, known)| known.is_some());
             if has_answered {
-                let threshold = self.committee.threshold();
-                let failed_fraction = 1.0 - threshold as f64 / self.committee.node_count() as f64;
-                // The other nodes also take over the uploads, so idle pages come at half the rate.
-                let spread = self.get_spread(2.0 * failed_fraction, threshold, RECONNECT_DELAY);
+                let spread = self.get_reconnect_spread(now);
                 self.next_poll_at =
                     (self.next_poll_at).max(now + spread.mul_f64(health.draw_fraction()));
             } else if self.is_unavailable() {

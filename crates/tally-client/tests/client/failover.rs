@@ -100,6 +100,21 @@ fn faulty_nodes_cannot_postpone_a_resend_by_reporting_a_delay() {
 }
 
 #[test]
+fn split_without_a_quorum_causes_no_second_upload() {
+    let [_, scenario] = create_scenarios();
+    let scenario = Scenario {
+        commit_delay: ms(20_000),
+        ..scenario
+    };
+    let run = scenario.with_fault(Fault::Partitioned, 10, ms(0)).run();
+    assert_eq!(
+        (run.count_verdicts(None), run.get_upload_count()),
+        (200, 200)
+    );
+    assert!(run.connection_count <= 200 * 7, "{}", run.connection_count);
+}
+
+#[test]
 fn resuming_nodes_get_no_uploads_once_known() {
     let run = Scenario::new(300, ms(3_000))
         .with_fault(Fault::Resuming, 7, ms(0))

@@ -40,6 +40,8 @@ pub enum Fault {
     Paused,
     /// It answers clients, but reaches no peer, and says so.
     Isolated,
+    /// It is on one side of a partition, and the healthy nodes on the other. It stores submissions.
+    Partitioned,
     /// It admits submissions, but reports a backlog and learns each verdict this much later.
     Lagging(Duration),
     /// It looks healthy, but drops submissions.
@@ -451,7 +453,8 @@ impl Model {
             )
         };
         let mut status = create_connected_status(&self.committee, node, |peer| {
-            is_connected(node) && is_connected(peer)
+            let is_partitioned = |node| self.get_fault(now, node) == Some(Fault::Partitioned);
+            is_connected(node) && is_connected(peer) && is_partitioned(node) == is_partitioned(peer)
         });
         if now >= self.scenario.close {
             status.phase = Phase::Closing;
@@ -488,7 +491,7 @@ impl Model {
             commit_delay,
             ..
         } = self.scenario;
-        if matches!(fault, None | Some(Fault::Lagging(_))) && now < close {
+        if matches!(fault, None | Some(Fault::Lagging(_) | Fault::Partitioned)) && now < close {
             self.decided_at.entry(id).or_insert(now + commit_delay);
         }
         let is_closing =
@@ -510,7 +513,9 @@ impl Model {
             Some(Fault::ForgingReceipts) => {
                 accept_items(&create_committee(15, vec![String::new(); 21]), ids)
             }
-            None if decided_at.is_some_and(|time| now >= *time) => accept_items(committee, ids),
+            None | Some(Fault::Partitioned) if decided_at.is_some_and(|time| now >= *time) => {
+                accept_items(committee, ids)
+            }
             Some(Fault::Lagging(lag)) if decided_at.is_some_and(|time| now >= *time + lag) => {
                 accept_items(committee, ids)
             }

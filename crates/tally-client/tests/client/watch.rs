@@ -170,6 +170,13 @@ fn result_and_claim_deadline_may_appear_in_either_order_without_a_survey() {
 }
 
 #[test]
+fn page_stays_at_its_node_while_no_node_has_a_quorum() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.open_round(ms(100_000), |_, status| status.peers.truncate(10));
+    assert_eq!(harness.contacted.len(), 1);
+}
+
+#[test]
 fn delayed_reply_starts_no_survey() {
     let mut harness = Harness::start_watch(Timestamp(0));
     let status = harness.open_round(CLOSE + ms(3_100), |now, status| {
