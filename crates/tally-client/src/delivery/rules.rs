@@ -5,8 +5,7 @@
 //!
 //! 1. **No holder.** Upload at once, with backoff after repeated failures.
 //! 2. **Every holder is unreachable or isolated.** Upload to a node in better condition, if one is
-//!    known to answer. If none does, the fault is on the client's side or everywhere. A holder
-//!    that still reaches a weak quorum is only left for a node that has reported a quorum.
+//!    known to answer. If none does, the fault is on the client's side or everywhere.
 //! 3. **The deadline is near, and no holder has been heard since its upload.** There is no time to
 //!    find out, so upload to several nodes.
 //! 4. **The holder has the upload, but gives no verdict.** Poll outcomes. Upload again only with
@@ -179,12 +178,7 @@ impl Delivery {
                 if best >= Condition::Isolated && self.holders.len() < self.get_holder_limit() =>
             {
                 let candidate = self.choose_node(now, health, refusing);
-                let is_stored =
-                    (self.holders.iter()).any(|holder| health.can_store(now, holder.node));
-                let is_better = |(node, condition): &(NodeId, Condition)| {
-                    *condition < best && (!is_stored || health.has_quorum(*node))
-                };
-                if let Some((node, _)) = candidate.filter(is_better) {
+                if let Some((node, _)) = candidate.filter(|(_, condition)| *condition < best) {
                     self.start_upload(now, node, requests);
                 }
             }
@@ -350,7 +344,7 @@ impl Delivery {
             .difference(self.get_pending())
             .difference(refusing)
             .len();
-        for _ in pending_count - discount + idle_count..expected_count {
+        for index in pending_count - discount + idle_count..expected_count {
             let excluded = refusing.union(self.polled);
             let idle_holders = self
                 .get_holders()
@@ -359,18 +353,19 @@ impl Delivery {
                 .difference(lagging);
             let holder = idle_holders
                 .iter()
-                .find(|node| health.get_condition(now, *node) < Condition::Isolated)
-                .or_else(|| {
-                    idle_holders
-                        .iter()
-                        .find(|node| health.can_store(now, *node))
-                });
+                .find(|node| health.get_condition(now, *node) < Condition::Isolated);
             let node = holder.or_else(|| {
                 let excluded = excluded.union(self.get_pending());
                 // A faulty node can stay without an answer, so the nodes take turns.
                 [
                     excluded.union(self.queried).union(lagging),
                     excluded.union(lagging),
+                    // A lagging node is better than none, but does not replace another.
+                    if index + discount < expected_count {
+                        excluded
+                    } else {
+                        self.committee.nodes()
+                    },
                 ]
                 .into_iter()
                 .find_map(|excluded| {
@@ -395,6 +390,12 @@ impl Delivery {
 
     pub(super) fn start_query(&mut self, now: Duration, node: NodeId, ids: Vec<ItemId>) -> Request {
         self.querying.insert(node);
+        // The check of a late verdict gives up on a node that is silent for longer than `MAX_WAIT`.
+        let max_wait = if self.tracker.is_complete() {
+            MAX_WAIT
+        } else {
+            MAX_QUERY_WAIT
+        };
         let header = self.submission.header();
         let query = OutcomesRequest {
             kind: header.kind,
@@ -403,7 +404,7 @@ impl Delivery {
         let call = Call::Outcomes {
             round: header.round,
             query,
-            wait: (now.saturating_sub(self.started_at) / 2).clamp(MAX_WAIT, MAX_QUERY_WAIT),
+            wait: (now.saturating_sub(self.started_at) / 2).clamp(MAX_WAIT, max_wait),
         };
         Request {
             node,

@@ -23,6 +23,9 @@ const SLOW_REFRESH_INTERVAL: Duration = Duration::from_secs(4);
 pub(super) const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 /// The shortest time without a reply after which a node is silent.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_LOAD_ALLOWANCE: Duration = Duration::from_secs(8);
+/// A further node that has confirmed a delay is asked again just before its status is forgotten.
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(40);
 /// The first request on a connection also waits for the TCP and TLS handshakes.
 const FIRST_REQUEST_ROUND_TRIPS: u32 = 3;
 /// A carrier's entry node and its standby.
@@ -169,11 +172,13 @@ impl HealthTable {
     }
 
     pub(super) fn record_failure(&mut self, now: Duration, request: &Request) {
+        let load_allowance = self.get_load_allowance(request.node);
         let liveness = self.get_liveness_mut(request.node);
         let is_timeout = now >= request.sent_at + request.timeout();
         // A timeout says nothing if the request was behind an upload, or the node was heard since.
         let is_explained = now < liveness.uploading_until
             || liveness.answered_request_at > Some(request.sent_at)
+            || is_recent(liveness.get_awaited_since(), now, load_allowance)
             || is_recent(liveness.heard_at, now, REFRESH_INTERVAL);
         liveness.has_failed |= !(is_timeout && is_explained);
         if is_timeout && !is_explained {
@@ -224,6 +229,7 @@ impl HealthTable {
                 .filter(|nodes| nodes.len() == self.committee.threshold())
                 .unwrap_or(self.committee.nodes()),
         };
+        let standby_nodes = select_nodes(CARRIER_NODE_COUNT).union(holders);
         let is_wide = self.profile == Profile::Carrier && scope != ProbeScope::Standby;
         let refresh_interval = if is_wide {
             SLOW_REFRESH_INTERVAL.max(age)
@@ -238,11 +244,13 @@ impl HealthTable {
             // A node that says that receipts are late is not asked ten times a second whether it runs.
             let max_interval = (age / 2).clamp(REFRESH_INTERVAL, 2 * SLOW_REFRESH_INTERVAL);
             let watch_interval = watch_interval.max(excess_delay.min(max_interval));
-            // An old report of prompt receipts must not cause a resend.
             let refresh_interval = match scope {
+                _ if self.profile == Profile::Pooled => refresh_interval,
+                // An old report of prompt receipts must not cause a resend.
                 ProbeScope::WeakQuorum if excess_delay.is_zero() => {
                     REFRESH_INTERVAL + self.upload_delay
                 }
+                ProbeScope::WeakQuorum if !standby_nodes.contains(node) => CONFIRMATION_INTERVAL,
                 _ => refresh_interval,
             };
             let liveness = self.get_liveness(node);
@@ -300,9 +308,18 @@ impl HealthTable {
             None => self.get_reply_time(node) + MIN_SILENCE_TIMEOUT,
         };
         let timeout = MIN_SILENCE_TIMEOUT.max(3 * self.round_trip());
-        // A node that is behind with receipts is often slow to answer probes too.
-        let load_allowance = self.get_excess_delay(node).min(2 * REFRESH_INTERVAL);
-        timeout.max(own_allowance.min(REFRESH_INTERVAL)) + self.upload_delay + load_allowance
+        timeout.max(own_allowance.min(REFRESH_INTERVAL))
+            + self.upload_delay
+            + self.get_load_allowance(node)
+    }
+
+    /// A node that is behind with receipts is often slow to answer too, and a failover would add to
+    /// everyone's load. It gets more time, but never most of what is left until the close.
+    fn get_load_allowance(&self, node: NodeId) -> Duration {
+        let awaited_since = self.get_liveness(node).get_awaited_since();
+        let time_to_close = awaited_since.and_then(|time| self.get_time_to_close(time));
+        (self.get_excess_delay(node).min(MAX_LOAD_ALLOWANCE))
+            .min(time_to_close.unwrap_or(Duration::MAX) / 2)
     }
 
     /// Returns when `node` becomes unreachable unless it is heard.

@@ -39,13 +39,13 @@ const MAX_CREDITS: u32 = 64 * RESEND_COST;
 /// How suitable a node is as an entry node, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Condition {
-    /// It answers promptly and reaches a quorum.
+    /// It answers promptly and reaches enough peers.
     Healthy,
     /// It has not been heard recently, or its reply to a probe is slightly late.
     Unknown,
     /// It is much slower than the others, or has recently declined or stalled a submission.
     Degraded,
-    /// It answers, but says that it does not reach a quorum.
+    /// It answers, but says that it reaches too few peers.
     Isolated,
     /// It does not answer.
     Unreachable,

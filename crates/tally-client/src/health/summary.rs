@@ -54,8 +54,9 @@ pub(super) struct Summary {
     deadlines: [Option<Duration>; 2],
     /// The node's round trip to its nearest quorum, if it reaches one.
     quorum_round_trip: Option<Duration>,
-    /// Whether it reaches enough peers for its batches to count once there is a quorum again.
-    can_store: bool,
+    /// Whether it is catching up, or reaches too few peers for its batches to count. A node that
+    /// reaches more, but no quorum, is as good as any: the other nodes are too few for a quorum too.
+    is_isolated: bool,
     backlog: u64,
     /// Its backlog is then low only because it has not fetched what it missed.
     is_resuming: bool,
@@ -100,7 +101,8 @@ impl HealthTable {
         let quorum_delay_ms = delays_ms
             .get(self.committee.threshold() - 1)
             .filter(|_| !status.is_recovering);
-        let can_store = delays_ms.len() > self.committee.weak_quorum();
+        let is_isolated = quorum_delay_ms.is_none()
+            && (status.is_recovering || delays_ms.len() <= self.committee.weak_quorum());
         let record = self.get_record_mut(node);
         // The status travelled one way, and a submission has to travel back.
         let round_trip = record.liveness.round_trip.unwrap_or(INITIAL_ROUND_TRIP);
@@ -115,7 +117,7 @@ impl HealthTable {
             deadlines: [status.close_time, status.claim_deadline]
                 .map(|time| time.map(convert_deadline)),
             quorum_round_trip: quorum_delay_ms.map(|delay_ms| Duration::from_millis(*delay_ms)),
-            can_store,
+            is_isolated,
             backlog: status.verification_backlog,
             is_resuming: status.is_resuming,
             receipt_delay: MAX_RECEIPT_DELAY.min(Duration::from_millis(status.receipt_delay_ms)),
@@ -172,18 +174,13 @@ impl HealthTable {
     }
 
     pub(super) fn is_isolated(&self, node: NodeId) -> bool {
-        (self.get_record(node).summary).is_some_and(|summary| summary.quorum_round_trip.is_none())
+        (self.get_record(node).summary).is_some_and(|summary| summary.is_isolated)
     }
 
-    /// Returns whether `node` has reported a quorum.
-    pub fn has_quorum(&self, node: NodeId) -> bool {
-        (self.get_record(node).summary).is_some_and(|summary| summary.quorum_round_trip.is_some())
-    }
-
-    /// Returns whether `node` answers, and has reported that a weak quorum of peers stores its batches.
-    pub fn can_store(&self, now: Duration, node: NodeId) -> bool {
-        !self.is_unreachable(now, node)
-            && (self.get_record(node).summary).is_some_and(|summary| summary.can_store)
+    /// Returns the time from `now` to the deadline for bids, unless it is unknown or has passed.
+    pub(super) fn get_time_to_close(&self, now: Duration) -> Option<Duration> {
+        let (_, [deadline, _]) = self.medians.deadlines?;
+        deadline?.checked_sub(now)
     }
 
     /// Returns whether the path through `node` to a quorum is much longer than most.

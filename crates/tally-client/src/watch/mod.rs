@@ -340,8 +340,7 @@ impl Watch {
             },
         );
         self.home = Some((node, status.map(RoundStatus::from)));
-        let has_quorum = health.get_condition(now, node) < Condition::Isolated;
-        let wait = health.add_jitter(if has_quorum { POLL_WAIT } else { POLL_WAIT / 4 });
+        let wait = health.add_jitter(POLL_WAIT);
         let call = status.map_or(Call::Status, |status| Call::StatusChange {
             since: status.get_state_tag(),
             wait,

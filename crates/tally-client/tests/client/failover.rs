@@ -112,6 +112,8 @@ fn split_without_a_quorum_causes_no_second_upload() {
         (200, 200)
     );
     assert!(run.connection_count <= 200 * 7, "{}", run.connection_count);
+    let request_count = run.probe_count + run.query_count;
+    assert!(request_count < 200 * 25, "{request_count}");
 }
 
 #[test]
