@@ -205,7 +205,7 @@ fn list_late_bids<'a>(run: &Run<'a>, limit_ms: i64) -> impl Iterator<Item = &'a 
             .map(|(send, _)| send.sent_at_ms);
         let time_ms = send_times_ms.min().unwrap_or(0) - i64::from(run.options.clock_tolerance_ms);
         let is_late = |upload: Upload| {
-            let interval = time_ms..=run.closed_set_ms;
+            let interval = time_ms..=run.closed_set_ms.max(upload.earliest_arrival_ms);
             time_ms > run.find_max_admission_error_ms(upload.node, Direction::Behind, &interval)
         };
         time_ms > limit_ms || time_ms > 0 && run.list_uploads(send).all(is_late)

@@ -314,9 +314,10 @@ impl OpenSet {
             time: deadline,
         } = self.deadline();
         let observation = loop {
+            // A batch that the disk has lost may have had no other copy.
             while self
                 .frozen_batches
-                .pop_if(|id| mempool.availability.is_settled(id))
+                .pop_if(|id| mempool.availability.is_settled(id) || !mempool.contains(id))
                 .is_some()
             {}
             let observation = self.observe(context, environment);

@@ -109,6 +109,12 @@ impl Engine {
         self.leaders.get_leader(view).0
     }
 
+    /// Returns whether a block is decided by a certificate that `node` has signed.
+    pub fn is_decided_with(&self, node: NodeId) -> bool {
+        let mut certificates = self.requests.certificate.iter();
+        certificates.any(|certificate| certificate.signatures.iter().any(|entry| entry.0 == node))
+    }
+
     /// Returns the decided block, once.
     pub fn take_commit(&mut self) -> Option<Commit> {
         let certificate = self.requests.certificate.take()?;

@@ -274,6 +274,13 @@ impl Consensus {
             *queue = later;
         }
         loop {
+            // A commit with this node's precommit must not reach the data directory before the
+            // precommit reaches the key directory. An old copy of the data would then lose both.
+            if engine.is_decided_with(environment.context.node)
+                && !environment.log.poll_sync(environment.context)
+            {
+                return None;
+            }
             if let Some(commit) = engine.take_commit() {
                 return Some(commit);
             }

@@ -28,6 +28,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(300);
 /// progress, the node takes part at its own height, so that the block can be decided again.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_REQUESTER_VOTES: usize = 16;
+const MAX_REPORTED_HEIGHTS: usize = 32;
 
 pub(super) struct Recovery {
     nonce: u64,
@@ -92,11 +93,15 @@ impl Recovery {
         {
             self.committed_height = self.committed_height.max(certificate.statement.height);
         }
-        if report.latest_votes.len() >= committee.weak_quorum()
-            && let Some((height, view)) = verify_view(context, &report.latest_votes)
-        {
-            let latest = self.latest_views.entry(height).or_default();
-            *latest = view.max(*latest);
+        let views = (report.latest_votes)
+            .chunk_by(|left, right| left.statement.height == right.statement.height);
+        for votes in views.take(MAX_REPORTED_HEIGHTS) {
+            if votes.len() >= committee.weak_quorum()
+                && let Some((height, view)) = verify_view(context, votes)
+            {
+                let latest = self.latest_views.entry(height).or_default();
+                *latest = view.max(*latest);
+            }
         }
         for vote in report.requester_votes.into_iter().take(MAX_REQUESTER_VOTES) {
             if vote.signer == context.node
@@ -140,10 +145,15 @@ pub(super) fn create_report(
     requester: NodeId,
     nonce: u64,
 ) -> RecoveryReport {
+    let views = log.find_latest_views(context.committee().weak_quorum());
     RecoveryReport {
         nonce,
         last_commit: chain.last_certificate().cloned(),
-        latest_votes: log.find_latest_view(context.committee().weak_quorum()),
+        latest_votes: views
+            .into_iter()
+            .take(MAX_REPORTED_HEIGHTS)
+            .flatten()
+            .collect(),
         requester_votes: log
             .get_votes_of(requester)
             .take(MAX_REQUESTER_VOTES)

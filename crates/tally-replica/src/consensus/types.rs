@@ -135,7 +135,7 @@ pub struct RecoveryReport {
     pub nonce: u64,
     /// The certificate of the sender's last block.
     pub last_commit: Option<Certificate<Vote>>,
-    /// The votes of the latest view in which the sender has seen 7 nodes vote.
+    /// The votes of the latest view in which the sender has seen 7 nodes vote, height by height.
     pub latest_votes: Vec<Signed<Vote>>,
     /// The latest votes of the starting node that the sender has seen.
     pub requester_votes: Vec<Signed<Vote>>,

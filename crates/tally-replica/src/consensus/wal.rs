@@ -58,6 +58,8 @@ pub(super) struct Wal {
     unwritten_records: Vec<Record>,
     unwritten_commits: Vec<(WriteTicket, Commit)>,
     has_unwritten_signature: bool,
+    /// The last write of a frame.
+    frame_ticket: WriteTicket,
     file_size: usize,
     /// The last commit that the previous file may repeat.
     rotation_ticket: WriteTicket,
@@ -160,7 +162,13 @@ impl Wal {
             records: std::mem::take(&mut self.unwritten_records),
         });
         self.file_size += bytes.len();
-        context.write(Write::Votes(bytes.into()));
+        self.frame_ticket = context.write(Write::Votes(bytes.into()));
+    }
+
+    /// Flushes the records, and returns whether everything that this node has signed is durable.
+    pub fn poll_sync(&mut self, context: &mut Context) -> bool {
+        self.flush(context);
+        context.is_synced(self.frame_ticket)
     }
 
     /// Notes a commit that `ticket` writes to the data directory.
@@ -234,19 +242,24 @@ impl Wal {
             })
     }
 
-    /// Returns one vote per signer of the latest view in which `count` nodes have voted.
-    pub fn find_latest_view(&self, count: usize) -> Vec<Signed<Vote>> {
-        let votes = self
-            .votes
-            .values()
-            .rfind(|votes| get_signers(votes.iter()).len() >= count);
-        let mut signers = NodeSet::default();
-        votes
-            .into_iter()
-            .flatten()
-            .filter(|vote| signers.insert(vote.signer))
-            .cloned()
-            .collect()
+    /// Returns one vote per signer of the latest view in which `count` nodes have voted: of the
+    /// latest height, and then of each earlier one that went beyond view 0. There are earlier ones
+    /// if this node has lost blocks that it had committed.
+    pub fn find_latest_views(&self, count: usize) -> Vec<Vec<Signed<Vote>>> {
+        let mut views = Vec::new();
+        for &height in self.records.keys().rev() {
+            let mut entries = self.votes.range((height, 0)..=(height, u32::MAX));
+            let has_changed_view = entries.clone().any(|((_, view), _)| *view > 0);
+            if (views.is_empty() || has_changed_view)
+                && let Some((_, votes)) =
+                    entries.rfind(|(_, votes)| get_signers(votes.iter()).len() >= count)
+            {
+                let mut signers = NodeSet::default();
+                let distinct = votes.iter().filter(|vote| signers.insert(vote.signer));
+                views.push(distinct.cloned().collect());
+            }
+        }
+        views
     }
 
     /// Returns the votes of `node`, latest first.

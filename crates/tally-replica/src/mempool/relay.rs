@@ -3,7 +3,8 @@
 //!
 //! Honest signers repeat their own acknowledgements, so a relay is only needed for one that has
 //! stopped or withholds them. A peer that is acquiring the frozen batches therefore gets no relay,
-//! which would only compete with them and with the votes. See `journal/backlogs.md`.
+//! which would only compete with them and with the votes. A signer gets one only if nothing at all
+//! is being ordered, since it may have lost its disk. See `journal/backlogs.md`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -17,6 +18,8 @@ use crate::timer::Timer;
 use crate::{BatchId, Message};
 
 const RELAY_INTERVAL: Duration = Duration::from_secs(1);
+/// After this many intervals in which no frozen batch was ordered, one relay goes to every peer.
+const MAX_IDLE_INTERVALS: u32 = 4;
 /// One relay starts no further certificate after this many batch ids, which take 132 KiB.
 const MAX_RELAYED_IDS: usize = 4_096;
 /// What a short acknowledgement counts for against [`MAX_RELAYED_IDS`], for its signature check.
@@ -28,6 +31,9 @@ pub(crate) struct Relay {
     /// For each peer that was live at the last relay, the unordered frozen batches that it had not
     /// acknowledged. A count can only fall, so every peer that lacks a batch stalls in the end.
     lacking_counts: BTreeMap<NodeId, usize>,
+    /// The number of unordered frozen batches, and of the intervals with a live quorum since it fell.
+    unordered_count: usize,
+    idle_interval_count: u32,
 }
 
 impl Relay {
@@ -53,11 +59,24 @@ impl Relay {
             .map(|(peer, _)| *peer)
             .collect();
         self.lacking_counts = counts;
+        let unordered_count = certificates().count();
+        let is_idle = std::mem::replace(&mut self.unordered_count, unordered_count)
+            == unordered_count
+            && live.len() + 1 >= context.committee().threshold();
+        self.idle_interval_count = if is_idle {
+            self.idle_interval_count % MAX_IDLE_INTERVALS + 1
+        } else {
+            0
+        };
+        let includes_signers = self.idle_interval_count == MAX_IDLE_INTERVALS;
 
         // The later batches get their turn once the first are ordered.
         let (mut recipients, mut cost) = (HashMap::<_, NodeSet>::new(), 0);
         for certificate in certificates().take(MAX_RELAYED_IDS) {
-            let lacking = stalled.difference(certificate.signers());
+            let lacking = match includes_signers {
+                true => live,
+                false => stalled.difference(certificate.signers()),
+            };
             if cost >= MAX_RELAYED_IDS {
                 return;
             }
@@ -68,7 +87,7 @@ impl Relay {
             for signed in acknowledgements.unwrap_or_default() {
                 let served = recipients.entry(Arc::as_ptr(signed)).or_insert_with(|| {
                     cost += signed.statement.batches.len().max(MIN_RELAY_COST);
-                    signed.signer.into()
+                    NodeSet::default()
                 });
                 context.send(
                     lacking.difference(*served),

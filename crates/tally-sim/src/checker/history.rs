@@ -17,6 +17,8 @@ use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
 
 /// A node that is not congested sends a bid well within this time of its admission.
 const MIN_SEND_DELAY: Duration = Duration::from_millis(500);
+/// The number of grace periods by which the threat model lets malicious nodes delay a close.
+const MAX_CLOSE_DELAY_PERIODS: i64 = 9;
 
 impl Checker<'_> {
     /// Notes the damage that `fault` does to data directories when it starts.
@@ -200,6 +202,11 @@ impl Checker<'_> {
         let is_last_round = get_round_index(round) + 1 == self.scenario.rounds.len();
         let is_answerable =
             is_last_round && record.model.is_cancelled && record.checkpoint.is_some();
+        let claim_deadline = self.get_milestone_time(round, Milestone::ClaimDeadline);
+        let max_close_delay_ms = match self.scenario.malicious.is_empty() {
+            true => 0,
+            false => MAX_CLOSE_DELAY_PERIODS * i64::from(self.scenario.grace_ms),
+        };
         let mut coverage = Coverage::default();
         let clients = clients.iter().enumerate();
         for (index, client) in
@@ -207,16 +214,16 @@ impl Checker<'_> {
         {
             for item in client.delivery.items() {
                 let send = self.create_send(index, client, item, end_time);
+                // A late claim is refused once its set is closed, which a malicious node can delay.
+                let start_ms = match claim_deadline.is_some_and(|time| client.started_at >= time) {
+                    true => send.sent_at_ms + max_close_delay_ms,
+                    false => send.sent_at_ms,
+                };
                 require!(
                     Promise::P2,
                     item.latency.is_some()
-                        || !is_answerable
-                            && !history.is_verdict_due(send.sent_at_ms, send.ended_at_ms),
-                    "client {index} gets no verdict on {:?} from {} to {} ms: {:?}",
-                    send.id,
-                    send.sent_at_ms,
-                    send.ended_at_ms,
-                    client.delivery
+                        || !is_answerable && !history.is_verdict_due(start_ms, send.ended_at_ms),
+                    "client {index} gets no verdict on {send:?}"
                 );
                 report.unknown_count += u64::from(item.latency.is_none());
                 let reason = item.verdict.reason();

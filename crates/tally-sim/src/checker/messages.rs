@@ -80,6 +80,7 @@ impl Checker<'_> {
                     is_certified,
                     "node {node} commits without a certificate"
                 );
+                self.check_own_precommit(observed, &commit.certificate)?;
                 for block in commit.blocks {
                     self.observe_block(observed, round, block)?;
                 }

@@ -4,10 +4,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use tally_protocol::{Digest, NodeId, NodeSet, RoundId, Signature};
-use tally_replica::{ConsensusMessage, VoteKind};
+use tally_protocol::{Certificate, Digest, NodeId, NodeSet, RoundId, Signature};
+use tally_replica::{ConsensusMessage, Vote, VoteKind};
 
 use super::{Checker, ObservedNode, require};
+use crate::host::Host;
 use crate::{Promise, Violation};
 
 /// A height, a view, and a kind of vote or `None` for the proposal.
@@ -40,7 +41,43 @@ impl SignedBlocks {
     }
 }
 
+fn is_durable(host: &Host, signature: &Signature) -> bool {
+    let mut records = host.disk.current_files().iterate_vote_records().rev();
+    records.any(|record| record.array_windows().any(|bytes| *bytes == signature.0))
+}
+
 impl Checker<'_> {
+    /// Checks that a node commits under its own precommit only once that is synced, or was sent.
+    pub(super) fn check_own_precommit(
+        &self,
+        ObservedNode { node, host, .. }: ObservedNode,
+        certificate: &Certificate<Vote>,
+    ) -> Result<(), Violation> {
+        let Vote {
+            round,
+            height,
+            view,
+            kind,
+            ..
+        } = certificate.statement;
+        let step = (height, view, Some(kind));
+        let was_sent = self
+            .get_round(round)
+            .signed_blocks
+            .0
+            .contains_key(&(step, node));
+        let mut signatures = certificate.signatures.iter();
+        require!(
+            Promise::Agreement,
+            was_sent
+                || host.is_malicious
+                || signatures
+                    .all(|(signer, signature)| *signer != node || is_durable(host, signature)),
+            "node {node} commits height {height} before the sync of its precommit"
+        );
+        Ok(())
+    }
+
     pub(super) fn observe_consensus_message(
         &mut self,
         observed: ObservedNode,
@@ -97,12 +134,9 @@ impl Checker<'_> {
             }
         }
         let files = host.disk.current_files();
-        let mut records = files.iterate_vote_records().rev();
-        let is_durable =
-            records.any(|record| record.array_windows().any(|bytes| *bytes == signature.0));
         require!(
             Promise::Agreement,
-            is_durable || files.has_commit(height),
+            is_durable(host, signature) || files.has_commit(height),
             "node {node} sends its signature in {description} before its sync"
         );
         if kind == Some(VoteKind::Precommit) {

@@ -248,10 +248,11 @@ impl Generator {
     }
 
     /// Returns whether `nodes` can stay down until a milestone, and notes it if so. Only one group
-    /// may, and a quorum of correct nodes must be left.
+    /// may, a quorum of correct nodes must be left, and so must a copy of every ordered batch.
     fn reserve_absence(&mut self, nodes: NodeSet) -> bool {
         let remaining_nodes = self.scenario.get_correct_nodes().difference(nodes);
         remaining_nodes.len() >= self.scenario.threshold.into()
+            && self.reserve_stores(nodes) == nodes
             && !std::mem::replace(&mut self.has_absence, true)
     }
 }

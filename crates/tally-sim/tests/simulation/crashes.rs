@@ -4,7 +4,9 @@ use tally_protocol::NodeId;
 use tally_replica::Directory;
 use tally_sim::{Damage, Fault, FaultEnd, Milestone, Scenario, SyncSide, Trigger, select_nodes};
 
-use crate::{create_full_committee, run_scenario, run_to_end, run_to_result};
+use crate::{
+    create_full_committee, lose_both_directories, run_scenario, run_to_end, run_to_result,
+};
 
 fn crash_all_nodes(scenario: Scenario, start: Trigger) -> Scenario {
     let crash = Fault::crash(scenario.nodes());
@@ -153,4 +155,80 @@ fn links_lose_duplicate_and_delay_messages_throughout() {
         scenario.encoding_probability,
     ) = (30_000, 1.0);
     assert!(run_to_end(&scenario).counted_bid_count > 0);
+}
+
+/// Nodes 1 and 2 have lost a batch that they had acknowledged to node 3, which freezes it.
+#[test]
+fn frozen_batch_reaches_signers_that_lost_it() {
+    for seed in 0..6 {
+        let wipe = Fault::Crash {
+            nodes: select_nodes(1..=2),
+            data: Damage::Empty,
+            key: Damage::Intact,
+        };
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_outage(
+                Milestone::Open.offset_by(100),
+                [(select_nodes([4]), Milestone::Checkpoint.offset_by(0))],
+            )
+            .with_fault(
+                Milestone::Close.offset_by(-50),
+                FaultEnd::After(2_500),
+                wipe,
+            );
+        scenario.rounds[0].carrier_count = 30;
+        run_to_result(&scenario);
+    }
+}
+
+/// Nodes 1 and 2 hold the last bids. Node 1 stays down, and node 2 loses some after its freeze.
+#[test]
+fn frozen_batch_without_a_live_copy_does_not_block_the_seal() {
+    let close = |offset_ms| Milestone::Close.offset_by(offset_ms);
+    let (split, loss) = (
+        Fault::Partition(select_nodes(1..=2)),
+        Fault::CorruptBatches(NodeId(2)),
+    );
+    let mut scenario = Scenario::new(1, 4, 3)
+        .with_fault(close(-2_000), FaultEnd::At(close(5_000)), split)
+        .with_outage(
+            close(1_000),
+            [(select_nodes([1]), Milestone::Checkpoint.offset_by(0))],
+        )
+        .with_fault(close(4_900), FaultEnd::After(1), loss);
+    // Without a cache, a peer's request finds the damage.
+    (scenario.rounds[0].carrier_count, scenario.has_tight_limits) = (30, true);
+    run_to_result(&scenario);
+}
+
+/// Node 3 loses its votes, and the only peer that saw them has lost its blocks.
+#[test]
+fn node_without_its_votes_signs_nothing_twice_at_a_height_that_is_decided_again() {
+    for seed in 0..8 {
+        let swap = Milestone::Dealing.offset_by(50);
+        let loss = Milestone::Dealing.offset_by(220);
+        let wipe = Fault::Crash {
+            nodes: select_nodes([4]),
+            data: Damage::Empty,
+            key: Damage::Intact,
+        };
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_outage(
+                Milestone::Proposal.offset_by(0),
+                [(select_nodes([2]), swap)],
+            )
+            .with_fault(
+                swap,
+                FaultEnd::After(30_000),
+                Fault::crash(select_nodes([1])),
+            )
+            .with_fault(
+                loss,
+                FaultEnd::After(1_000),
+                lose_both_directories(select_nodes([3])),
+            )
+            .with_fault(loss, FaultEnd::After(1_000), wipe);
+        scenario.delay_ms = 1..=120;
+        run_scenario(&scenario);
+    }
 }
