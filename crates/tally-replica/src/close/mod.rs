@@ -181,8 +181,10 @@ impl Close {
         if ledger.is_released() && ledger.deadline() == Some(set.deadline()) {
             set.monitor.release_hold();
         }
+        let silent_peers = context.peers().difference(peers.live());
+        let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
         set.connected_since =
-            has_quorum.then(|| set.connected_since.unwrap_or(context.now.monotonic));
+            is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
         set.monitor.update(context, peers, has_quorum);
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
@@ -278,7 +280,6 @@ impl OpenSet {
 
     fn observe(&self, context: &Context, environment: &Environment) -> Observation {
         let live_peers = environment.peers.live();
-        let silent_peers = context.peers().difference(live_peers);
         // The search takes time in proportion to the backlog, so it waits until it can matter.
         let is_quiet = matches!(self.state, State::Draining { .. })
             && context.now.monotonic
@@ -292,8 +293,7 @@ impl OpenSet {
             last_timely_sync: environment.mempool.last_timely_sync(),
             last_delayed_send: environment.mempool.last_delayed_send(),
             connected_since: self.connected_since,
-            may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind)
-                || silent_peers.len() >= context.committee().weak_quorum(),
+            may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind),
             is_awaiting_batch: is_quiet
                 && (environment.mempool).is_awaiting_batch(&self.get_view(context), live_peers),
             is_released: self.monitor.hold() == Hold::Released,

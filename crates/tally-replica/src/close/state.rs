@@ -38,10 +38,10 @@ pub(super) struct Observation {
     pub is_current: bool,
     pub last_timely_sync: Duration,
     pub last_delayed_send: Option<Duration>,
-    /// Since when the node has had a quorum and its clocks without interruption.
+    /// Since when the node has had a quorum and its clocks without interruption, and has missed too
+    /// few peers for them to certify a batch.
     pub connected_since: Option<Duration>,
-    /// Whether the node knows of a batch that is not ordered, or misses so many peers that they
-    /// could have certified one.
+    /// Whether the node knows of a batch that is not ordered.
     pub may_have_unordered_batch: bool,
     /// Whether a live peer holds a timely batch that this node lacks.
     pub is_awaiting_batch: bool,
