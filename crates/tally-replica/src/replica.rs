@@ -547,6 +547,7 @@ impl Replica {
             context: &mut self.context,
             mempool: &mut self.mempool,
             ledger: &self.ledger,
+            peers: &self.peers,
             round: self.checkpointer.round.as_ref(),
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,

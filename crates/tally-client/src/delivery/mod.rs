@@ -127,6 +127,8 @@ pub struct Delivery {
     /// The number of uploads that failed, and of those that a working node declined.
     failure_count: u32,
     decline_count: u32,
+    /// The declines that were about the carrier, not about a node.
+    quota_decline_count: u32,
     stall_count: u32,
     next_upload_at: Duration,
     next_poll_at: Duration,
@@ -166,6 +168,7 @@ impl Delivery {
             queried: NodeSet::default(),
             failure_count: 0,
             decline_count: 0,
+            quota_decline_count: 0,
             stall_count: 0,
             next_upload_at: now,
             next_poll_at: now,
@@ -259,6 +262,7 @@ impl Delivery {
                     self.rejecting.insert(node);
                 }
                 self.is_closing |= error.code == ErrorCode::Closing;
+                self.quota_decline_count += u32::from(error.code == ErrorCode::QuotaExceeded);
                 is_declined = error.code != ErrorCode::Recovering;
                 error.message
             }

@@ -56,6 +56,9 @@ impl Delivery {
         if is_late && self.is_closing && self.decline_count >= 2 {
             return MAX_WAIT;
         }
+        if let Some(exponent) = self.count_excess_quota_declines() {
+            return health.add_jitter(MAX_BACKOFF * (1 << exponent.min(4)));
+        }
         let by_failures = self
             .failure_count
             .checked_sub(self.get_holder_limit() as u32);
@@ -64,6 +67,13 @@ impl Delivery {
             .map_or(Duration::ZERO, |exponent| {
                 health.add_jitter(MAX_BACKOFF.min(MIN_BACKOFF * (1 << exponent.min(8))))
             })
+    }
+
+    /// Returns `None` until a weak quorum has found the carrier over its quota. From then on, uploads
+    /// back off for longer and are not hedged.
+    fn count_excess_quota_declines(&self) -> Option<u32> {
+        self.quota_decline_count
+            .checked_sub(self.committee.weak_quorum() as u32)
     }
 
     /// A client's two nodes can both be faulty, so it consults more before it accepts a reason
@@ -202,7 +212,10 @@ impl Delivery {
     ) {
         // The estimate of the deadline can be early, so the rule also applies just after it.
         let is_near = now + DEADLINE_MARGIN >= deadline && now < deadline + DEADLINE_MARGIN;
-        if !is_near || std::mem::replace(&mut self.is_deadline_hedged, true) {
+        if !is_near
+            || self.count_excess_quota_declines().is_some()
+            || std::mem::replace(&mut self.is_deadline_hedged, true)
+        {
             return;
         }
         if self

@@ -12,7 +12,7 @@ use tally_protocol::api::HEARTBEAT_DURATION;
 use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, VerifiedRound};
 
 use super::rules::STALL_TIMEOUT;
-use super::{Delivery, DeliveryOptions, ItemReport, Report, UploadPolicy};
+use super::{Delivery, DeliveryOptions, Holder, ItemReport, Report, UploadPolicy};
 use crate::health::{Condition, HealthTable, PROBE_INTERVAL};
 use crate::operation::RequestTable;
 use crate::{
@@ -281,6 +281,20 @@ impl Transfer {
         }
     }
 
+    /// Restarts the stall timeouts at the node that alone held delivery `index`, which has ended. A node
+    /// paces a large transfer, and a resend would only add to what it is waiting for.
+    fn record_progress(&mut self, now: Duration, index: usize) {
+        let [Holder { node, .. }] = self.deliveries[index].holders[..] else {
+            return;
+        };
+        for other in &self.active {
+            let holders = self.deliveries[*other].holders.iter_mut();
+            for holder in holders.filter(|holder| holder.node == node) {
+                holder.arrived_at = holder.arrived_at.max(now);
+            }
+        }
+    }
+
     /// Gives the selected flights the time that all bytes in flight can take from `now`.
     fn postpone_flights(
         &mut self,
@@ -401,6 +415,7 @@ impl Operation for Transfer {
             }
             if self.deliveries[index].next_wakeup().is_none() {
                 self.active.retain(|other| *other != index);
+                self.record_progress(now, index);
                 let verdicts = self.late_verdicts.extract_if(.., |late| late.0 == index);
                 self.new_verdicts.extend(verdicts);
                 self.remove_flights(now, health, |flight| flight.index == index);

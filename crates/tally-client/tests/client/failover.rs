@@ -220,6 +220,18 @@ fn censored_burst_larger_than_the_resend_budget_is_delivered() {
 }
 
 #[test]
+fn paced_transfer_is_not_resent_while_its_node_makes_progress() {
+    let run = Scenario {
+        bid_count: 640,
+        pacing_interval: ms(1_500),
+        ..Scenario::new(1, ms(0))
+    }
+    .run();
+    assert_eq!(run.count_items(None), 640);
+    assert_eq!(run.get_upload_count(), run.reports.len());
+}
+
+#[test]
 fn slow_committee_is_polled_instead_of_flooded() {
     let slow = Scenario {
         commit_delay: ms(8_000),
@@ -271,6 +283,7 @@ fn unsigned_errors_leave_items_unknown_and_are_retried_with_backoff() {
         (Fault::Killed, 100),
         (Fault::Paused, 20),
         (Fault::Declining(ErrorCode::Overloaded), 100),
+        (Fault::Declining(ErrorCode::QuotaExceeded), 20),
         (Fault::Declining(ErrorCode::RoundEnded), 7),
     ];
     for (fault, upload_limit) in cases {

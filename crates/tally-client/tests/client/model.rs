@@ -76,6 +76,8 @@ pub struct Scenario {
     pub faulty_count: u8,
     pub fault_at: Duration,
     pub commit_delay: Duration,
+    /// What each submission that was admitted before adds to `commit_delay`.
+    pub pacing_interval: Duration,
     /// Whether the nodes' statuses report a verification backlog.
     pub is_backlog_reported: bool,
     /// Whether they report `commit_delay` as their receipt delay.
@@ -96,6 +98,7 @@ impl Scenario {
             faulty_count: 0,
             fault_at: Duration::ZERO,
             commit_delay: ms(300),
+            pacing_interval: Duration::ZERO,
             is_backlog_reported: false,
             is_delay_reported: false,
             close: ms(3_600_000),
@@ -492,7 +495,8 @@ impl Model {
             ..
         } = self.scenario;
         if matches!(fault, None | Some(Fault::Lagging(_) | Fault::Partitioned)) && now < close {
-            self.decided_at.entry(id).or_insert(now + commit_delay);
+            let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
+            self.decided_at.entry(id).or_insert(now + delay);
         }
         let is_closing =
             (close..close + SEAL_DELAY).contains(&now) && !self.decided_at.contains_key(&id);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Digest, ItemId, ItemKind, Submission};
+use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind, Submission};
 
 use super::Environment;
 use super::pacer::Pacer;
@@ -36,10 +36,20 @@ const MAX_PENALIZED_ITEMS: usize = 512;
 /// What screening one of them may take. Every node would have to check one that left unscreened, so
 /// the queue holds only what can be screened before admission ends.
 const PENALIZED_ITEM_TIME: Duration = Duration::from_millis(2);
+/// How long they wait while this node has more than this many items to verify, for each worker.
+const MAX_PENALIZED_DELAY: Duration = Duration::from_secs(3);
+const BACKLOG_ITEMS_PER_WORKER: usize = 512;
 
-struct RunningJob {
+/// Where a group was in the queues, which its batch keeps in the pacer's.
+#[derive(Clone, Copy)]
+struct Position {
     priority: Priority,
     key: QueueKey,
+    carrier: CarrierIndex,
+}
+
+struct RunningJob {
+    position: Position,
     started_at: Duration,
     /// `None` once the group has been published unscreened.
     group: Option<Arc<[Admitted]>>,
@@ -97,8 +107,11 @@ impl Batcher {
         if priority != Priority::Penalized {
             return Ok(());
         }
-        let groups = (self.jobs.values().filter(|job| job.priority == priority))
-            .flat_map(|job| job.group.as_deref().unwrap_or_default());
+        let groups = (self
+            .jobs
+            .values()
+            .filter(|job| job.position.priority == priority))
+        .flat_map(|job| job.group.as_deref().unwrap_or_default());
         let item_count = queue.item_count()
             + (groups.map(|admitted| admitted.submission.items().len())).sum::<usize>();
         if item_count < MAX_PENALIZED_ITEMS && PENALIZED_ITEM_TIME * item_count as u32 <= time_left
@@ -150,7 +163,7 @@ impl Batcher {
             if let Some(id) = id.filter(|id| !mempool.contains(id)) {
                 execution.add_screened_bids(id, screened.kept_bids);
             }
-            self.publish_batch(context, mempool, (job.priority, job.key), screened.batch);
+            self.publish_batch(context, mempool, job.position, screened.batch);
         }
     }
 
@@ -158,12 +171,17 @@ impl Batcher {
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
-        (priority, key): (Priority, QueueKey),
+        position: Position,
         batch: Option<Batch>,
     ) {
         match batch {
-            Some(batch) if priority == Priority::Express => mempool.publish_batch(context, batch),
-            Some(batch) => self.pacer.hold_batch(context, mempool, key, batch),
+            Some(batch) if position.priority == Priority::Express => {
+                mempool.publish_batch(context, batch)
+            }
+            Some(batch) => {
+                self.pacer
+                    .hold_batch(context, mempool, position.key, position.carrier, batch)
+            }
             None => {}
         }
     }
@@ -173,21 +191,18 @@ impl Batcher {
         let Environment {
             context,
             mempool,
-            execution,
             close,
             ..
         } = environment;
         self.omission_log.advance(context);
-        self.pacer
-            .update_backlog(context, execution.queued_item_count());
         let admission_end = context.now.monotonic + close.admission_time_left();
         let take_overdue_group = |job: &mut RunningJob| {
-            let deadline = match job.priority {
+            let deadline = match job.position.priority {
                 Priority::Penalized => admission_end,
                 _ => admission_end.min(job.started_at + SCREENING_TIMEOUT),
             };
             let group = (job.group).take_if(|_| context.poll_deadline(Timer::Batch, deadline))?;
-            Some(((job.priority, job.key), group))
+            Some((job.position, group))
         };
         let overdue: Vec<_> = self
             .jobs
@@ -200,13 +215,7 @@ impl Batcher {
         for priority in Priority::ALL {
             self.advance_queue(environment, priority, admission_end);
         }
-        let upcoming_item_count = self.queues.get(Priority::Bulk).item_count();
-        (self.pacer).release_batches(
-            environment.context,
-            environment.mempool,
-            admission_end,
-            upcoming_item_count,
-        );
+        self.pacer.release_batches(environment, &self.queues);
     }
 
     fn advance_queue(
@@ -215,18 +224,27 @@ impl Batcher {
         priority: Priority,
         admission_end: Duration,
     ) {
-        while let Some(key) = self.queues.get(priority).get_first_key() {
+        while let Some((&key, first)) = self.queues.get(priority).get_first() {
+            let position = Position {
+                priority,
+                key,
+                carrier: first.carrier,
+            };
+            let start_time = self.get_start_time(environment, priority, first, admission_end);
             let Environment {
                 context, mempool, ..
             } = environment;
-            let jobs = || self.jobs.values().filter(|job| job.priority == priority);
+            let jobs = || {
+                self.jobs
+                    .values()
+                    .filter(|job| job.position.priority == priority)
+            };
             let may_screen = !context.poll_deadline(Timer::Batch, admission_end)
                 && jobs().all(|job| job.group.is_some());
             let max_job_count = match priority {
                 Priority::Express => context.worker_count().max(2),
                 Priority::Bulk | Priority::Penalized => context.worker_count().div_ceil(2),
             };
-            let start_time = self.get_start_time(priority, admission_end);
             if !context.poll_deadline(Timer::Batch, start_time.min(admission_end))
                 || may_screen && jobs().count() >= max_job_count
             {
@@ -239,35 +257,38 @@ impl Batcher {
             group.retain(|admitted| !self.adopt_copy(mempool, &admitted.submission));
             let is_bid = |first: &Admitted| first.submission.header().kind == ItemKind::Bid;
             if may_screen && group.first().is_some_and(is_bid) {
-                self.start_job(environment, (priority, key), group.into());
+                self.start_job(environment, position, group.into());
             } else {
-                self.publish_batch(
-                    context,
-                    mempool,
-                    (priority, key),
-                    create_unscreened_batch(&group),
-                );
+                self.publish_batch(context, mempool, position, create_unscreened_batch(&group));
             }
         }
     }
 
-    /// Returns when the next group of `priority` may leave its queue.
-    fn get_start_time(&self, priority: Priority, admission_end: Duration) -> Duration {
+    /// Returns when the group that starts with `first` may leave the queue of `priority`.
+    fn get_start_time(
+        &self,
+        environment: &Environment,
+        priority: Priority,
+        first: &Admitted,
+        admission_end: Duration,
+    ) -> Duration {
         let queue = self.queues.get(priority);
+        let max_backlog = BACKLOG_ITEMS_PER_WORKER * environment.context.worker_count();
         match priority {
             Priority::Express if !queue.has_full_group() => self.next_express_group,
-            Priority::Express | Priority::Bulk => Duration::ZERO,
-            Priority::Penalized => {
+            Priority::Penalized if environment.execution.queued_item_count() > max_backlog => {
                 let screening_time = PENALIZED_ITEM_TIME * queue.item_count() as u32;
-                (self.pacer.get_congestion_end()).min(admission_end.saturating_sub(screening_time))
+                (first.admitted_at + MAX_PENALIZED_DELAY)
+                    .min(admission_end.saturating_sub(screening_time))
             }
+            _ => Duration::ZERO,
         }
     }
 
     fn start_job(
         &mut self,
         environment: &mut Environment,
-        (priority, key): (Priority, QueueKey),
+        position: Position,
         group: Arc<[Admitted]>,
     ) {
         let Environment {
@@ -301,8 +322,7 @@ impl Batcher {
         self.job_count += 1;
         let (job_number, started_at) = (self.job_count, context.now.monotonic);
         let job = RunningJob {
-            priority,
-            key,
+            position,
             started_at,
             group: Some(group.clone()),
         };

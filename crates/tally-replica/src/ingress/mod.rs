@@ -5,6 +5,7 @@
 
 mod admission;
 mod batcher;
+mod load;
 mod pacer;
 mod queue;
 mod screening;
@@ -33,6 +34,7 @@ use crate::context::Context;
 use crate::execution::Execution;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
+use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{Action, Batch, Request, RequestId};
 
@@ -41,6 +43,7 @@ pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
     pub mempool: &'a mut Mempool,
     pub ledger: &'a Ledger,
+    pub peers: &'a Peers,
     /// The certified round, from the ledger or from an earlier run.
     pub round: Option<&'a Arc<VerifiedRound>>,
     pub execution: &'a mut Execution,

@@ -1,9 +1,8 @@
-//! Releases bulk uploads only as fast as the committee can verify them.
+//! Releases bulk uploads only as fast as the committee can take them without delaying other receipts.
 //!
-//! Blocks are executed in order, so whatever is broadcast delays every later receipt. Each node
-//! verifies all nodes' batches, so its own verification backlog measures the committee's load, and
-//! entry nodes need no messages to share the spare capacity. They stop while there is a backlog, and
-//! pause at random between releases, so that they do not all resume at once.
+//! Blocks are executed in order, so whatever is broadcast delays every later receipt. An entry node
+//! releases nothing while the [estimated latency](super::load) is above a target. Nodes see each
+//! other's releases only later, so they also pause at random, for longer the nearer that target is.
 //!
 //! A batch waits on disk, so pacing loses nothing in a crash. See `journal/fleet-uploads.md`.
 
@@ -11,41 +10,44 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::queue::QueueKey;
+use tally_protocol::CarrierIndex;
+
+use super::Environment;
+use super::load::CommitteeLoad;
+use super::queue::{QueueKey, Queues};
 use crate::Batch;
 use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
 
-/// A node is congested if more items than this, for each worker, wait for verification.
-const CONGESTED_ITEMS_PER_WORKER: usize = 512;
-/// A backlog that outlasts this is not due to bulk uploads, so they stop waiting for it: the node
-/// is slower than its peers, it is catching up, or small submissions alone overload it.
-const MAX_CONGESTION: Duration = Duration::from_secs(3);
-/// After this time without congestion, a node whose queue is short makes no pause.
-const CONTENTION_PERIOD: Duration = Duration::from_secs(1);
-/// A queue with more items than this, for each worker, may be one of many.
-const SHORT_QUEUE_ITEMS_PER_WORKER: usize = 128;
+/// The target is this much, plus the round trips from a broadcast to its receipts.
+const TARGET_MARGIN: Duration = Duration::from_millis(120);
+const TARGET_ROUND_TRIPS: u32 = 5;
+/// An upload of fewer items than this, for each worker, has shorter pauses in proportion, and a
+/// target that is up to 80% higher. So short uploads go first across the committee.
+const LARGE_UPLOAD_ITEMS_PER_WORKER: usize = 1_024;
 /// The longest pause after a release, for each item and node, divided by the number of workers. If
 /// all nodes contend, they release 8,000 items a second for each worker, about what it verifies.
 const PAUSE_PER_ITEM: Duration = Duration::from_micros(250);
-/// Nothing waits during this last part of the admission period, or for longer than [`MAX_DELAY`].
-const UNPACED_PERIOD: Duration = Duration::from_millis(1_500);
-const MAX_DELAY: Duration = Duration::from_secs(20);
-/// A queue of more bytes is not paced. Whatever waits at the end has to be sent within the grace period.
-const MAX_QUEUED_BYTES: usize = 32 << 20;
+/// The longest time without a release. A client takes 2 s without progress for a failure.
+const MAX_RELEASE_INTERVAL: Duration = Duration::from_millis(1_800);
+/// The most bytes that are held. All that is held at the deadline must reach every node before the
+/// drain ends, so the limit falls toward it, by [`DRAINED_BYTES_PER_SECOND`].
+const MAX_HELD_BYTES: usize = 32 << 20;
+const MAX_HELD_BYTES_AT_DEADLINE: usize = 8 << 20;
+const DRAINED_BYTES_PER_SECOND: usize = 4 << 20;
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    /// The held batches, each with the time at which it was stored.
-    queue: BTreeMap<QueueKey, (Arc<Batch>, Duration)>,
-    queued_item_count: usize,
-    queued_bytes: usize,
-    congested_since: Option<Duration>,
-    contention_end: Duration,
+    /// The held batches, each with the carrier of its first submission.
+    queue: BTreeMap<QueueKey, (Arc<Batch>, CarrierIndex)>,
+    held_bytes: usize,
+    load: CommitteeLoad,
+    /// The end of the pause. It is postponed for as long as the latency is above the target.
     next_release: Duration,
-    /// The releases since the last congestion or short queue. Each shortens the pauses by a quarter.
-    release_count: u32,
+    is_blocked: bool,
+    /// When the last batch was released, or the first one held.
+    released_at: Duration,
     updated_at: Duration,
 }
 
@@ -56,75 +58,72 @@ impl Pacer {
         context: &mut Context,
         mempool: &mut Mempool,
         key: QueueKey,
+        carrier: CarrierIndex,
         batch: Batch,
     ) {
         if let Some(batch) = mempool.hold_batch(context, batch) {
-            self.queued_item_count += batch.item_count();
-            self.queued_bytes += batch.bytes().len();
-            self.queue.insert(key, (batch, context.now.monotonic));
+            if self.queue.is_empty() {
+                self.released_at = context.now.monotonic;
+            }
+            self.held_bytes += batch.bytes().len();
+            self.queue.insert(key, (batch, carrier));
         }
     }
 
-    /// Takes the number of items that wait for verification.
-    pub fn update_backlog(&mut self, context: &Context, item_count: usize) {
+    /// Releases the batches that are due.
+    pub fn release_batches(&mut self, environment: &mut Environment, queues: &Queues) {
+        let Environment {
+            context,
+            mempool,
+            execution,
+            peers,
+            close,
+            ..
+        } = environment;
         let now = context.now.monotonic;
+        self.load.update(
+            now,
+            mempool.get_ordered_totals(),
+            execution.receipts.signed_height(),
+        );
         let previous_update = std::mem::replace(&mut self.updated_at, now);
-        // A pause does not elapse during a congestion.
-        if now < self.get_congestion_end() {
+        if std::mem::take(&mut self.is_blocked) {
             self.next_release = now + self.next_release.saturating_sub(previous_update);
-            self.contention_end = now + CONTENTION_PERIOD;
-            self.release_count = 0;
         }
-        let is_congested = item_count > CONGESTED_ITEMS_PER_WORKER * context.worker_count();
-        self.congested_since = is_congested.then(|| self.congested_since.unwrap_or(now));
-    }
+        let time_left = close.admission_time_left();
+        let drainable_bytes = DRAINED_BYTES_PER_SECOND as f64 * time_left.as_secs_f64();
+        let max_held_bytes =
+            MAX_HELD_BYTES.min(MAX_HELD_BYTES_AT_DEADLINE + drainable_bytes as usize);
+        // Without a quorum there are no receipts to protect, and a batch is safer on other disks.
+        let has_quorum = peers.get_voters().len() + 1 >= context.committee().threshold();
+        let worker_count = context.worker_count();
 
-    /// Returns until when work that is not urgent has to wait, unless the backlog changes.
-    pub fn get_congestion_end(&self) -> Duration {
-        (self.congested_since).map_or(Duration::ZERO, |start| start + MAX_CONGESTION)
-    }
-
-    /// Releases the batches that are due. Admission ends at the monotonic time `admission_end`, and
-    /// `upcoming_item_count` items wait for screening.
-    pub fn release_batches(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        admission_end: Duration,
-        upcoming_item_count: usize,
-    ) {
-        while let Some((_, stored_at)) = self.queue.values().next()
-            && (self.queued_bytes > MAX_QUEUED_BYTES || {
-                let latest =
-                    (*stored_at + MAX_DELAY).min(admission_end.saturating_sub(UNPACED_PERIOD));
-                let paced = self.next_release.max(self.get_congestion_end());
-                context.poll_deadline(Timer::Batch, paced.min(latest))
-            })
-            && let Some((_, (batch, _))) = self.queue.pop_first()
-        {
-            self.queued_item_count -= batch.item_count();
-            self.queued_bytes -= batch.bytes().len();
-            self.start_pause(
-                context,
-                batch.item_count(),
-                self.queued_item_count + upcoming_item_count,
-            );
+        while let Some(entry) = self.queue.first_entry() {
+            let large_size = LARGE_UPLOAD_ITEMS_PER_WORKER * worker_count;
+            let weight =
+                queues.get_upload_size(entry.get().1).min(large_size) as f64 / large_size as f64;
+            let target = (TARGET_MARGIN + peers.quorum_round_trip() * TARGET_ROUND_TRIPS)
+                .mul_f64(1.8 - 0.8 * weight);
+            let latest = (self.released_at + MAX_RELEASE_INTERVAL).min(now + time_left);
+            let mut latency = target;
+            if has_quorum
+                && self.held_bytes <= max_held_bytes
+                && !context.poll_deadline(Timer::Batch, latest)
+            {
+                latency = self.load.estimate_latency(context, mempool, target);
+                self.is_blocked = latency >= target;
+                if self.is_blocked || !context.poll_deadline(Timer::Batch, self.next_release) {
+                    return;
+                }
+            }
+            let (batch, _) = entry.remove();
+            let item_count = batch.item_count() * context.committee().node_count() / worker_count;
+            let random_fraction = f64::from(context.rng.next_u32()) / f64::from(u32::MAX);
+            let factor = weight * latency.div_duration_f64(target) * random_fraction;
+            self.next_release = now + (PAUSE_PER_ITEM * item_count as u32).mul_f64(factor);
+            self.released_at = now;
+            self.held_bytes -= batch.bytes().len();
             mempool.release_batch(context, batch);
         }
-    }
-
-    /// Delays the next release after one of `item_count` items, behind which `queued_count` wait.
-    fn start_pause(&mut self, context: &mut Context, item_count: usize, queued_count: usize) {
-        let (now, worker_count) = (context.now.monotonic, context.worker_count());
-        if now >= self.contention_end && queued_count <= SHORT_QUEUE_ITEMS_PER_WORKER * worker_count
-        {
-            self.release_count = 0;
-            return;
-        }
-        let weight = item_count * context.committee().node_count() / worker_count;
-        let max_pause =
-            (0..self.release_count).fold(PAUSE_PER_ITEM * weight as u32, |pause, _| pause * 3 / 4);
-        self.next_release = now + max_pause * (context.rng.next_u32() % 256) / 256;
-        self.release_count += u32::from(!max_pause.is_zero());
     }
 }

@@ -64,8 +64,9 @@ impl Queue {
         self.byte_count
     }
 
-    pub fn get_first_key(&self) -> Option<QueueKey> {
-        self.entries.keys().next().copied()
+    /// Returns the key and the submission that go first.
+    pub fn get_first(&self) -> Option<(&QueueKey, &Admitted)> {
+        self.entries.first_key_value()
     }
 
     fn peek(&self) -> Option<&Admitted> {
@@ -102,6 +103,8 @@ fn is_full(item_count: usize, byte_count: usize) -> bool {
 #[derive(Clone, Copy, Default)]
 struct Carrier {
     virtual_time: Duration,
+    /// Its items since its virtual clock was last at real time.
+    upload_size: usize,
     /// Its omitted bids minus its published ones.
     omission_balance: i64,
 }
@@ -142,6 +145,10 @@ impl Queues {
     pub fn push(&mut self, admitted: Admitted) {
         let (priority, virtual_time) = self.classify(&admitted);
         let carrier = self.carriers.entry(admitted.carrier).or_default();
+        if carrier.virtual_time <= admitted.admitted_at {
+            carrier.upload_size = 0;
+        }
+        carrier.upload_size += admitted.submission.items().len();
         carrier.virtual_time = virtual_time;
         self.sequence_number += 1;
         let key = match priority {
@@ -152,6 +159,13 @@ impl Queues {
         queue.item_count += admitted.submission.items().len();
         queue.byte_count += admitted.submission.bytes().len();
         queue.entries.insert(key, admitted);
+    }
+
+    /// Returns how many items `carrier` has sent in its latest burst.
+    pub fn get_upload_size(&self, carrier: CarrierIndex) -> usize {
+        self.carriers
+            .get(&carrier)
+            .map_or(0, |entry| entry.upload_size)
     }
 
     /// Notes that screening has published or omitted a bid of `carrier`.

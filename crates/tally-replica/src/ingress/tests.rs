@@ -8,7 +8,7 @@ use tally_protocol::{
     SigningKey, Timestamp,
 };
 
-use super::pacer::Pacer;
+use super::load::CommitteeLoad;
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::ledger::Stage;
@@ -262,7 +262,7 @@ fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
     entry.finish_jobs();
     assert_eq!(entry.take_batch_sizes(), [(5, 5)]);
 
-    entry.node.now.wall = Timestamp(CLOSE_TIME.0 - 1_500);
+    entry.node.now.wall = CLOSE_TIME;
     entry.node.poll();
     entry.node.advance_time(20);
     assert!(is_acknowledged(&entry, last_id));
@@ -274,6 +274,55 @@ fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
             .sum::<usize>(),
         576
     );
+}
+
+#[test]
+fn fleet_waits_while_the_committee_is_loaded_but_not_for_ever() {
+    let mut entry = EntryNode::start();
+    for digest in (0..30).map(create_digest) {
+        let kind = Some(ItemKind::Bid);
+        entry.node.acknowledge(2..=2, BatchId { kind, digest });
+    }
+    entry.submit_valid_bids(0, 0..576);
+    (0..10).for_each(|_| entry.finish_jobs());
+    let mut count_published_items = |duration_ms, last_live_node| {
+        for _ in 0..duration_ms / 100 {
+            (2..=last_live_node)
+                .for_each(|peer| entry.node.receive(peer, Message::Missing(Vec::new())));
+            entry.node.advance_time(100);
+            entry.finish_jobs();
+        }
+        entry
+            .take_batch_sizes()
+            .iter()
+            .map(|(item_count, _)| item_count)
+            .sum::<usize>()
+    };
+    assert_eq!(count_published_items(1_700, 14), 64);
+    assert_eq!(count_published_items(200, 14), 32);
+    // Without a quorum, nothing is held.
+    assert_eq!(count_published_items(600, 13), 480);
+}
+
+#[test]
+fn estimated_latency_is_the_unsigned_items_divided_by_the_throughput() {
+    let (mut node, _) = Harness::start_voting();
+    let (replica, mut load) = (&mut node.replica, CommitteeLoad::default());
+    for (time_ms, ordered_totals, signed_height, expected_ms) in [
+        (0, (1, 1_024), 0, 500),
+        (100, (2, 11_024), 2, 0),
+        (200, (3, 13_780), 2, 250),
+        (1_200, (3, 13_780), 2, 1_345),
+        (5_200, (3, 13_780), 2, 0),
+    ] {
+        replica.context.now.monotonic = Duration::from_millis(time_ms);
+        load.update(replica.context.now.monotonic, ordered_totals, signed_height);
+        let latency = load.estimate_latency(&replica.context, &replica.mempool, Duration::MAX);
+        assert!(
+            latency.as_millis().abs_diff(expected_ms) <= 1,
+            "{latency:?} at {time_ms} ms"
+        );
+    }
 }
 
 #[test]
@@ -353,28 +402,4 @@ fn undecided_items_of_a_carrier_are_bounded_until_they_are_decided() {
     assert_eq!(entry.submit_malformed_bids(1, 1), None);
     (0..10).for_each(|_| entry.finish_jobs());
     assert_eq!(entry.submit_malformed_bids(0, 107), None);
-}
-
-#[test]
-fn pacer_waits_for_a_backlog_for_3_s_at_most() {
-    let (mut node, _) = Harness::start_voting();
-    let (context, mut pacer) = (&mut node.replica.context, Pacer::default());
-    let mut may_release = |time_ms, backlog| {
-        context.now.monotonic = Duration::from_millis(time_ms);
-        pacer.update_backlog(context, backlog);
-        pacer.get_congestion_end() <= context.now.monotonic
-    };
-    let steps = [
-        (0, 100),
-        (10, 5_000),
-        (500, 100),
-        (600, 5_000),
-        (3_599, 5_000),
-        (3_600, 5_000),
-    ];
-    let expected = [true, false, true, false, false, true];
-    assert_eq!(
-        steps.map(|(time_ms, backlog)| may_release(time_ms, backlog)),
-        expected
-    );
 }

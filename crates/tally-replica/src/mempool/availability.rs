@@ -161,6 +161,13 @@ impl Availability {
         entries.map(|(id, _)| id)
     }
 
+    /// Returns the unordered batches that were not announced before `since`.
+    pub(super) fn iterate_recent(&self, since: Duration) -> impl Iterator<Item = &BatchId> {
+        let entries = self.unordered.iter();
+        (entries.filter(move |(_, entry)| entry.announced_at.is_none_or(|time| time >= since)))
+            .map(|(id, _)| id)
+    }
+
     pub fn has_orderable(&self) -> bool {
         !self.orderable.is_empty()
     }

@@ -69,6 +69,7 @@ pub(crate) struct Mempool {
     /// The kind of the last timely batch of submissions for which there was no capacity.
     dropped_kind: Option<ItemKind>,
     last_block_item_count: usize,
+    ordered_totals: (u64, usize),
     acknowledger: Acknowledger,
     broadcaster: Broadcaster,
     quotas: Quotas,
@@ -396,7 +397,29 @@ impl Mempool {
         });
         self.last_block_item_count =
             (ids.iter().map(|id| self.store.estimate_item_count(id))).sum();
+        self.ordered_totals = (
+            block.height,
+            self.ordered_totals.1 + self.last_block_item_count,
+        );
         ids
+    }
+
+    /// Returns the height of the log, and an estimate of the number of its items.
+    pub fn get_ordered_totals(&self) -> (u64, usize) {
+        self.ordered_totals
+    }
+
+    /// Estimates the number of items of each published, unordered batch that was not announced before
+    /// the monotonic time `since`.
+    pub fn iterate_unordered_sizes(&self, since: Duration) -> impl Iterator<Item = usize> {
+        // A batch that trails its announcement is on a full link, and so is probably large.
+        const IN_TRANSIT_ITEM_COUNT: usize = 128;
+        let estimate_size = |id| match self.store.contains(id) {
+            true => self.store.estimate_item_count(id),
+            false => IN_TRANSIT_ITEM_COUNT,
+        };
+        let ids = self.availability.iterate_recent(since);
+        (ids.filter(|id| !self.store.is_held(id))).map(estimate_size)
     }
 
     /// Returns whether batch `id` is stored, or being stored.

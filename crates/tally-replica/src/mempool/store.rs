@@ -67,6 +67,10 @@ impl Store {
         self.held.insert(id, None);
     }
 
+    pub fn is_held(&self, id: &BatchId) -> bool {
+        self.held.contains_key(id)
+    }
+
     /// Ends any hold of batch `id`.
     pub fn release_batch(&mut self, id: &BatchId) {
         self.released.extend(self.held.remove(id).flatten());
