@@ -35,9 +35,11 @@ pub(super) enum Refused {
     Submission,
 }
 
-/// Returns whether a node that gives `reason` says that it received the item in time.
-fn implies_admission(reason: Reason) -> bool {
-    reason == Reason::NotRecordedBeforeClose || reason.is_screening_result()
+/// Returns whether `node`, by giving `reason`, says that it received the item in time. Only the
+/// `entry_nodes` have had the bytes to screen.
+fn implies_admission(reason: Reason, node: NodeId, entry_nodes: NodeSet) -> bool {
+    reason == Reason::NotRecordedBeforeClose
+        || reason.is_screening_result() && entry_nodes.contains(node)
 }
 
 #[derive(Debug)]
@@ -45,7 +47,7 @@ pub(super) struct ItemTracker {
     /// With the round, one node's refusal of a bid's bytes can be checked.
     pub round: Option<Arc<VerifiedRound>>,
     items: Vec<ItemReport>,
-    /// For each item, the refusals that are not enough yet: at most one per node.
+    /// For each item, the latest refusal of each node.
     refusals: Vec<Vec<(Reason, Arc<Signed<Refusal>>)>>,
 }
 
@@ -96,15 +98,23 @@ impl ItemTracker {
 
     /// Returns the nodes that have signed a refusal of every item without a verdict.
     pub fn get_refusing_nodes(&self) -> NodeSet {
-        let unknown = self
-            .items
-            .iter()
-            .zip(&self.refusals)
-            .filter(|(item, _)| item.latency.is_none());
-        unknown
+        self.find_common_signers(|item| item.latency.is_none())
+            .unwrap_or_default()
+    }
+
+    /// Returns those of `nodes` that have not signed a refusal of some item that is `late`.
+    pub fn find_unheard_nodes(&self, nodes: NodeSet) -> NodeSet {
+        self.find_common_signers(|item| item.verdict.reason() == Some(Reason::Late))
+            .map_or(NodeSet::default(), |signers| nodes.difference(signers))
+    }
+
+    /// Returns the nodes that have refused every item that satisfies `predicate`, if any does.
+    fn find_common_signers(&self, predicate: impl Fn(&ItemReport) -> bool) -> Option<NodeSet> {
+        let items = self.items.iter().zip(&self.refusals);
+        items
+            .filter(|(item, _)| predicate(item))
             .map(|(_, refusals)| refusals.iter().map(|(_, refusal)| refusal.signer).collect())
             .reduce(NodeSet::intersection)
-            .unwrap_or_default()
     }
 
     fn set_verdict(&mut self, id: ItemId, verdict: &Verdict, latency: Duration) {
@@ -123,6 +133,7 @@ impl ItemTracker {
         committee: &Committee,
         submission: &Submission,
         node: NodeId,
+        entry_nodes: NodeSet,
         answers: Answers,
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
@@ -166,7 +177,7 @@ impl ItemTracker {
                 continue;
             };
             is_relevant = true;
-            if implies_admission(reason)
+            if implies_admission(reason, node, entry_nodes)
                 && let Verdict::Refused {
                     reason: reported @ Reason::Late,
                     evidence: Evidence::Refusals(evidence),
@@ -175,12 +186,12 @@ impl ItemTracker {
                 *reported = Reason::NotRecordedBeforeClose;
                 evidence.extend((*reported == reason).then(|| Arc::clone(&refusal)));
             }
+            refusals.retain(|(_, earlier)| earlier.signer != node);
+            refusals.push((reason, Arc::clone(&refusal)));
             if item.latency.is_some() {
                 continue;
             }
             needs_bytes |= reason.is_screening_result();
-            refusals.retain(|(_, earlier)| earlier.signer != node);
-            refusals.push((reason, Arc::clone(&refusal)));
             let matching = || {
                 refusals
                     .iter()
@@ -188,7 +199,9 @@ impl ItemTracker {
             };
             if matching().count() >= committee.weak_quorum() {
                 let is_unrecorded = is_matching(reason, Reason::Late)
-                    && refusals.iter().any(|(other, _)| implies_admission(*other));
+                    && refusals.iter().any(|(other, signed)| {
+                        implies_admission(*other, signed.signer, entry_nodes)
+                    });
                 item.verdict = Verdict::Refused {
                     reason: if is_unrecorded {
                         Reason::NotRecordedBeforeClose

@@ -31,6 +31,10 @@ impl LateCheck {
         self.entry_nodes.push(node);
     }
 
+    pub fn get_entry_nodes(&self) -> NodeSet {
+        self.entry_nodes.iter().copied().collect()
+    }
+
     pub fn handle_response(&mut self, now: Duration, request: &Request, response: &Response) {
         let Some(index) = self
             .entry_nodes
@@ -40,7 +44,7 @@ impl LateCheck {
             return;
         };
         let is_final = match response {
-            Response::Answers(answers) => answers.refusal.is_some(),
+            Response::Answers(_) => false,
             Response::Error(error) => !error.code.is_retryable(),
             _ => return,
         };
@@ -54,9 +58,15 @@ impl LateCheck {
 }
 
 impl Delivery {
+    /// Returns the entry nodes whose reason for a `late` item is not known.
+    fn find_unheard_nodes(&self) -> NodeSet {
+        self.tracker
+            .find_unheard_nodes(self.late_check.get_entry_nodes())
+    }
+
     /// Returns whether an entry node can still correct the reason of a refused item.
     pub(super) fn needs_late_check(&self) -> bool {
-        !self.late_check.entry_nodes.is_empty() && !self.tracker.get_late_ids().is_empty()
+        !self.find_unheard_nodes().is_empty()
     }
 
     /// Returns the requests of a delivery whose items all have a verdict, or ends it.
@@ -72,7 +82,7 @@ impl Delivery {
         let mut nodes = NodeSet::default();
         if now >= self.next_poll_at || now == started_at {
             self.next_poll_at = now + POLL_INTERVAL;
-            nodes = self.late_check.entry_nodes.iter().copied().collect();
+            nodes = self.find_unheard_nodes();
         }
         self.next_wakeup = Some(self.next_poll_at);
         let nodes = nodes.difference(self.get_pending()).iter();

@@ -238,10 +238,15 @@ impl Delivery {
             Response::Answers(answers) => {
                 let latency = now.saturating_sub(self.created_at);
                 let (committee, submission) = (&self.committee, &self.submission);
-                match self
-                    .tracker
-                    .add_answers(committee, submission, node, answers, latency)
-                {
+                let entry_nodes = self.late_check.get_entry_nodes();
+                match self.tracker.add_answers(
+                    committee,
+                    submission,
+                    node,
+                    entry_nodes,
+                    answers,
+                    latency,
+                ) {
                     Ok(_) if self.tracker.is_complete() => {
                         self.next_wakeup = self.needs_late_check().then_some(now);
                         let mut health = health.lock();
