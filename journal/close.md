@@ -81,6 +81,7 @@ On processes, 13 clocks an hour ahead for 12 s sealed nothing, and the other 8 n
 
 - **A release also ended the claim period's suspension.** It set the period of whichever set was open to zero.
 - **A resumed node shortened a hold by half a second.** It took queued messages for live peers. Only fresh heartbeats count now.
+- **A split looked like no outage,** for the same reason: slow links kept delivering batches from before it (seed 109350).
 - **The drain gave up on batches that were still coming,** when a link was more than a quiet period behind. It now
   waits for what a live peer has announced.
 - **The true reason did not reach the carrier.** The client asked its entry nodes, but only after it had passed `late` to the

@@ -61,9 +61,9 @@ impl Clock {
         samples.filter(move |sample| now.monotonic < sample.fresh_until)
     }
 
-    /// Returns whether [`Self::get_time`] rests on the clocks of a weak quorum.
-    pub fn is_corroborated(&self, committee: &Committee, now: Now) -> bool {
-        self.iterate_fresh(now).count() + 1 >= committee.weak_quorum()
+    /// Returns the number of peers with a fresh heartbeat.
+    pub fn count_fresh_peers(&self, now: Now) -> usize {
+        self.iterate_fresh(now).count()
     }
 
     /// Returns the wall clock, clamped between the 7th lowest and the 7th highest reading. With

@@ -82,8 +82,8 @@ impl Context {
         self.clock.get_time(self.committee(), self.now)
     }
 
-    pub fn is_time_corroborated(&self) -> bool {
-        self.clock.is_corroborated(self.committee(), self.now)
+    pub fn count_fresh_peers(&self) -> usize {
+        self.clock.count_fresh_peers(self.now)
     }
 
     pub fn get_quorum_time(&self) -> Option<Timestamp> {

@@ -69,6 +69,23 @@ fn split_into_three_parts_holds_the_result() {
     assert_sealed_after(&run_to_result(&scenario), Close, 5_000 + HOLD_MS);
 }
 
+#[test]
+fn batches_that_arrive_during_a_split_do_not_hide_the_outage() {
+    let mut scenario = Scenario::new(16, 6, 4);
+    (
+        scenario.rounds[0].outage_hold_ms,
+        scenario.rounds[0].carrier_count,
+    ) = (HOLD_MS, 120);
+    let heal = FaultEnd::At(Close.offset_by(5_000));
+    let links = Fault::SlowBulkLinks(scenario.nodes(), 5_000);
+    scenario = scenario.with_fault(Milestone::Open.offset_by(0), heal, links);
+    for part in [1..=2, 3..=4] {
+        let split = Fault::Partition(select_nodes(part));
+        scenario = scenario.with_fault(Close.offset_by(-3_000), heal, split);
+    }
+    assert_sealed_after(&run_to_result(&scenario), Close, 5_000 + HOLD_MS);
+}
+
 /// The first group resumes without a quorum, and reads what the second sent before its own pause.
 #[test]
 fn queued_heartbeats_do_not_shorten_the_hold() {
