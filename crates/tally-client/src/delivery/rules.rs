@@ -18,7 +18,7 @@
 use std::time::Duration;
 
 use tally_protocol::api::OutcomesRequest;
-use tally_protocol::{ItemId, NodeId, NodeSet};
+use tally_protocol::{ItemId, ItemKind, NodeId, NodeSet};
 
 use super::{Delivery, Holder, Upload};
 use crate::health::{Condition, HealthTable, ProbeScope};
@@ -325,10 +325,12 @@ impl Delivery {
             self.polled = NodeSet::default();
         }
         let signed_count = refusing.difference(self.refusing_submission).len();
+        // The round ends with its set of claims, and only a waiting query still gets a refusal.
+        let is_late_claim = self.is_closing && self.submission.header().kind == ItemKind::Claim;
         let expected_count = match signed_count {
             // Without a holder, the next upload asks for the outcomes. Only after the deadline is
             // it worth waiting at a node for the closed set.
-            0 => usize::from(!self.holders.is_empty() || self.is_closing),
+            0 if !is_late_claim => usize::from(!self.holders.is_empty() || self.is_closing),
             // Two spare queries hide a slow node.
             _ => self.committee.weak_quorum().saturating_sub(signed_count) + 2,
         };
