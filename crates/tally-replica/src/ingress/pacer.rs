@@ -123,7 +123,7 @@ impl Pacer {
             self.next_release = now + (PAUSE_PER_ITEM * item_count as u32).mul_f64(factor);
             self.released_at = now;
             self.held_bytes -= batch.bytes().len();
-            mempool.release_batch(context, batch);
+            mempool.release_batch(batch);
         }
     }
 }

@@ -60,8 +60,10 @@ pub(super) struct Broadcaster {
     /// The batches of other nodes that this node answers for, and has not sent.
     pub adopted: BTreeSet<BatchId>,
     is_congested: bool,
-    /// Own batches that are stored and not sent, each with the time at which it was stored.
-    waiting: VecDeque<(Duration, Arc<Batch>)>,
+    /// Own batches that are stored and not sent.
+    waiting: VecDeque<Arc<Batch>>,
+    /// How many of the first of `waiting` the window has kept back.
+    delayed_count: usize,
     in_flight: Vec<InFlight>,
     /// The bytes that may be in flight besides one batch, while the node is congested before the expiry.
     window: usize,
@@ -81,7 +83,7 @@ impl Broadcaster {
     /// Returns whether `id` is an own batch that waits for the window. Peers ask for it, since they
     /// know its id, and an answer would bypass the window.
     pub fn is_waiting(&self, id: &BatchId) -> bool {
-        self.waiting.iter().any(|(_, batch)| batch.id() == *id)
+        self.waiting.iter().any(|batch| batch.id() == *id)
     }
 
     /// Returns whether `id` has left the window so recently that a request for it crossed it.
@@ -94,8 +96,8 @@ impl Broadcaster {
     }
 
     /// Queues an own batch, which is stored, for [`Self::advance`].
-    pub fn queue_batch(&mut self, context: &Context, batch: Arc<Batch>) {
-        self.waiting.push_back((context.now.monotonic, batch));
+    pub fn queue_batch(&mut self, batch: Arc<Batch>) {
+        self.waiting.push_back(batch);
     }
 
     /// Sends the batches that the window allows.
@@ -145,8 +147,7 @@ impl Broadcaster {
         self.is_congested =
             window.is_some() && outbound_delay.max(inbound_delay) >= CONGESTED_DELAY;
         // The window ends the congestion, and sending all that waits would bring it back.
-        let has_backlog = self.waiting.front().is_some_and(|(time, _)| *time < now);
-        let window = window.filter(|_| self.is_congested || has_backlog);
+        let window = window.filter(|_| self.is_congested || self.delayed_count > 0);
         if window.is_none() {
             self.window = 0;
         }
@@ -161,22 +162,25 @@ impl Broadcaster {
         });
         let mut in_flight_size: usize = recent.map(|batch| batch.size).sum();
         while in_flight_size <= window
-            && let Some((stored_at, batch)) = self.waiting.pop_front()
+            && let Some(batch) = self.waiting.pop_front()
         {
             let size = batch.bytes().len();
             in_flight_size += size;
-            if stored_at < now {
+            let has_waited = self.delayed_count > 0;
+            if has_waited {
+                self.delayed_count -= 1;
                 self.last_delayed_send = Some(now);
             }
             self.in_flight.push(InFlight {
                 id: batch.id(),
                 size,
                 sent_at: now,
-                has_waited: stored_at < now,
+                has_waited,
             });
             context.schedule(Timer::BroadcastWindow, max_age);
             context.broadcast(Message::Batch(batch));
         }
+        self.delayed_count = self.waiting.len();
     }
 }
 

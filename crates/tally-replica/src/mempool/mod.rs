@@ -148,7 +148,7 @@ impl Mempool {
     /// Stores an own batch of submissions, and queues it for [`Self::send_batches`].
     pub fn publish_batch(&mut self, context: &mut Context, batch: Batch) {
         if let Some(batch) = self.store_own(context, batch) {
-            self.broadcaster.queue_batch(context, batch);
+            self.broadcaster.queue_batch(batch);
         }
     }
 
@@ -165,10 +165,10 @@ impl Mempool {
     }
 
     /// Publishes a `batch` of [`Self::hold_batch`].
-    pub fn release_batch(&mut self, context: &mut Context, batch: Arc<Batch>) {
+    pub fn release_batch(&mut self, batch: Arc<Batch>) {
         self.store.release_batch(&batch.id());
         if !self.availability.is_settled(&batch.id()) {
-            self.broadcaster.queue_batch(context, batch);
+            self.broadcaster.queue_batch(batch);
         }
     }
 

@@ -61,6 +61,18 @@ fn window_applies_only_to_congestion_near_the_expiry() {
     }
 }
 
+/// A screening job's output is an event, and a host reads its clock again before it polls.
+#[test]
+fn time_between_publication_and_poll_starts_no_window() {
+    let (mut node, _) = publish_burst(NEAR, Duration::ZERO);
+    let (batch, replica) = (node.create_bid_batch(), &mut node.replica);
+    let batch = Batch::from_submissions(ItemKind::Bid, batch.submissions().to_vec());
+    replica.mempool.publish_batch(&mut replica.context, batch);
+    node.advance_time(1);
+    assert_eq!(count_sent_batches(&node), 21);
+    assert_eq!(node.replica.mempool.last_delayed_send(), None);
+}
+
 #[test]
 fn waiting_batch_is_stored_and_announced_but_cannot_be_fetched() {
     let (mut node, ids) = publish_burst(NEAR, CONGESTED_DELAY);
