@@ -43,7 +43,7 @@ impl Cache {
             } else {
                 (&mut self.outcomes, &foreign.outcomes)
             };
-            match random.random_range(0..5) {
+            match random.random_range(0..6) {
                 0 => records.truncate(random.random_range(0..=records.len())),
                 1 => records.retain(|_| random.random_bool(0.8)),
                 2 => {
@@ -52,6 +52,10 @@ impl Cache {
                     }
                 }
                 3 => records.clone_from(foreign_records),
+                // Unlike a loss of many records, this often leaves a block's earlier record.
+                4 if !records.is_empty() => {
+                    _ = records.remove(random.random_range(0..records.len()))
+                }
                 _ => self.certificates.retain(|_, _| random.random()),
             }
         }

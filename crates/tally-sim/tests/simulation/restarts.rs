@@ -93,3 +93,26 @@ fn node_with_an_empty_disk_imports_in_bulk_across_restarts_and_signs_with_a_bare
         assert!(report.job_counts["check_outcomes"] > 0);
     }
 }
+
+/// An imported block has a second record once it is verified. A snapshot must not outlive that record.
+#[test]
+fn restarts_after_an_import_with_damaged_caches_give_the_right_totals() {
+    for seed in 0..24 {
+        let importer = select_nodes([4]);
+        let outage = [(importer, Milestone::Close.offset_by(-3_000))];
+        let mut scenario = create_busy_round(seed, 4, 3)
+            .with_outage(Milestone::Open.offset_by(500), outage)
+            .with_fault(
+                Milestone::Close.offset_by(0),
+                end_at(Milestone::Result),
+                Fault::crash(select_nodes([3])),
+            );
+        for offset_ms in [-500, 0, 500, 1_000] {
+            let start = Milestone::Close.offset_by(offset_ms);
+            scenario = scenario.with_fault(start, FaultEnd::After(50), Fault::crash(importer));
+        }
+        let report = run_to_result(&scenario);
+        assert!(report.job_counts["verify_backlog"] > 0);
+        assert!(report.accused_nodes.is_empty());
+    }
+}
