@@ -94,6 +94,10 @@ On processes, 13 clocks an hour ahead for 12 s sealed nothing, and the other 8 n
 - **The status misled.** It showed a claim deadline in the past while the period was suspended, and nothing when a round
   that took bids had only 13 key shares.
 
+A test of restored data directories hung in about 1 run of 24. Two of four nodes lost the records of the next round's first
+block, and the third holder was down. A committed record cannot be skipped, so the nodes rightly waited for that holder. The test had
+asked for more than is promised, and now checks that the ended round stays ended.
+
 ## Sealing after one grace period
 
 The seal came two `grace` periods after the close, which was 4 of the 4.3 s to the closed set. The first period lets a batch

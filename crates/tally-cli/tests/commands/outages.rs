@@ -208,7 +208,10 @@ fn restored_data_directories_do_not_reopen_an_ended_round() {
         fs::rename(backup, data).expect("the backup exists");
     }
     (2..=4).for_each(|node| workspace.restart_node(node));
-    workspace.wait_for_status(|status| status["round"] == 2 && status["live_node_count"] == 3);
+    // They need not become ready: only node 1 may still have the records of round 2's first blocks.
+    workspace.wait_for_json("status", |report| {
+        (1..4).all(|index| report["nodes"][index]["status"]["round"] == 2)
+    });
     workspace.restart_node(1);
     workspace.wait_for_status(|status| status["live_node_count"] == 4);
     let archive = workspace.run_json("round archive --round 1 --wait 2m", 0);

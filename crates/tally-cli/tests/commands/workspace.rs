@@ -156,10 +156,16 @@ impl Workspace {
     /// Returns the first output of `tally round status` that satisfies `predicate`.
     #[track_caller]
     pub fn wait_for_status(&self, predicate: impl Fn(&Value) -> bool) -> Value {
+        self.wait_for_json("round status", predicate)
+    }
+
+    /// Repeats the command `line` until its output satisfies `predicate`, and returns that output.
+    #[track_caller]
+    pub fn wait_for_json(&self, line: &str, predicate: impl Fn(&Value) -> bool) -> Value {
         let deadline = Instant::now() + Duration::from_secs(120);
         loop {
             let output = self
-                .create_command("round status --json")
+                .create_command(&format!("--json {line}"))
                 .output()
                 .expect("the binary starts");
             let status = serde_json::from_slice(&output.stdout).expect("one JSON document");
