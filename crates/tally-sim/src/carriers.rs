@@ -239,6 +239,8 @@ impl Simulation<'_> {
             _ => unreachable!("a delivery only uploads, queries and probes"),
         };
         if let Some(answers) = self.forge_answers(node, &request)? {
+            self.checker
+                .observe_forged_answer(id, index, node, &request, self.queue.now());
             self.send_response(id, Response::Answers(answers));
         }
         self.checker

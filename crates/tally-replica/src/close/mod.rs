@@ -209,9 +209,15 @@ impl Close {
             ..
         } = environment;
         let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
-        let is_usable =
-            |stored: &Deadline| !is_ready && round.is_some() && !ledger.is_closed(stored.kind);
-        ledger.deadline().max(stored.filter(is_usable))
+        // A crash can keep the round and lose its first deadline. Extensions only move that later.
+        let earlier = round.map(|round| {
+            stored.unwrap_or(Deadline {
+                kind: ItemKind::Bid,
+                time: round.manifest().close_time,
+            })
+        });
+        let is_usable = |earlier: &Deadline| !is_ready && !ledger.is_closed(earlier.kind);
+        ledger.deadline().max(earlier.filter(is_usable))
     }
 
     fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {

@@ -57,6 +57,28 @@ impl Checker<'_> {
         );
     }
 
+    /// Notes an upload that the malicious `node` has answered, whether or not its replica gets it.
+    pub(crate) fn observe_forged_answer(
+        &mut self,
+        id: RequestId,
+        client_index: usize,
+        node: NodeId,
+        request: &Request,
+        time: Duration,
+    ) {
+        if let Request::Submit(submission) = request {
+            let arrival = Arrival {
+                node,
+                time,
+                close_time: None,
+                is_admitted: false,
+                is_excused: true,
+            };
+            let record = self.get_round_mut(submission.header().round);
+            record.arrivals.insert((client_index, id), arrival);
+        }
+    }
+
     /// Notes that a replica is about to handle a request.
     pub(crate) fn observe_request(
         &mut self,
@@ -134,11 +156,11 @@ impl Checker<'_> {
             Ok(answers) => answers,
             Err(error) => {
                 let record = &mut self.rounds[get_round_index(round)];
-                let stored = host
+                let plan = host
                     .disk
                     .get_files(round)
-                    .zip(record.opening_heights.get(&node));
-                let has_round = stored.is_some_and(|(files, height)| files.has_commit(*height));
+                    .and_then(|files| files.read_archive_plan());
+                let has_round = plan.is_some_and(|plan| plan.round.is_some());
                 if let Some(arrival) = record.arrivals.get_mut(&(open.client_index, id)) {
                     arrival.is_admitted = false;
                     arrival.is_excused = !has_round

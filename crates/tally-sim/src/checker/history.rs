@@ -31,11 +31,6 @@ impl Checker<'_> {
         for node in nodes.iter() {
             *self.data_loss_counts.entry(node).or_default() += 1;
         }
-        for record in &mut self.rounds {
-            record
-                .opening_heights
-                .retain(|node, _| !nodes.contains(*node));
-        }
     }
 
     /// Notes that exactly `faults` are active from `time_ms` on.

@@ -71,7 +71,7 @@ impl Checker<'_> {
     }
 
     /// Returns the round that is closed and has neither a result nor an end.
-    fn find_undecrypted_round(&self) -> Option<&VerifiedRound> {
+    pub(crate) fn find_undecrypted_round(&self) -> Option<&VerifiedRound> {
         let RoundRecord {
             round,
             result,

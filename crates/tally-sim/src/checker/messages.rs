@@ -37,10 +37,11 @@ impl Checker<'_> {
                 known.digest() == round.digest(),
                 "node {node} serves other keys"
             );
-            self.rounds[round_index]
-                .opening_heights
-                .entry(node)
-                .or_insert_with(|| replica.get_status().height);
+            require!(
+                Promise::P7,
+                self.rounds[round_index].plan_writers.contains(node),
+                "node {node} serves the round without storing it for a restart"
+            );
             self.set_milestone(round_index, Milestone::Open, now);
             let close_time = to_simulated_time(round.manifest().close_time);
             self.set_milestone(round_index, Milestone::Close, close_time);
@@ -69,6 +70,7 @@ impl Checker<'_> {
         let node = observed.node;
         match write {
             Write::Batch(batch) => _ = self.batches.insert(batch.id(), batch.clone()),
+            Write::ArchivePlan(_) => _ = self.get_round_mut(round).plan_writers.insert(node),
             Write::Commit(bytes) => {
                 let commit: Commit =
                     decode_versioned(bytes).expect("a commit record is an encoded Commit");

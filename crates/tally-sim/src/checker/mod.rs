@@ -77,8 +77,8 @@ pub(crate) struct RoundRecord {
     refused_items: BTreeSet<ItemId>,
     /// The arrivals of submissions, by the client's index and the request.
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
-    /// The height of each node's log when it first served the round, since it last lost data.
-    opening_heights: BTreeMap<NodeId, u64>,
+    /// The nodes that have begun to store the certified round.
+    plan_writers: NodeSet,
     /// The latest close that each honest node has learned of.
     known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.
