@@ -34,7 +34,7 @@ const RANGE_BATCH_COUNT: usize = 1024;
 const WINDOW_BATCH_COUNT: usize = 16 * RANGE_BATCH_COUNT;
 const WINDOW_BLOCK_COUNT: usize = 16 * CertifiedOutcomes::MAX_BLOCKS;
 /// A node is far behind if this many blocks wait, which is about 2 s of a busy log.
-const FAR_BEHIND_BLOCK_COUNT: usize = 16;
+pub(super) const FAR_BEHIND_BLOCK_COUNT: usize = 16;
 /// How long a bulk import keeps its priority without progress.
 const BULK_TIMEOUT: Duration = Duration::from_secs(1);
 

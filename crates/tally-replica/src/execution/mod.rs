@@ -357,13 +357,7 @@ impl Execution {
         self.confirm_blocks(context, &verifier.totals);
         let is_importing = self.importer.is_importing_in_bulk(context, &self.blocks);
         if is_importing {
-            // Receipts may be waiting for this node's verdicts on the last blocks.
-            let newest = self
-                .blocks
-                .iter()
-                .rev()
-                .flat_map(|(block, _)| &block.batches);
-            (newest.take(PREFETCHED_BATCH_COUNT)).for_each(|id| mempool.require(context, *id));
+            self.prefetch_last_blocks(context, mempool, peers);
         } else {
             self.prefetch_batches(context, mempool);
         }
@@ -390,6 +384,19 @@ impl Execution {
             self.outcomes.list.len(),
             self.backlog.item_count(),
         );
+    }
+
+    /// Receipts may be waiting for this node's verdicts on the last blocks of the committee's log.
+    fn prefetch_last_blocks(&self, context: &Context, mempool: &mut Mempool, peers: &Peers) {
+        let last_height = self.blocks.back().map_or(0, |(block, _)| block.height);
+        let ahead = peers.select(|heartbeat| {
+            heartbeat.height > last_height + import::FAR_BEHIND_BLOCK_COUNT as u64
+        });
+        if ahead.len() < context.committee().weak_quorum() {
+            let blocks = self.blocks.iter().rev();
+            let newest = blocks.flat_map(|(block, _)| &block.batches);
+            (newest.take(PREFETCHED_BATCH_COUNT)).for_each(|id| mempool.require(context, *id));
+        }
     }
 
     fn prefetch_batches(&mut self, context: &Context, mempool: &mut Mempool) {

@@ -26,6 +26,8 @@ use crate::{Action, BatchSource, CacheKey, CacheWrite};
 /// A little above the usual number of bids of a carrier. With room for that many, the list of
 /// outcomes is not copied during the closing burst.
 const EXPECTED_OUTCOMES_PER_CARRIER: usize = 32;
+/// A node that catches up has no idle time, so it verifies this many times more bids between snapshots.
+const CATCH_UP_FACTOR: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Snapshot {
@@ -54,14 +56,11 @@ impl Snapshotter {
         outcome_count: usize,
         backlog_count: usize,
     ) {
-        // A snapshot costs as much as verifying a few thousand bids. So a node that catches up risks
-        // repeating a third of its remaining work instead.
-        if self.new_bid_count
-            < context
-                .limits()
-                .snapshot_bid_count
-                .max(backlog_count / 3)
-                .max(1)
+        let mut min_bid_count = context.limits().snapshot_bid_count.max(1);
+        if backlog_count > min_bid_count {
+            min_bid_count = min_bid_count.saturating_mul(CATCH_UP_FACTOR);
+        }
+        if self.new_bid_count < min_bid_count
             || !context.poll_deadline(Timer::Snapshot, self.next_start)
         {
             return;
