@@ -195,6 +195,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             .round
             .wait_for_round(&client, Milestone::End, output)
             .await?;
+        if !arguments.dry_run {
+            tokio::spawn(client.clone().prepare_nodes_for_awards(id));
+        }
         let fetch_documents = async {
             let round = client.get_round(id).await?;
             ensure!(

@@ -167,10 +167,9 @@ impl<'a> Awards<'a> {
     /// Seals and signs the notices and the openings of the round that `checkpoint` ended.
     pub fn create_publication(&self, checkpoint: &Checkpoint) -> Publication {
         let (round, committee) = (self.round, self.round.committee());
-        let (checkpoint, ranking) = (
-            checkpoint.get_digest(committee),
-            Ranking::new(round, self.declarations),
-        );
+        let checkpoint = checkpoint.get_digest(committee);
+        let sums = (self.declarations.lanes.par_iter()).map(|lane| lane.sum_answers(round));
+        let ranking = Ranking::with_sums(round, self.declarations, sums.collect());
         let carriers = round.manifest().carriers.listed();
         let sign_notice = |carrier: CarrierIndex| {
             let key = &carriers[carrier.0 as usize].public_key;

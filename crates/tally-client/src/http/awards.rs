@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeSet, Notice, PublicKey,
-    PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, VerifiedRound, draw_awards,
+    ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet, Notice,
+    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, VerifiedRound,
+    draw_awards,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -154,6 +156,35 @@ impl Client {
         Ok(answers)
     }
 
+    async fn post_body(
+        &self,
+        node: NodeId,
+        round: RoundId,
+        resource: &str,
+        body: &Bytes,
+    ) -> Result<(), ClientError> {
+        let path = format!("/v1/rounds/{round}/{resource}");
+        let target = (&*path, Some(("application/octet-stream", body.clone())));
+        let response = self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
+        let result = check_response(response.await).await;
+        result
+            .map(drop)
+            .map_err(|failure| ClientError::from_failure(node, failure))
+    }
+
+    /// Posts no notices to every node, which makes it build the standings of the ended `round`
+    /// while the caller derives the awards. [`Self::publish_awards`] reports any failure.
+    pub async fn prepare_nodes_for_awards(self, round: RoundId) {
+        let body = encode_versioned(&Vec::<ExchangeSigned<Notice>>::new()).into();
+        let nodes = self.committee().nodes();
+        join_all(
+            nodes
+                .iter()
+                .map(|node| self.post_body(node, round, "notices", &body)),
+        )
+        .await;
+    }
+
     /// Posts `publication` to every node. Returns the nodes that have stored all of it, and the
     /// errors of the others. Posting it again is safe.
     pub async fn publish_awards(
@@ -163,23 +194,16 @@ impl Client {
     ) -> (NodeSet, Vec<ClientError>) {
         let notices = &encode_uploads(&publication.notices);
         let openings = &Bytes::from(encode_versioned(&publication.openings));
-        let post_body = async |node, resource, body: &Bytes| {
-            let path = format!("/v1/rounds/{round}/{resource}");
-            let target = (&*path, Some(("application/octet-stream", body.clone())));
-            let response =
-                self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
-            let result = check_response(response.await).await;
-            result
-                .map(drop)
-                .map_err(|failure| ClientError::from_failure(node, failure))
-        };
         let post_all = async |node| {
-            let requests = stream::iter(notices).map(|body| post_body(node, "notices", body));
+            let requests =
+                stream::iter(notices).map(|body| self.post_body(node, round, "notices", body));
             requests
                 .buffer_unordered(CONCURRENT_UPLOAD_COUNT)
                 .try_collect::<()>()
                 .await?;
-            post_body(node, "awards", openings).await.map(|()| node)
+            self.post_body(node, round, "awards", openings)
+                .await
+                .map(|()| node)
         };
         let mut uploads: FuturesUnordered<_> =
             self.committee().nodes().iter().map(post_all).collect();

@@ -25,6 +25,18 @@ pub struct LaneDeclarations {
     pub non_declarers: Vec<CarrierIndex>,
 }
 
+impl LaneDeclarations {
+    /// Returns the sum of the answers ahead of each rank, then that of all.
+    ///
+    /// # Panics
+    /// If these are not verified declarations of `round`.
+    pub fn sum_answers(&self, round: &VerifiedRound) -> Vec<Ciphertext> {
+        let answers: Vec<_> = self.declarers.iter().map(|declarer| declarer.1).collect();
+        sum_prefixes(round.award_key(), &answers)
+            .expect("an accepted declaration has canonical points")
+    }
+}
+
 /// One [`LaneDeclarations`] per lane of the manifest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Declarations {
@@ -123,15 +135,24 @@ impl<'a> Ranking<'a> {
     /// # Panics
     /// If `declarations` are not verified declarations of `round`, or its roster is omitted.
     pub fn new(round: &'a VerifiedRound, declarations: &'a Declarations) -> Self {
+        let sums = declarations
+            .lanes
+            .iter()
+            .map(|lane| lane.sum_answers(round));
+        Self::with_sums(round, declarations, sums.collect())
+    }
+
+    /// Like [`Self::new`], for a caller that has [`LaneDeclarations::sum_answers`] of every lane.
+    pub fn with_sums(
+        round: &'a VerifiedRound,
+        declarations: &'a Declarations,
+        sums: Vec<Vec<Ciphertext>>,
+    ) -> Self {
         let mut ranks = vec![Vec::new(); round.manifest().carriers.len()];
-        let mut sums = Vec::with_capacity(declarations.lanes.len());
         for (index, lane) in (0..).map(LaneIndex).zip(&declarations.lanes) {
             for (rank, (carrier, _)) in (0..).zip(&lane.declarers) {
                 ranks[carrier.0 as usize].push((index, rank));
             }
-            let answers: Vec<_> = lane.declarers.iter().map(|declarer| declarer.1).collect();
-            let lane_sums = sum_prefixes(round.award_key(), &answers);
-            sums.push(lane_sums.expect("an accepted declaration has canonical points"));
         }
         Self {
             round,
