@@ -175,7 +175,7 @@ for (const page of pages) {
   for (const name of ["results as xlsx", "curves as csv", "curves as xlsx"]) {
     await measureStep(page, `Export ${name}`, () => downloadFile(page, `Download ${name}`));
   }
-  await openBids(page, "Unlock, and verify all saved receipts", /Select them all/);
+  await openBids(page, "Unlock, and verify all saved receipts", /Claim [\d,]+ lanes/);
   await measureStep(
     page,
     "Claim every lane, to the last receipt",
