@@ -98,3 +98,19 @@ blocks the page once for 0.5 s.
 - Awards and shortfall in one cell read as one number ("2 1 short").
 
 The suite also passed once with the nodes behind TLS, with a test certificate. CI uses cleartext.
+
+## Two lanes in WebAssembly
+
+Sending a bid on every one of 3,000 lanes was again the slowest step. Encryption had moved from
+curve25519-dalek's tables to the kernel's, which in WebAssembly ran one lane at a time. A `Simd128`
+backend of 130 lines gives it two.
+
+| CPU time per bid at 4 steps per element, Node.js 20, three alternating runs | Runs, ms |
+|---|---|
+| One lane | 7.55, 8.02, 8.24 |
+| Two lanes | 5.67, 5.74, 5.82 |
+
+Each figure is the last of three batches of 100 bids, on a loaded machine. The first bid takes 96 to 123 ms
+instead of 68 to 101 ms, with compilation and tables. We had expected no gain, since WebAssembly lacks x86's
+multiplication of each lane's low half and needs shuffles for it. But the constant-time scan of the table
+is vector work too. Nearly half of what remains is the proof's arithmetic in curve25519-dalek.

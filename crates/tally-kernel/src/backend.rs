@@ -6,6 +6,8 @@ use std::str::FromStr;
 use curve25519_dalek::RistrettoPoint;
 
 use crate::cpu::Portable;
+#[cfg(target_feature = "simd128")]
+use crate::cpu::Simd128;
 #[cfg(target_arch = "x86_64")]
 use crate::cpu::{Avx2, Ifma};
 use crate::rows::Rows;
@@ -17,6 +19,8 @@ macro_rules! dispatch {
     ($backend:expr, |$cpu:ident| $operation:expr) => {
         match $backend.0 {
             $crate::backend::Implementation::Portable($cpu) => $operation,
+            #[cfg(target_feature = "simd128")]
+            $crate::backend::Implementation::Simd128($cpu) => $operation,
             #[cfg(test)]
             $crate::backend::Implementation::Portable32($cpu) => $operation,
             #[cfg(target_arch = "x86_64")]
@@ -37,7 +41,9 @@ pub struct Backend(pub(crate) Implementation);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Implementation {
     Portable(Portable<{ usize::BITS }>),
-    /// The arithmetic of WebAssembly, so that the tests of every target cover it.
+    #[cfg(target_feature = "simd128")]
+    Simd128(Simd128),
+    /// The arithmetic of 32-bit processors, so that the tests of every target cover it.
     #[cfg(test)]
     Portable32(Portable<32>),
     #[cfg(target_arch = "x86_64")]
@@ -97,7 +103,7 @@ impl Backend {
     /// Ordinary integer instructions, which every target has.
     pub const PORTABLE: Self = Self(Implementation::Portable(Portable));
 
-    /// The names of all backends, whether this processor supports them or not.
+    /// The names of all native backends, whether this processor supports them or not.
     pub const NAMES: [&str; 3] = ["portable", "avx2", "ifma"];
 
     /// Returns the fastest backend of this processor.
@@ -109,6 +115,8 @@ impl Backend {
     pub fn list_supported() -> Vec<Self> {
         let implementations = [
             Some(Implementation::Portable(Portable)),
+            #[cfg(target_feature = "simd128")]
+            Some(Implementation::Simd128(Simd128)),
             #[cfg(target_arch = "x86_64")]
             Avx2::detect().map(Implementation::Avx2),
             #[cfg(target_arch = "x86_64")]
@@ -232,6 +240,8 @@ impl fmt::Display for Backend {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self.0 {
             Implementation::Portable(_) => "portable",
+            #[cfg(target_feature = "simd128")]
+            Implementation::Simd128(_) => "simd128",
             #[cfg(test)]
             Implementation::Portable32(_) => "portable32",
             #[cfg(target_arch = "x86_64")]

@@ -4,6 +4,7 @@
 //! and memory addresses depend on its inputs.
 //!
 //! A [`Backend`] value chooses the instruction set: AVX-512 IFMA with eight lanes, AVX2 with four,
+//! WebAssembly with two,
 //! or ordinary integers with one. Only the vector type and the field's multiplication differ between
 //! them. All accept the same encodings and return the same results.
 //!

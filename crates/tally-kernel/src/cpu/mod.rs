@@ -4,6 +4,7 @@
 //! |---|---|---|---|
 //! | `Ifma` | 8 | 5 in radix 2^51 | 52 × 52 bits |
 //! | `Avx2` | 4 | 10 in radix 2^25.5 | 32 × 32 bits |
+//! | `Simd128` | 2 | 10 in radix 2^25.5 | 32 × 32 bits |
 //! | [`Portable<64>`] | 1 | 5 in radix 2^51 | 64 × 64 bits |
 //! | [`Portable<32>`] | 1 | 10 in radix 2^25.5 | 32 × 32 bits |
 //!
@@ -22,8 +23,16 @@ macro_rules! intrinsic {
     };
 }
 
+/// WebAssembly's intrinsics are safe functions.
+#[cfg(target_feature = "simd128")]
+macro_rules! intrinsic {
+    ($expression:expr) => {
+        $expression
+    };
+}
+
 /// Implements binary operators of `$vector`, each with one intrinsic.
-#[cfg(target_arch = "x86_64")]
+#[cfg(any(target_arch = "x86_64", target_feature = "simd128"))]
 macro_rules! implement_operators {
     ($vector:ty: $($operator:ident $method:ident $intrinsic:ident),*) => {$(
         impl std::ops::$operator for $vector {
@@ -56,8 +65,12 @@ pub(crate) mod ifma;
 mod portable;
 mod radix25;
 pub(crate) mod radix51;
+#[cfg(target_feature = "simd128")]
+mod simd128;
 
 pub(crate) use portable::Portable;
+#[cfg(target_feature = "simd128")]
+pub(crate) use simd128::Simd128;
 #[cfg(target_arch = "x86_64")]
 pub(crate) use {avx2::Avx2, ifma::Ifma};
 
