@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use futures_util::{StreamExt, stream};
 use tally_client::{Client, SubmitOptions, Verdict};
 use tally_protocol::api::AnswersResponse;
-use tally_protocol::{Committee, NodeSet, Submission};
+use tally_protocol::{Committee, NodeId, NodeSet, Submission};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::{self, HandshakeKind, NamedGroup, ServerConfig};
@@ -18,8 +18,8 @@ use crate::fixture::*;
 
 type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
-/// Terminates TLS without HTTP/2 in front of `target`. Returns its URL and certificate.
-async fn start_inspecting_proxy(target: std::net::SocketAddr) -> TestResult<(String, String)> {
+/// Returns an acceptor that offers only `protocol`, and its certificate.
+fn create_acceptor(protocol: &[u8]) -> TestResult<(TlsAcceptor, String)> {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()])?;
     #[allow(deprecated, reason = "the client uses the same provider")]
     let mut provider = rustls::crypto::ring::default_provider();
@@ -33,11 +33,22 @@ async fn start_inspecting_proxy(target: std::net::SocketAddr) -> TestResult<(Str
             vec![identity.cert.der().clone()],
             identity.signing_key.into(),
         )?;
-    config.alpn_protocols = vec![b"http/1.1".to_vec()];
-    let (acceptor, listener) = (
-        TlsAcceptor::from(Arc::new(config)),
-        TcpListener::bind("127.0.0.1:0").await?,
-    );
+    config.alpn_protocols = vec![protocol.to_vec()];
+    Ok((Arc::new(config).into(), identity.cert.pem()))
+}
+
+fn create_pinned_committee(url: String, pem: &str) -> TestResult<Committee> {
+    let mut file = create_committee(3, vec![url; 4]).file().clone();
+    for member in &mut file.members {
+        member.api_certificate = Some(pem.to_owned());
+    }
+    Ok(Committee::new(file)?)
+}
+
+/// Terminates TLS without HTTP/2 in front of `target`. Returns its URL and certificate.
+async fn start_inspecting_proxy(target: std::net::SocketAddr) -> TestResult<(String, String)> {
+    let (acceptor, pem) = create_acceptor(b"http/1.1")?;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("https://{}", listener.local_addr()?);
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
@@ -54,18 +65,14 @@ async fn start_inspecting_proxy(target: std::net::SocketAddr) -> TestResult<(Str
             });
         }
     });
-    Ok((url, identity.cert.pem()))
+    Ok((url, pem))
 }
 
 #[tokio::test]
 async fn bids_pass_a_proxy_that_lacks_http2_and_buffers_responses() -> TestResult {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let (url, pem) = start_inspecting_proxy(listener.local_addr()?).await?;
-    let mut file = create_committee(3, vec![url; 4]).file().clone();
-    for member in &mut file.members {
-        member.api_certificate = Some(pem.clone());
-    }
-    let committee = Committee::new(file)?;
+    let committee = create_pinned_committee(url, &pem)?;
     let client = Client::new(committee.clone())?;
     let submissions = (0..30)
         .map(|seed| create_submission(&committee, seed))
@@ -94,6 +101,29 @@ async fn bids_pass_a_proxy_that_lacks_http2_and_buffers_responses() -> TestResul
             "{report:?}"
         );
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn handshake_outlives_the_request_that_started_it() -> TestResult {
+    let (acceptor, pem) = create_acceptor(b"h2")?;
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let committee = create_pinned_committee(format!("https://{}", listener.local_addr()?), &pem)?;
+    let status = create_connected_status(&committee, NodeId(1), |_| true);
+    let client = Client::new(committee)?;
+    let (socket, _) = tokio::select! {
+        result = listener.accept() => result?,
+        result = client.get_status(NodeId(1)) => panic!("nothing has answered: {result:?}"),
+    };
+    // The request is cancelled, and no further connection can be made.
+    drop(listener);
+    let mut stream = acceptor.accept(socket).await?;
+    let backend = TcpListener::bind("127.0.0.1:0").await?;
+    let mut upstream = TcpStream::connect(backend.local_addr()?).await?;
+    let router = Router::new().route("/v1/status", get(Json(status)));
+    tokio::spawn(axum::serve(backend, router).into_future());
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut stream, &mut upstream).await });
+    assert_eq!(client.get_status(NodeId(1)).await?.node, NodeId(1));
     Ok(())
 }
 
