@@ -85,6 +85,26 @@ broadcast on time, so the client now asks a second node for the outcomes when a 
 I first capped the extra queries at two. A new client's statuses are up to a second old, so it sometimes picked three lagging nodes
 in a row. No cap is needed: fewer than half of the nodes can be above the median.
 
+## One client per carrier
+
+The figures above are of a client that probed all nodes, in a model without handshakes. A carrier's client now uses
+[one node and a standby](crowd.md) and [paces its uploads](slow-uplinks.md), and the model charges two round trips for a new connection.
+
+| Scenario, one client per submission | p99 ms, before / now | Uploads | Probes | Connections, of 21 before |
+|---|---|---|---|---|
+| Healthy | 380 / 380 | 1.00 | 3.9, of 23 before | 2.0 |
+| 7 killed | 444 / 618 | 1.26 | 4.4 | 2.5 |
+| 7 paused | 632 / 824 | 1.19 | 4.7 | 2.4 |
+| 7 paused 200 ms before the close; all accepted | 627 / 571 | 1.19 | 5.3 | 4.3 |
+| 7 cut off from their peers | 456 / 774 | 1.26 | 4.0 | 2.1 |
+| 7 fall 3 s behind | 454 / 414 | 1.00 | 4.3 | 2.6 |
+| 6 drop submissions and look healthy | 6,955 / 6,886 | 1.21 | 6.9 | 2.2 |
+| 10 s backlog or delay, in the statuses | 10,096 / 10,096 | 1.00 | 11.5 | 7.0 |
+| 10 s backlog, not in the statuses | 10,090 / 10,090 | 3.00 | 38.9 | 4.0 |
+
+So failover has a p99 that is 170 to 320 ms higher than before. That is about the cost of the handshakes with a second and a third node,
+which the old model did not charge. A pooled client keeps its connections, and its p99 stays at 384, 578 and 478 ms.
+
 ## What remains
 
 - A bid sent in the last round trip before the close goes to two nodes. If both stopped within the

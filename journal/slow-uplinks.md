@@ -50,8 +50,8 @@ The model now has an uplink (`cargo bench -p tally-client --bench failover`), wi
 
 | kbit/s | Sent / payload: 20, 500 and 3,000 bids | Last receipt of 500 bids | One copy |
 |---|---|---|---|
-| 128, first in first out | 1.096, 1.030, 1.027 | 105.1 s | 101.6 s |
-| 128, fair | 1.033, 1.027, 1.027 | 104.8 s | 101.6 s |
+| 128, first in first out | 1.096, 1.025, 1.026 | 104.6 s | 101.6 s |
+| 128, fair | 1.033, 1.022, 1.026 | 104.3 s | 101.6 s |
 | 1,000 | 1.028, 1.010, 1.005 | 13.8 s | 13.0 s |
 | 5,000 | 1.028, 1.009, 1.005 | 3.0 s | 2.6 s |
 | 50,000 | 1.030, 1.008, 1.004 | 0.75 s | 0.26 s |
@@ -63,4 +63,4 @@ prints the receipt after 5 s, because timeouts start after the lookup. It exits 
 
 - Handshakes and probes are a few kilobytes whatever the payload, so an upload of a few bids exceeds 1.1 times its size.
 - Receipts are 1.8 kB a bid in small submissions, so a symmetric link is more than half full in the other direction.
-- At 128 kbit/s a long upload opens 14 or more connections, because its receipts look overdue.
+- At 128 kbit/s a long upload opens up to 9 connections in the model, because its node looks silent.
