@@ -1,5 +1,7 @@
 # Award claim proof
 
+Only version 1 rounds have public claims. [Private awards](private-awards.md) replaced them.
+
 ## Problem
 
 Totals give a clearing step but name no winner. A carrier must show that its recorded bid is at or
