@@ -1,15 +1,33 @@
 //! TCP ports that stay available to a node across its restarts.
 //!
 //! A port is reserved by holding the UDP port of the same number. That excludes other testnets,
-//! leaves the TCP port free for the node, and ends with the process. The ports are below the
+//! leaves the TCP port free for the node, and ends with the process. The ports are outside the
 //! kernel's ephemeral range, so no outgoing connection takes one while its node is down.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 
-/// Linux takes ephemeral ports from 32768 upwards by default, and other systems from 49152.
-const PORTS: Range<u16> = 20_000..32_768;
+const EPHEMERAL_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+/// The ports to choose from if the ephemeral range is Linux's default, or unknown.
+const DEFAULT_PORTS: Range<u16> = 20_000..32_768;
+const MIN_UNPRIVILEGED_PORT: u16 = 1_024;
+
+/// Returns as many ports as possible, up to the number of [`DEFAULT_PORTS`], next to the ephemeral
+/// range that `text` gives. Returns `None` if `text` is invalid or leaves no port.
+fn select_ports(text: &str) -> Option<Range<u16>> {
+    let mut bounds = text.split_whitespace().map(str::parse::<u16>);
+    let (first, last) = (bounds.next()?.ok()?, bounds.next()?.ok()?);
+    let count = DEFAULT_PORTS.end - DEFAULT_PORTS.start;
+    let below = first.saturating_sub(count).max(MIN_UNPRIVILEGED_PORT)..first;
+    let above = last.saturating_add(1)..last.saturating_add(count);
+    let ports = if above.len() > below.len() {
+        above
+    } else {
+        below
+    };
+    (!ports.is_empty()).then_some(ports)
+}
 
 /// A loopback port that no other caller of [`reserve_ports`] gets until this is dropped.
 pub struct ReservedPort {
@@ -20,13 +38,15 @@ pub struct ReservedPort {
 
 /// Reserves `count` loopback ports.
 pub fn reserve_ports(count: usize) -> io::Result<Vec<ReservedPort>> {
+    let text = std::fs::read_to_string(EPHEMERAL_RANGE_PATH).unwrap_or_default();
+    let range = select_ports(&text).unwrap_or(DEFAULT_PORTS);
     // Starting at an offset keeps a finished testnet's clients away from the next one's nodes.
-    let offset = std::process::id() as usize * 131 % PORTS.len();
-    let candidates = PORTS.cycle().skip(offset).take(PORTS.len());
+    let offset = std::process::id() as usize * 131 % range.len();
+    let candidates = range.clone().cycle().skip(offset).take(range.len());
     let ports: Vec<_> = candidates.filter_map(reserve_port).take(count).collect();
     if ports.len() < count {
         return Err(io::Error::other(format!(
-            "fewer than {count} ports are free in {PORTS:?}"
+            "fewer than {count} ports are free in {range:?}"
         )));
     }
     Ok(ports)
@@ -45,6 +65,14 @@ fn reserve_port(port: u16) -> Option<ReservedPort> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ports_are_outside_the_ephemeral_range() {
+        assert_eq!(select_ports("32768\t60999\n"), Some(DEFAULT_PORTS));
+        assert_eq!(select_ports("16384\t32767\n"), Some(3_616..16_384));
+        assert_eq!(select_ports("1024 50000"), Some(50_001..62_768));
+        assert_eq!([select_ports("1024 65535"), select_ports("")], [None, None]);
+    }
 
     #[test]
     fn concurrent_reservations_are_disjoint() {
