@@ -97,13 +97,24 @@ impl Replica {
             execution.add_batch(&context, &mempool, id, None);
             ingress.uncounted.add_stored_batch(id);
         }
+        // A request can come before the first poll.
+        let (peers, ledger) = (Peers::default(), Ledger::default());
+        let mut close = Close::new(&stored.uptimes);
+        close.update_set(&close::Environment {
+            ledger: &ledger,
+            round: checkpointer.round.as_deref(),
+            mempool: &mempool,
+            peers: &peers,
+            is_ready: false,
+            height: consensus.height(),
+        });
         Self {
             context,
             checkpoints: stored.checkpoints,
-            peers: Peers::default(),
+            peers,
             mempool,
             consensus,
-            ledger: Ledger::default(),
+            ledger,
             execution,
             ingress,
             secrets: Secrets::load(stored.secrets),
@@ -112,7 +123,7 @@ impl Replica {
             participant: Participant::default(),
             repair: Repair::default(),
             share_monitor: ShareMonitor::default(),
-            close: Close::new(&stored.uptimes),
+            close,
             decryption: Decryption::default(),
             checkpointer,
             unloaded_records: records,

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{ItemKind, RecordBody, Timestamp, VerifiedRound};
+use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp, VerifiedRound};
 
 pub(crate) use self::outage::Hold;
 use self::outage::OutageMonitor;
@@ -99,6 +99,8 @@ struct OpenSet {
     monitor: OutageMonitor,
     /// See [`Observation::connected_since`].
     connected_since: Option<Duration>,
+    /// The peers that have been live since before the expiry, and so have heard what was announced.
+    steady_peers: NodeSet,
     /// Whether this node has found an outage hold, and published that.
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
@@ -158,12 +160,17 @@ impl Close {
         self.set.as_ref().map(|set| set.monitor.uptime.get_report())
     }
 
-    pub fn advance(&mut self, context: &mut Context, environment: &Environment) {
-        let Environment { ledger, peers, .. } = environment;
+    /// Opens the set of the current deadline, unless it is open.
+    pub fn update_set(&mut self, environment: &Environment) {
         let deadline = self.find_deadline(environment);
         if self.deadline() != deadline {
             self.set = deadline.map(|deadline| self.open_set(environment.round, deadline));
         }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, environment: &Environment) {
+        let Environment { ledger, peers, .. } = environment;
+        self.update_set(environment);
         let committee = context.committee();
         let voters = peers.get_voters().intersection(peers.get_reachable());
         // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
@@ -246,6 +253,7 @@ impl Close {
                 Duration::from_millis(period_ms),
             ),
             connected_since: None,
+            steady_peers: NodeSet::default(),
             was_held: false,
             frozen_batches: Vec::new(),
             relay: Relay::default(),
@@ -301,7 +309,12 @@ impl OpenSet {
             connected_since: self.connected_since,
             may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind),
             is_awaiting_batch: is_quiet
-                && (environment.mempool).is_awaiting_batch(&self.get_view(context), live_peers),
+                && (environment.mempool).is_awaiting_batch(
+                    context,
+                    &self.get_view(context),
+                    live_peers,
+                    self.steady_peers,
+                ),
             is_released: self.monitor.hold() == Hold::Released,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }
@@ -319,6 +332,10 @@ impl OpenSet {
             kind,
             time: deadline,
         } = self.deadline();
+        self.steady_peers = match self.state {
+            State::Grace => peers.live(),
+            _ => self.steady_peers.intersection(peers.live()),
+        };
         let observation = loop {
             // A batch that the disk has lost may have had no other copy.
             while self

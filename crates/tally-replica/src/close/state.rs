@@ -43,7 +43,7 @@ pub(super) struct Observation {
     pub connected_since: Option<Duration>,
     /// Whether the node knows of a batch that is not ordered.
     pub may_have_unordered_batch: bool,
-    /// Whether a live peer holds a timely batch that this node lacks.
+    /// Whether a timely batch is still in transit to or from this node.
     pub is_awaiting_batch: bool,
     /// Whether there is no outage hold, or it has ended.
     pub is_released: bool,

@@ -147,18 +147,14 @@ impl Availability {
         first.is_some_and(|(id, _)| id.kind == kind)
     }
 
-    /// Iterates over the unordered batches that are in time and that one of `nodes` has acknowledged.
-    pub(super) fn iterate_announced(
+    /// Iterates over the unordered batches of submissions that are in time, with their acknowledgers.
+    pub(super) fn iterate_timely(
         &self,
         view: &CloseView,
-        nodes: NodeSet,
-    ) -> impl Iterator<Item = &BatchId> {
-        let entries = self.unordered.iter().filter(move |(id, entry)| {
-            id.kind.is_some()
-                && view.is_timely(id, entry.announced_at)
-                && !entry.certificate.signers().intersection(nodes).is_empty()
-        });
-        entries.map(|(id, _)| id)
+    ) -> impl Iterator<Item = (&BatchId, NodeSet)> {
+        let entries = (self.unordered.iter())
+            .filter(|(id, entry)| id.kind.is_some() && view.is_timely(id, entry.announced_at));
+        entries.map(|(id, entry)| (id, entry.certificate.signers()))
     }
 
     /// Returns the unordered batches that were not announced before `since`.

@@ -114,9 +114,22 @@ impl Mempool {
         self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
     }
 
-    /// Returns whether this node lacks a timely batch of submissions that one of `nodes` holds.
-    pub fn is_awaiting_batch(&self, view: &CloseView, nodes: NodeSet) -> bool {
-        (self.availability.iterate_announced(view, nodes)).any(|id| !self.store.contains(id))
+    /// Returns whether a timely batch of submissions is still in transit: from one of the `live` peers
+    /// to this node, or from this node to the `steady` peers that it needs for a weak certificate.
+    pub fn is_awaiting_batch(
+        &self,
+        context: &Context,
+        view: &CloseView,
+        live: NodeSet,
+        steady: NodeSet,
+    ) -> bool {
+        let weak_quorum = context.committee().weak_quorum();
+        (self.availability.iterate_timely(view)).any(|(id, holders)| {
+            match self.store.contains(id) {
+                true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
+                false => !holders.intersection(live).is_empty(),
+            }
+        })
     }
 
     /// When this node last sent an own batch that congestion had delayed.

@@ -173,6 +173,12 @@ impl Checker<'_> {
         let (round, files) = (envelope.round, host.disk.current_files());
         match &envelope.message {
             Message::Acknowledge(signed) if signed.signer == node => {
+                // A node relays certificates, which can include what it signed before it lost data.
+                if !self.acknowledgements.insert(signed.signature)
+                    && self.data_loss_counts.contains_key(&node)
+                {
+                    return Ok(());
+                }
                 let missing = signed
                     .statement
                     .batches

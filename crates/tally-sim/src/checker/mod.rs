@@ -20,7 +20,7 @@ mod messages;
 mod model;
 mod votes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ use tally_client::PreparedBid;
 use tally_history::Timeline;
 use tally_protocol::{
     Certificate, Checkpoint, Committee, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason,
-    RoundId, Timestamp, VerifiedRound,
+    RoundId, Signature, Timestamp, VerifiedRound,
 };
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
@@ -127,6 +127,8 @@ pub(crate) struct Checker<'a> {
     batches: BTreeMap<BatchId, Arc<Batch>>,
     /// The nodes on whose disks each item has been durable.
     holders: BTreeMap<ItemId, NodeSet>,
+    /// The signatures of the acknowledgements that their signers have sent.
+    acknowledgements: HashSet<Signature>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -153,6 +155,7 @@ impl<'a> Checker<'a> {
                 .collect(),
             batches: BTreeMap::new(),
             holders: BTreeMap::new(),
+            acknowledgements: HashSet::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
             timeline: Timeline::default(),

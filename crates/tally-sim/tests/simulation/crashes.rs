@@ -232,3 +232,17 @@ fn node_without_its_votes_signs_nothing_twice_at_a_height_that_is_decided_again(
         run_scenario(&scenario);
     }
 }
+
+/// The nodes start while they are paused, so that uploads are their first events.
+#[test]
+fn uploads_before_the_first_poll_are_admitted() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    scenario.rounds[0].carrier_count = 30;
+    let (nodes, close) = (scenario.nodes(), |offset_ms| {
+        Milestone::Close.offset_by(offset_ms)
+    });
+    let scenario = scenario
+        .with_fault(close(-800), FaultEnd::At(close(-10)), Fault::Pause(nodes))
+        .with_outage(close(-700), [(nodes, close(-500))]);
+    run_to_result(&scenario);
+}
