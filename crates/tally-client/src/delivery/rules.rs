@@ -83,7 +83,9 @@ impl Delivery {
             now >= holder.arrived_at + health.upload_delay + STALL_TIMEOUT / 2
                 && !health.get_excess_delay(holder.node).is_zero()
         };
-        if self.is_closing || !self.tracker.get_refusing_nodes().is_empty() {
+        // The nodes that answer may all be faulty, and only a probe shows that others have returned.
+        let is_failing = self.stall_count > 1 || self.uploads.len() > self.get_holder_limit();
+        if is_failing || self.is_closing || !self.tracker.get_refusing_nodes().is_empty() {
             ProbeScope::Quorum
         } else if self.holders.iter().any(is_delay_reported) {
             ProbeScope::WeakQuorum
