@@ -124,8 +124,13 @@ impl Link {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
             Stream::Server(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
         }
+        let widening = match self.channel {
+            Channel::Bulk => stream.get_ref().0.get_ref().widen_receive_window(),
+            Channel::Control => Ok(()),
+        };
         let (mut reader, writer) = tokio::io::split(stream);
         let read_connection = async {
+            widening?;
             // The acceptor has read the opening frame of a connection that the peer dialled.
             if self.is_dialler() {
                 timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??;

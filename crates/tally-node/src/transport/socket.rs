@@ -10,6 +10,10 @@ use tokio::net::TcpStream;
 /// rustls asks the socket for only a few kilobytes at a time. See `journal/transport.md`.
 const SOCKET_BUFFER_SIZE: usize = 128 << 10;
 
+/// The receive window that a connection for batches starts with: 25 MB/s at a round trip of 80 ms.
+#[cfg(target_os = "linux")]
+const BULK_WINDOW_SIZE: i32 = 2_000_000;
+
 /// A connection to a peer.
 pub(super) type Stream = tokio_rustls::TlsStream<BufReader<DelayedAckSocket>>;
 
@@ -21,6 +25,44 @@ pub(super) fn wrap_socket(socket: TcpStream) -> BufReader<DelayedAckSocket> {
 /// Clearing `TCP_QUICKACK` lets two messages share an acknowledgement. The kernel sets the option
 /// again by itself, so it is cleared before each read. See `journal/host-costs.md`.
 pub(super) struct DelayedAckSocket(TcpStream);
+
+impl DelayedAckSocket {
+    /// Linux starts the receive buffer at 128 KiB and widens it only after it has limited the sender, so
+    /// a burst from idle would queue for seconds. Raising `SO_RCVLOWAT` widens it at once, and it stays
+    /// wide when that option is reset. `SO_RCVBUF` would end autotuning, and `net.core.rmem_max` often
+    /// caps it at 208 KiB. See `journal/closing-burst.md`.
+    pub fn widen_receive_window(&self) -> io::Result<()> {
+        #[cfg(target_os = "linux")]
+        if self.set_low_watermark(BULK_WINDOW_SIZE).is_ok() {
+            return self.set_low_watermark(1);
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code, reason = "neither socket2 nor rustix wraps this option")]
+    fn set_low_watermark(&self, size: libc::c_int) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+        let (value, length) = (
+            (&raw const size).cast(),
+            size_of_val(&size) as libc::socklen_t,
+        );
+        // SAFETY: the descriptor is open, and `value` points to `length` readable bytes.
+        let status = unsafe {
+            libc::setsockopt(
+                self.0.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_RCVLOWAT,
+                value,
+                length,
+            )
+        };
+        match status {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+}
 
 impl AsyncRead for DelayedAckSocket {
     fn poll_read(
@@ -59,5 +101,28 @@ impl AsyncWrite for DelayedAckSocket {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn widened_socket_has_a_larger_buffer_and_still_reads_one_byte() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap())
+            .await
+            .unwrap();
+        let mut socket = DelayedAckSocket(listener.accept().await.unwrap().0);
+        let get_size =
+            |socket: &TcpStream| socket2::SockRef::from(socket).recv_buffer_size().unwrap();
+        let initial_size = get_size(&socket.0);
+        socket.widen_receive_window().unwrap();
+        assert!(get_size(&socket.0) > initial_size);
+        sender.write_u8(7).await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), 7);
     }
 }
