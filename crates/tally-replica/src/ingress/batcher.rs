@@ -25,7 +25,7 @@ use crate::timer::Timer;
 use crate::{Batch, BatchId};
 
 /// Express submissions that arrive within this time of the last group share the next one.
-const GROUP_INTERVAL: Duration = Duration::from_millis(20);
+const GROUP_INTERVAL: Duration = Duration::from_millis(50);
 /// A group whose screening takes longer is published unscreened, as are those behind it.
 const SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
 /// A queue of this many bytes is full. What waits when admission ends has to be synced within the

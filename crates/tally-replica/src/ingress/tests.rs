@@ -93,7 +93,7 @@ impl EntryNode {
     fn start_with_fleet() -> Self {
         let mut entry = Self::start();
         entry.submit_valid_bids(0, 0..576);
-        entry.node.advance_time(20);
+        entry.node.advance_time(50);
         (0..10).for_each(|_| entry.finish_jobs());
         entry
     }
@@ -255,7 +255,7 @@ fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
         .last()
         .expect("there are batches")
         .id();
-    entry.node.advance_time(20);
+    entry.node.advance_time(50);
     assert!(!is_acknowledged(&entry, last_id));
     let early_sizes = entry.take_batch_sizes();
     entry.submit_valid_bids(1, 0..5);
@@ -264,7 +264,7 @@ fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
 
     entry.node.now.wall = CLOSE_TIME;
     entry.node.poll();
-    entry.node.advance_time(20);
+    entry.node.advance_time(50);
     assert!(is_acknowledged(&entry, last_id));
     let sizes = [early_sizes, entry.take_batch_sizes()].concat();
     assert_eq!(
@@ -334,7 +334,7 @@ fn held_batch_that_another_node_publishes_is_acknowledged() {
         .expect("there are batches")
         .id();
     entry.node.acknowledge(2..=2, id);
-    entry.node.advance_time(20);
+    entry.node.advance_time(50);
     let acknowledgers = entry.node.sent.iter().filter_map(|message| match message {
         Message::Acknowledge(signed) if signed.statement.batches.contains(&id) => {
             Some(signed.signer)
@@ -374,7 +374,7 @@ fn flood_of_a_penalized_carrier_is_declined_and_never_published() {
         assert!((0..admitted_count).all(|_| submit().is_none()));
         assert_eq!(submit(), Some(ErrorCode::QuotaExceeded));
 
-        entry.node.advance_time(20);
+        entry.node.advance_time(50);
         entry.submit_valid_bids(1, 0..1);
         (0..10).for_each(|_| entry.finish_jobs());
         assert_eq!(entry.take_batch_sizes(), [(1, 1)]);
