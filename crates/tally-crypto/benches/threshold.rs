@@ -1,4 +1,4 @@
-//! Key generation, decryption and repair for 21 nodes, threshold 14 and 86 bid keys, on one core.
+//! Key generation, decryption and repair for 21 nodes, threshold 14 and 64 bid keys, on one core.
 //! The environment variable `TALLY_BENCH_BACKEND` selects the backend.
 #![allow(missing_docs, clippy::unwrap_used, reason = "benchmark binary")]
 
@@ -18,7 +18,7 @@ use tally_crypto::threshold::{self, *};
 use crate::backend::get_backend;
 
 const CONTEXT: Context = [2; 32];
-const ELEMENT_COUNT: usize = 86;
+const ELEMENT_COUNT: usize = 64;
 /// One item is one key of one lane. A round of 3,000 lanes has 258,000.
 const CHUNK_ITEM_COUNT: usize = MAX_CHUNK_LANES * ELEMENT_COUNT;
 
@@ -65,8 +65,8 @@ static ROUND: LazyLock<Round> = LazyLock::new(|| {
         })
         .collect();
 
-    // The typical lane has few bids. These 40 fill about 30 of its elements, and the others are zero.
-    let layout = BidLayout::new(256, 3, 40_000).unwrap();
+    // The typical lane has few bids. These 40 fill about 23 of its elements, and the others are zero.
+    let layout = BidLayout::new(256, 4, 40_000).unwrap();
     let key = EncryptionKey::new(layout, &keys.encryption_keys()).unwrap();
     let bids: Vec<_> = (0..256)
         .map(|step| {
