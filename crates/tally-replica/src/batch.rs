@@ -190,6 +190,16 @@ impl Batch {
         hints.chunks(size.max(1)).collect()
     }
 
+    /// Returns the same batch without its hints, or `None` if it has none.
+    pub(crate) fn remove_hints(&self) -> Option<Self> {
+        (self.hints_size > 0).then(|| Self {
+            id: self.id,
+            content: BatchContent::Items(self.submissions().to_vec()),
+            bytes: self.bytes.slice(..self.bytes.len() - self.hints_size),
+            hints_size: 0,
+        })
+    }
+
     /// The items of all submissions, except omitted ones. An item's position is its index here.
     pub fn items(&self) -> impl Iterator<Item = (ItemId, &Item)> {
         self.submissions().iter().flat_map(Submission::items)

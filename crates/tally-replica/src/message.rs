@@ -57,6 +57,9 @@ pub struct Heartbeat {
     pub is_recovering: bool,
     /// Whether the sender holds usable key shares.
     pub has_key_share: bool,
+    /// Whether the sender's links limit it, and its workers do not, so that it is faster without
+    /// decompression hints.
+    pub declines_hints: bool,
     /// Whether the sender has heard the receiver recently.
     pub is_receiver_live: bool,
     /// What the sender has measured for the open deadline.

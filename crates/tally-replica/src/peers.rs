@@ -54,6 +54,7 @@ pub(crate) struct OwnState {
     pub height: u64,
     pub is_recovering: bool,
     pub has_key_share: bool,
+    pub declines_hints: bool,
     pub uptime: Option<UptimeReport>,
 }
 
@@ -145,6 +146,7 @@ impl Peers {
                 height: state.height,
                 is_recovering: state.is_recovering,
                 has_key_share: state.has_key_share,
+                declines_hints: state.declines_hints,
                 is_receiver_live: self.live.contains(node),
                 uptime: state.uptime,
             };

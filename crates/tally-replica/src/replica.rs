@@ -367,6 +367,8 @@ impl Replica {
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
                 has_key_share: self.get_key_share().is_some(),
+                declines_hints: (self.mempool)
+                    .declines_hints(&self.context, self.execution.backlog()),
                 uptime: self.close.get_report(),
             };
             self.peers.send_heartbeats(&mut self.context, &state);

@@ -151,11 +151,17 @@ impl Broadcaster {
         if window.is_none() {
             self.window = 0;
         }
-        self.send_batches(context, window.unwrap_or(usize::MAX), max_age);
+        self.send_batches(context, peers, window.unwrap_or(usize::MAX), max_age);
     }
 
     /// Sends batches until those sent within `max_age` and still in flight exceed `window` bytes.
-    fn send_batches(&mut self, context: &mut Context, window: usize, max_age: Duration) {
+    fn send_batches(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        window: usize,
+        max_age: Duration,
+    ) {
         let now = context.now.monotonic;
         let recent = (self.in_flight.iter()).filter(|batch| {
             !context.poll_deadline(Timer::BroadcastWindow, batch.sent_at + max_age)
@@ -178,10 +184,23 @@ impl Broadcaster {
                 has_waited,
             });
             context.schedule(Timer::BroadcastWindow, max_age);
-            context.broadcast(Message::Batch(batch));
+            broadcast_batch(context, peers, batch);
         }
         self.delayed_count = self.waiting.len();
     }
+}
+
+/// Sends `batch` to every peer, and its hints to those that do not decline them.
+fn broadcast_batch(context: &mut Context, peers: &Peers, batch: Arc<Batch>) {
+    let mut recipients = context.peers();
+    let declining = peers.select(|heartbeat| heartbeat.declines_hints);
+    if !declining.is_empty()
+        && let Some(unhinted) = batch.remove_hints()
+    {
+        context.send(declining, Message::Batch(Arc::new(unhinted)));
+        recipients = recipients.difference(declining);
+    }
+    context.send(recipients, Message::Batch(batch));
 }
 
 #[cfg(test)]

@@ -59,6 +59,11 @@ use crate::{Acknowledgement, Batch, BatchId, Block, Message};
 const MIN_FULL_BLOCK_ITEMS: usize = 4_096;
 const MAX_FULL_BLOCK_ITEMS: usize = 16_384;
 
+/// The links are full if batches wait this long on them.
+const SATURATED_LINK_DELAY: Duration = Duration::from_millis(30);
+/// The workers are full if more items than this wait for each.
+const SATURATED_WORKER_ITEMS: usize = 512;
+
 #[derive(Default)]
 pub(crate) struct Mempool {
     store: Store,
@@ -140,6 +145,14 @@ impl Mempool {
     /// Returns whether the links are full near a deadline, so that verification has to wait.
     pub fn is_congested(&self) -> bool {
         self.broadcaster.is_congested()
+    }
+
+    /// Returns whether this node is faster without hints, which add 21% to the bytes and save 30% of
+    /// verification (`journal/decompression-hints.md`). A congestion causes a backlog by itself.
+    pub fn declines_hints(&self, context: &Context, backlog: usize) -> bool {
+        let has_backlog = backlog > SATURATED_WORKER_ITEMS * context.worker_count();
+        self.is_congested()
+            || !has_backlog && self.fetcher.congestion.get_lateness(context) >= SATURATED_LINK_DELAY
     }
 
     /// Returns whether this node can take more submissions from clients.

@@ -81,7 +81,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "a1a32ffdeb182294c31e6668f1e1490d1168fef4acacb7c894062a161024c54e",
+            "520fb83581be231dab271beadd3475b74be136c78180c94c16c9ac36a22bc278",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );

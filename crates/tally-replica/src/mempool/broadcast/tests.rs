@@ -3,7 +3,7 @@ use tally_protocol::{Item, ItemKind, LaneIndex, NodeId, SigningKey, Submission, 
 use super::*;
 use crate::harness::{Harness, ROUND};
 use crate::ledger::Stage;
-use crate::{Deadline, Limits, StoredState};
+use crate::{Action, Deadline, Heartbeat, Limits, StoredState};
 
 /// There is no manifest, so the grace period is zero.
 const EXPIRY: Timestamp = Timestamp(10_000);
@@ -46,6 +46,60 @@ fn publish_burst(wall: Timestamp, delay: Duration) -> (Harness, Vec<BatchId>) {
     ids.extend((1..20).map(|lane| publish_batch(&mut node, lane)));
     node.advance_time(20);
     (node, ids)
+}
+
+#[test]
+fn peer_that_declines_hints_gets_the_same_batch_without_them() {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    let heartbeat = Heartbeat {
+        declines_hints: true,
+        ..Heartbeat::default()
+    };
+    node.receive(5, Message::Heartbeat(heartbeat));
+    let unhinted = node.create_bid_batch();
+    let hinted =
+        Batch::from_screened_submissions(ItemKind::Bid, unhinted.submissions().to_vec(), &[7; 4]);
+    let (hinted_bytes, replica) = (hinted.bytes().clone(), &mut node.replica);
+    replica.mempool.publish_batch(&mut replica.context, hinted);
+    let get_batch = |action| match action {
+        Action::Send(
+            to,
+            crate::Envelope {
+                message: Message::Batch(batch),
+                ..
+            },
+        ) => Some((to, batch.id(), batch.bytes().clone())),
+        _ => None,
+    };
+    let sent = Vec::from_iter(
+        replica
+            .poll_actions(node.now)
+            .into_iter()
+            .filter_map(get_batch),
+    );
+    let (id, declining) = (unhinted.id(), NodeId(5).into());
+    let others = replica.context.peers().difference(declining);
+    assert_eq!(
+        sent,
+        [
+            (declining, id, unhinted.bytes().clone()),
+            (others, id, hinted_bytes)
+        ]
+    );
+}
+
+#[test]
+fn node_declines_hints_only_while_its_links_limit_it() {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    let (mempool, context) = (&mut node.replica.mempool, &node.replica.context);
+    for peer in (2..=8).map(NodeId) {
+        assert!(!mempool.declines_hints(context, 0));
+        (mempool.fetcher.congestion).add_sample(context, peer, TARGET_DELAY);
+    }
+    assert!(mempool.declines_hints(context, 0));
+    assert!(!mempool.declines_hints(context, 10_000));
+    let (congested, _) = publish_burst(NEAR, CONGESTED_DELAY);
+    assert!((congested.replica.mempool).declines_hints(&congested.replica.context, 10_000));
 }
 
 #[test]
