@@ -11,7 +11,7 @@ use tally_protocol::NodeId;
 use crate::context::Context;
 
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
-const MAX_LATENESS: Duration = Duration::from_secs(10);
+pub(super) const MAX_LATENESS: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Congestion {

@@ -1,11 +1,11 @@
 //! Requests for missing batches, spread over several peers.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::congestion::Congestion;
+use super::congestion::{Congestion, MAX_LATENESS};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -35,6 +35,10 @@ pub(super) struct Fetcher {
     /// wait follows the current round trip time, so a brief overestimate does not prolong it.
     expected: BTreeSet<(Duration, BatchId)>,
     expected_times: HashMap<BatchId, Duration>,
+    /// The same for the batches that became overdue within [`MAX_LATENESS`]. Their first copies are the
+    /// latest of all, so the links would seem least congested when they are most, if they did not count.
+    overdue: VecDeque<(Duration, BatchId)>,
+    overdue_times: HashMap<BatchId, Duration>,
     pub congestion: Congestion,
     /// The batches that are in `queue` or in `requests`, each with its latest key in `queue`.
     pending: HashMap<BatchId, (Duration, u64)>,
@@ -90,15 +94,14 @@ impl Fetcher {
 
     /// Notes that `peer` has sent batch `id`.
     pub fn handle_arrival(&mut self, context: &Context, peer: NodeId, id: &BatchId) {
-        if self.pending.contains_key(id) {
+        if self.is_awaited(peer, id) {
             return self.handle_reply(peer, id);
         }
-        let lateness = self
-            .expected_times
-            .get(id)
-            .map(|time| context.now.monotonic - *time);
-        self.congestion
-            .add_sample(context, peer, lateness.unwrap_or_default());
+        let time = self.overdue_times.get(id).or(self.expected_times.get(id));
+        if time.is_some() || !self.pending.contains_key(id) {
+            let lateness = time.map_or(Duration::ZERO, |time| context.now.monotonic - *time);
+            self.congestion.add_sample(context, peer, lateness);
+        }
     }
 
     fn enqueue(&mut self, fetch: PendingFetch, start: Duration) {
@@ -150,6 +153,11 @@ impl Fetcher {
         peers: &Peers,
         get_holders: impl Fn(&BatchId) -> Option<NodeSet>,
     ) {
+        let is_old =
+            |(time, _): &mut (Duration, BatchId)| *time + MAX_LATENESS < context.now.monotonic;
+        while let Some((_, id)) = self.overdue.pop_front_if(is_old) {
+            self.overdue_times.remove(&id);
+        }
         if self.expected.is_empty() && self.pending.is_empty() {
             return;
         }
@@ -161,6 +169,9 @@ impl Fetcher {
         {
             self.expected.pop_first();
             self.expected_times.remove(&id);
+            if get_holders(&id).is_some() && *self.overdue_times.entry(id).or_insert(time) == time {
+                self.overdue.push_back((time, id));
+            }
             self.request(id, time);
         }
         let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
