@@ -60,7 +60,10 @@ fn node_that_imports_from_lying_peers_is_needed_for_the_result() {
 /// The node misses dozens of blocks, and two of the peers that it asks for them lie.
 #[test]
 fn node_with_an_empty_disk_imports_in_bulk_across_restarts_and_signs_with_a_bare_quorum() {
-    for seed in 0..8 {
+    // After a reply that it ignores, the node can verify every block before it asks another peer.
+    // Such a run is checked like the others, and does not count.
+    let mut import_count = 0;
+    for seed in 0..16 {
         let mut scenario = create_busy_round(seed, 7, 5);
         scenario.rounds[0].carrier_count = 100;
         let (wipe_time, restart_time) = (
@@ -89,9 +92,13 @@ fn node_with_an_empty_disk_imports_in_bulk_across_restarts_and_signs_with_a_bare
             .into();
         let report = run_to_result(&scenario);
         assert!(report.commit_times.len() > 48, "{report:?}");
-        assert!(report.malicious_action_count > 0);
-        assert!(report.job_counts["check_outcomes"] > 0);
+        let has_imported = report.job_counts.contains_key("check_outcomes");
+        import_count += usize::from(has_imported && report.malicious_action_count > 0);
+        if import_count == 8 {
+            return;
+        }
     }
+    panic!("only {import_count} runs had a forged reply and an import");
 }
 
 /// An imported block has a second record once it is verified. A snapshot must not outlive that record.
