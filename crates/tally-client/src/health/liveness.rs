@@ -232,7 +232,7 @@ impl HealthTable {
         let standby_nodes = select_nodes(CARRIER_NODE_COUNT).union(holders);
         let is_wide = self.profile == Profile::Carrier && scope != ProbeScope::Standby;
         let refresh_interval = if is_wide {
-            SLOW_REFRESH_INTERVAL.max(age)
+            SLOW_REFRESH_INTERVAL.max(age / 2)
         } else {
             (age / 2).clamp(REFRESH_INTERVAL, SLOW_REFRESH_INTERVAL)
         };

@@ -108,6 +108,7 @@ impl Ingress {
             }
             Request::Query { round, kind, ids } => (*round, *kind, ids.clone()),
         };
+        let is_query = matches!(request, Request::Query { .. });
         let response = match self.start_request(environment, request, round, kind, &ids) {
             Ok(Some(answers)) => Ok(answers),
             Ok(None) => {
@@ -118,14 +119,20 @@ impl Ingress {
                     resolved_count: 0,
                     deadline,
                 };
-                if !waiter.resolve(environment, &self.uncounted, &self.batcher)
-                    && self.can_wait(environment.context)
-                {
+                let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
+                if !is_resolved && self.can_wait(environment.context) {
                     self.deadlines.insert((deadline, id));
                     self.waiters.insert(id, waiter);
                     return;
                 }
-                Ok(self.get_answers(environment, &waiter))
+                // A submission is still admitted, and answered without waiting. Otherwise a
+                // verification backlog would make it late.
+                if is_query && !is_resolved {
+                    let message = format!("{} requests are already waiting", self.waiters.len());
+                    Err(ApiError::new(ErrorCode::Overloaded, message))
+                } else {
+                    Ok(self.get_answers(environment, &waiter))
+                }
             }
             Err(error) => Err(error),
         };
@@ -190,14 +197,6 @@ impl Ingress {
                     "round {round} has not started; the node is in round {}",
                     context.round
                 ),
-            ));
-        }
-        // A submission is still admitted, and answered without waiting. Otherwise a verification
-        // backlog would make it late.
-        if matches!(request, Request::Query { .. }) && !self.can_wait(context) {
-            return Err(ApiError::new(
-                ErrorCode::Overloaded,
-                format!("{} requests are already waiting", self.waiters.len()),
             ));
         }
         match request {
