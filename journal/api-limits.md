@@ -38,5 +38,7 @@ read, so a request that cannot get even its 8 KiB closes the connection.
 - The first runs printed only latency and memory, and `unread` had exactly the memory of `none`. That is plausible,
   since all readers share one copy of a document, but it would look the same if the hog had not connected. So the
   script prints the node's counters too.
+- The first runs had a p99 of 416 to 486 ms, also without a hog, and the later ones 134 to 187 ms. The client's
+  and the node's connection handling changed between them, so only runs of one build compare.
 - With the load generator on four busy cores, the run without a hog failed by itself. Separate clients verify the
   round as real ones do, so they need 16.

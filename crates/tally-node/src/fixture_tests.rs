@@ -11,7 +11,10 @@ use std::time::Duration;
 
 use tally_audit::{ArchiveState, audit_archive};
 use tally_protocol::api::{NodeStatus, Phase};
-use tally_protocol::{Committee, LaneStatus, NodeId, RoundId};
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::{
+    Committee, ExchangeSigned, Format, LaneOpenings, LaneStatus, NodeId, PublishedStanding, RoundId,
+};
 use tally_replica::{Action, Backend, BatchSource, Config, Envelope, Event, Message, Replica};
 use tally_testnet::local::{ReservedPort, reserve_ports};
 use tempfile::TempDir;
@@ -207,7 +210,22 @@ fn node_resumes_its_round_and_serves_the_ended_one() {
             (RoundId(2), Phase::Bidding, fixture.expected.height)
         );
         assert!(status.has_key_share);
-        audit_first_round(&committee, &archive);
+        let round = audit_first_round(&committee, &archive).round.unwrap();
+        if round.manifest().format != Format::V1 {
+            // The first carrier declared, so the exchange has posted a notice for it.
+            let key = round.manifest().carriers.listed()[0].public_key;
+            let download_document = |name| runtime.block_on(download(&format!("rounds/1/{name}")));
+            let standing = download_document(format!("carriers/{key}/standing"));
+            let standing: PublishedStanding = decode_versioned(&standing).unwrap();
+            let notice = download_document(format!("carriers/{key}/notice"));
+            standing.verify(&round).unwrap();
+            standing
+                .verify_notice(&round, &decode_versioned(&notice).unwrap())
+                .unwrap();
+            let openings = download_document("awards".to_owned());
+            let openings: ExchangeSigned<LaneOpenings> = decode_versioned(&openings).unwrap();
+            openings.verify_signature(&committee).unwrap();
+        }
         node.stop().unwrap();
     }
 }
