@@ -45,7 +45,7 @@ pub struct Replica {
     pub(crate) consensus: Consensus,
     pub(crate) ledger: Ledger,
     pub(crate) execution: Execution,
-    ingress: Ingress,
+    pub(crate) ingress: Ingress,
 
     secrets: Secrets,
     pub(crate) approval: Approval,

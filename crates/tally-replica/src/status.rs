@@ -69,7 +69,8 @@ impl Replica {
             refused_count: execution.outcomes.refused_count() as u64,
             accepted_claim_count: execution.outcomes.claims.count() as u64,
             verification_backlog: execution.unverified_count() as u64,
-            receipt_delay_ms: 0,
+            receipt_delay_ms: (self.ingress.receipt_delay.get_delay(context.now.monotonic))
+                .as_millis() as u64,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             key_share_alarm: self.share_monitor.get_alarm(context),

@@ -8,7 +8,6 @@ mod documents;
 mod ended;
 mod openapi;
 mod progress;
-mod receipt_delay;
 mod representation;
 mod requests;
 mod sources;
@@ -31,7 +30,6 @@ use tower_http::cors::CorsLayer;
 use self::awards::RoundAwards;
 use self::cache::Cache;
 pub use self::openapi::get_openapi_document;
-use self::receipt_delay::ReceiptDelay;
 use self::sources::Caches;
 use self::status::StatusCache;
 use crate::backfill::Inventory;
@@ -50,7 +48,6 @@ pub(crate) struct Api {
     pub metrics: Metrics,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
-    receipt_delay: ReceiptDelay,
     /// For the current round, and for those that have ended.
     caches: [Caches; 2],
     awards: Cache<RoundId, RoundAwards>,
@@ -73,7 +70,6 @@ impl Api {
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             status: StatusCache::default(),
-            receipt_delay: ReceiptDelay::default(),
             caches: Default::default(),
             awards: Cache::new(4),
         })

@@ -1,7 +1,7 @@
 //! The requests that have a body: submissions, outcome queries and proposals.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use tally_protocol::api::{AnswersResponse, ErrorCode, OutcomesRequest, ProposalResponse};
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Answer, Answers, RoundId, SignedProposal, Submission, SubmissionError};
+use tally_protocol::{RoundId, SignedProposal, Submission, SubmissionError};
 use tally_replica::Request;
 use tokio::sync::oneshot;
 
@@ -52,8 +52,6 @@ impl Api {
         if let Some(answers) = self.answer_for_ended_round(&request).await {
             return Ok(Json(AnswersResponse::from(&answers)).into_response());
         }
-        let arrived_at = matches!(request, Request::Submit(_)).then(Instant::now);
-        arrived_at.inspect(|time| self.receipt_delay.add_submission(*time));
         let (sender, receiver) = oneshot::channel();
         let responder = Responder {
             sender,
@@ -66,22 +64,8 @@ impl Api {
                 ErrorCode::NotAvailable,
                 "the round ended, or the node is stopping",
             )
-        })?;
-        arrived_at.inspect(|time| self.record_answers(*time, answers.as_ref().ok()));
-        Ok(Json(AnswersResponse::from(&answers?)).into_response())
-    }
-
-    /// Updates the receipt delay for the submission of `arrived_at`. It still waits if every answer
-    /// is unknown.
-    fn record_answers(&self, arrived_at: Instant, answers: Option<&Answers>) {
-        let mut items = answers.iter().flat_map(|answers| &answers.items);
-        match items.find(|(_, answer)| *answer != Answer::Unknown) {
-            Some((_, Answer::Decided { .. })) => self
-                .receipt_delay
-                .record_receipt(Instant::now(), arrived_at),
-            None if answers.is_some() => {}
-            _ => self.receipt_delay.remove_submission(arrived_at),
-        }
+        })??;
+        Ok(Json(AnswersResponse::from(&answers)).into_response())
     }
 }
 

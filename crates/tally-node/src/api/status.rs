@@ -52,7 +52,6 @@ impl Api {
         let mut status = call.await?;
         status.missing_archives = self.inventory.list_missing();
         status.alarms.extend(self.metrics.alarms.list_active());
-        status.receipt_delay_ms = self.receipt_delay.get_delay(Instant::now()).as_millis() as u64;
         let tag = status.get_state_tag();
         (self.status.state_tag)
             .send_if_modified(|latest| std::mem::replace(latest, tag) != *latest);

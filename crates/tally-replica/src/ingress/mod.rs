@@ -8,6 +8,7 @@ mod batcher;
 mod load;
 mod pacer;
 mod queue;
+mod receipt_delay;
 mod screening;
 #[cfg(test)]
 mod tests;
@@ -26,6 +27,7 @@ use tally_protocol::{
 use self::admission::Admission;
 use self::batcher::Batcher;
 use self::queue::Admitted;
+use self::receipt_delay::ReceiptDelay;
 use self::screening::Omission;
 pub(crate) use self::screening::Screened;
 use self::uncounted::UncountedItems;
@@ -59,6 +61,8 @@ struct Waiter {
     /// The number of leading items whose answers are final.
     resolved_count: usize,
     deadline: Duration,
+    /// When the request came, if it is a submission.
+    submitted_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -66,6 +70,7 @@ pub(crate) struct Ingress {
     admission: Admission,
     batcher: Batcher,
     pub uncounted: UncountedItems,
+    pub receipt_delay: ReceiptDelay,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
     /// What the waiters have last been checked against, besides receipts.
@@ -108,16 +113,21 @@ impl Ingress {
             }
             Request::Query { round, kind, ids } => (*round, *kind, ids.clone()),
         };
-        let is_query = matches!(request, Request::Query { .. });
+        let now = environment.context.now.monotonic;
+        let submitted_at = matches!(request, Request::Submit(_)).then_some(now);
         let response = match self.start_request(environment, request, round, kind, &ids) {
             Ok(Some(answers)) => Ok(answers),
             Ok(None) => {
-                let deadline = environment.context.now.monotonic + max_wait;
+                let deadline = now + max_wait;
+                if submitted_at.is_some() {
+                    self.receipt_delay.add_submission(now);
+                }
                 let mut waiter = Waiter {
                     kind,
                     ids,
                     resolved_count: 0,
                     deadline,
+                    submitted_at,
                 };
                 let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
                 if !is_resolved && self.can_wait(environment.context) {
@@ -127,11 +137,11 @@ impl Ingress {
                 }
                 // A submission is still admitted, and answered without waiting. Otherwise a
                 // verification backlog would make it late.
-                if is_query && !is_resolved {
+                if submitted_at.is_none() && !is_resolved {
                     let message = format!("{} requests are already waiting", self.waiters.len());
                     Err(ApiError::new(ErrorCode::Overloaded, message))
                 } else {
-                    Ok(self.get_answers(environment, &waiter))
+                    Ok(self.finish_request(environment, &waiter))
                 }
             }
             Err(error) => Err(error),
@@ -345,10 +355,22 @@ impl Ingress {
 
     fn respond(&mut self, environment: &mut Environment, id: RequestId, waiter: &Waiter) {
         self.deadlines.remove(&(waiter.deadline, id));
-        let answers = self.get_answers(environment, waiter);
+        let answers = self.finish_request(environment, waiter);
         environment
             .context
             .push_action(Action::Respond(id, Ok(answers)));
+    }
+
+    fn finish_request(&mut self, environment: &mut Environment, waiter: &Waiter) -> Answers {
+        let answers = self.get_answers(environment, waiter);
+        if let Some(submitted_at) = waiter.submitted_at {
+            self.receipt_delay.record_answers(
+                environment.context.now.monotonic,
+                submitted_at,
+                &answers,
+            );
+        }
+        answers
     }
 
     fn get_answers(&self, environment: &mut Environment, waiter: &Waiter) -> Answers {

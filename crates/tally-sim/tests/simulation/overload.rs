@@ -45,7 +45,7 @@ fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms
 /// If the nodes sent every batch at once, the ids of the last ones would miss the expiry.
 #[test]
 fn ids_do_not_queue_behind_batches() {
-    run_overloaded_round(Scenario::new(2, 4, 3), 400_000, UNBOUNDED_BUFFER_MS);
+    run_overloaded_round(Scenario::new(2, 4, 3), 330_000, UNBOUNDED_BUFFER_MS);
 }
 
 /// The nodes whose clocks are ahead send their remaining batches before the others' expiry.
@@ -53,7 +53,7 @@ fn ids_do_not_queue_behind_batches() {
 fn ids_do_not_queue_behind_batches_with_clock_skew() {
     let mut scenario = Scenario::new(1, 7, 5);
     scenario.clock_offsets_ms = [2, 4, 6].map(|number| (NodeId(number), 400)).into();
-    run_overloaded_round(scenario, 400_000, UNBOUNDED_BUFFER_MS);
+    run_overloaded_round(scenario, 330_000, UNBOUNDED_BUFFER_MS);
 }
 
 #[test]
