@@ -410,7 +410,8 @@ impl Simulation<'_> {
         }
         *self.report.job_counts.entry(job.name()).or_default() += 1;
         let files = self.hosts[usize::from(node.0) - 1].disk.current_files();
-        let output = job.run(files, &mut self.random);
+        // A batch verification of signatures stops drawing at an invalid one, in hash table order.
+        let output = job.run(files, &mut Random::from_rng(&mut self.random));
         self.queue_event(node, Event::JobDone(output));
     }
 }
