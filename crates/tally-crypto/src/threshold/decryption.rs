@@ -15,7 +15,7 @@ use zeroize::Zeroizing;
 
 use super::combination::vartime_unblind;
 use super::dleq::{DLEQ_FIELD_COUNT, DleqStatement, append_dleq_proof};
-use super::fields::{FIELD_SIZE, Field, split_fields};
+use super::fields::{FIELD_SIZE, Field, parse_points, split_fields};
 use super::sampling::{compute_inner_product, derive_coefficients, vartime_sum_products};
 use super::{KeyShare, MessageFault, PublicKeySet, ThresholdError};
 use crate::Context;
@@ -70,10 +70,6 @@ pub fn create_decryption_shares(
         Ok(chunk) if key_share.secrets.len() == keys.dimensions.count_secrets() => {
             let mut bytes = chunk.compute_shares(key_share);
             chunk.append_proofs(key_share, rng, &mut bytes);
-            let mut hints = vec![tally_kernel::MISSING_HINT; chunk.count_shares().div_ceil(4)];
-            let shares = &bytes.as_chunks().0[..chunk.count_shares()];
-            keys.get_backend().decompress_hinted(shares, &mut hints);
-            bytes.extend(hints.into_flattened());
             bytes
         }
         _ => Vec::new(),
@@ -295,15 +291,10 @@ impl<'a> Chunk<'a> {
     fn verify_share_set(&self, node: u8, bytes: &[u8]) -> Option<PointBatch> {
         let dimensions = self.keys.dimensions;
         let verification_keys = self.keys.get_verification_keys(node).ok()?;
-        let size = (self.count_shares() + 2 * DLEQ_FIELD_COUNT) * FIELD_SIZE;
-        let (bytes, hints) = bytes.split_at_checked(size)?;
         let fields = split_fields(bytes, self.count_shares() + 2 * DLEQ_FIELD_COUNT).ok()?;
         let (share_fields, proofs) = fields.split_at(self.count_shares());
         let (lane_proof, seed_proof) = proofs.split_at(DLEQ_FIELD_COUNT);
-        let (backend, mut hints) = (self.keys.get_backend(), hints.as_chunks().0.to_vec());
-        hints.resize(share_fields.len().div_ceil(4), tally_kernel::MISSING_HINT);
-        let (shares, invalid_indices) = backend.decompress_hinted(share_fields, &mut hints);
-        let shares = invalid_indices.is_empty().then_some(shares)?;
+        let shares = parse_points(self.keys.get_backend(), share_fields).ok()?;
 
         let mut folding = self.derive_folding(node, share_fields.as_flattened());
         // Folding the lanes first, then the keys, keeps every scalar at 128 bits.
