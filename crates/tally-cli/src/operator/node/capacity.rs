@@ -20,7 +20,9 @@ const BIDS_PER_CARRIER: usize = 20;
 /// The fraction of all bids that arrives in the busiest second: 10,000 of 800,000.
 const PEAK_FRACTION: f64 = 1.0 / 80.0;
 /// The processor time to receive, store and order a bid.
-const HOST_TIME: Duration = Duration::from_micros(80);
+const HOST_TIME: Duration = Duration::from_micros(70);
+/// The cores that votes, packets and wake-ups take at any rate (journal/closing-burst.md).
+const FIXED_CORE_COUNT: f64 = 0.5;
 const BATCH_SIZE: u32 = 128;
 const SAMPLE_COUNT: usize = 5;
 /// The roster size that selects the layout while there is no round.
@@ -106,8 +108,9 @@ impl Speed {
             thread_count,
             bid_time,
         } = *self;
-        let get_rate = |time: Duration| thread_count as f64 / time.as_secs_f64();
-        let (verified_rate, sustained_rate) = (get_rate(bid_time), get_rate(bid_time + HOST_TIME));
+        let verified_rate = thread_count as f64 / bid_time.as_secs_f64();
+        let sustained_rate =
+            (thread_count as f64 - FIXED_CORE_COUNT) / (bid_time + HOST_TIME).as_secs_f64();
         let mut detail = format!(
             "{verified_rate:.0} bids/s (backend {backend}, threads: {thread_count}), so the node \
              sustains about {sustained_rate:.0}"
@@ -133,7 +136,7 @@ mod tests {
         let speed = Speed {
             backend: Backend::PORTABLE,
             thread_count: 2,
-            bid_time: Duration::from_micros(400) - HOST_TIME,
+            bid_time: Duration::from_micros(300) - HOST_TIME,
         };
         assert!(speed.judge_round(None).severity == Severity::Ok);
         assert!(speed.judge_round(Some(390_000)).severity == Severity::Ok);
