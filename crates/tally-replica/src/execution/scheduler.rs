@@ -16,6 +16,8 @@ use crate::{Batch, BatchId};
 
 /// A job takes no further batch once it has this many items.
 pub(super) const JOB_SIZE: usize = 256;
+/// The least that an unread batch counts for in a job. It bounds the job's memory if the guess is wrong.
+const MIN_GUESSED_ITEM_COUNT: usize = 8;
 /// How long a batch waits for a full job.
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
 
@@ -30,6 +32,8 @@ enum Priority {
 struct Queued {
     input: Input,
     item_count: usize,
+    /// Whether `item_count` is only assumed, because the batch has not been read.
+    is_unread: bool,
     arrival: Duration,
 }
 
@@ -53,6 +57,8 @@ pub(super) struct Scheduler {
     queued_item_count: usize,
     cached_bytes: usize,
     running_job_count: usize,
+    /// The mean number of items in the batches of the last job.
+    recent_item_count: Option<usize>,
 }
 
 impl Scheduler {
@@ -84,6 +90,7 @@ impl Scheduler {
             .batch
             .as_ref()
             .map_or(Batch::ASSUMED_ITEM_COUNT, |batch| batch.item_count());
+        let is_unread = input.batch.is_none();
         if self.cached_bytes >= context.limits().max_cached_bytes {
             input = Input::from_disk(id);
         }
@@ -92,6 +99,7 @@ impl Scheduler {
         entry.state = State::Queued(Queued {
             input,
             item_count,
+            is_unread,
             arrival: context.now.monotonic,
         });
         self.queue.insert(entry.queue_key, id);
@@ -173,21 +181,33 @@ impl Scheduler {
             {
                 return;
             }
-            let (mut inputs, mut item_count) = (Vec::new(), 0);
-            while item_count < JOB_SIZE
-                && let Some((_, queued)) = self.peek()
-                && queued.input.id.kind == kind
-            {
-                item_count += queued.item_count;
-                let id = queued.input.id;
-                inputs.extend(self.dequeue(&id));
-            }
-            self.running_job_count += 1;
+            let inputs = self.take_job_inputs(kind);
             let verifier = verifier.clone();
             context.run_job("verify_batches", move |source, rng| {
                 Output::Verdicts(verifier.verify(inputs, source, rng))
             });
         }
+    }
+
+    /// Takes the next batches of `kind`. Those that an earlier run stored are usually as large as their
+    /// neighbours, which may be one bid each.
+    fn take_job_inputs(&mut self, kind: Option<ItemKind>) -> Vec<Input> {
+        let guess = self
+            .recent_item_count
+            .map(|count| count.max(MIN_GUESSED_ITEM_COUNT));
+        let (mut inputs, mut item_count) = (Vec::new(), 0);
+        while item_count < JOB_SIZE
+            && let Some((_, queued)) = self.peek()
+            && queued.input.id.kind == kind
+        {
+            item_count += guess
+                .filter(|_| queued.is_unread)
+                .unwrap_or(queued.item_count);
+            let id = queued.input.id;
+            inputs.extend(self.dequeue(&id));
+        }
+        self.running_job_count += 1;
+        inputs
     }
 
     /// Takes a job's output, and returns the batches that it could not read.
@@ -196,6 +216,9 @@ impl Scheduler {
         verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
     ) -> Vec<BatchId> {
         self.running_job_count -= 1;
+        let batches = verdicts.iter().flat_map(|(_, verified)| verified);
+        let item_count: usize = batches.clone().map(|batch| batch.items.len()).sum();
+        self.recent_item_count = item_count.checked_div(batches.count());
         let mut unreadable = Vec::new();
         for (id, verified) in verdicts {
             let Some(entry) = self.entries.get_mut(&id) else {
@@ -230,5 +253,37 @@ impl Scheduler {
             _ => None,
         };
         ids.iter().map(take).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::harness::{Harness, create_digest};
+    use crate::{Limits, StoredState};
+
+    #[test]
+    fn jobs_take_more_unread_batches_once_those_prove_small() {
+        let harness = Harness::new(Limits::default(), StoredState::default());
+        let (mut scheduler, kind) = (Scheduler::default(), Some(ItemKind::Bid));
+        for digest in (0..100).map(create_digest) {
+            let input = Input::from_disk(BatchId { kind, digest });
+            scheduler.add_batch(&harness.replica.context, input);
+        }
+        let run_job = |item_count: usize| {
+            let inputs = scheduler.take_job_inputs(kind);
+            let verify_batch = |&Input { id, .. }: &Input| {
+                (
+                    id,
+                    Some(VerifiedBatch {
+                        id: id.into(),
+                        items: vec![None; item_count],
+                    }),
+                )
+            };
+            scheduler.handle_verdicts(inputs.iter().map(verify_batch).collect());
+            inputs.len()
+        };
+        assert_eq!([1, 1, 128, 128].map(run_job), [8, 32, 32, 2]);
     }
 }
