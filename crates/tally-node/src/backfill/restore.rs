@@ -11,7 +11,7 @@ use tally_replica::{ArchivePlan, Batch, BatchSource, StoredOutcomes};
 
 use super::client::Client;
 use super::protocol::{MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
-use crate::storage::{BatchIndex, Restoration};
+use crate::storage::{BatchIndex, Restoration, RoundFiles};
 
 const MAX_PLAN_SIZE: usize = 256 << 20;
 
@@ -32,9 +32,11 @@ impl Client {
         let mut restoration = self.inventory.storage.start_restoration(round)?;
         let byte_count = self.fetch_batches(round, sources, &plan, &mut restoration)?;
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
-        if plan.result.is_some()
-            && StoredOutcomes::load(&restoration.open_files()?, &plan).is_none()
-        {
+        let has_receipts = |files: RoundFiles| {
+            StoredOutcomes::load(&files, &plan)
+                .is_some_and(|stored| stored.has_every_certificate(&files))
+        };
+        if plan.result.is_some() && !has_receipts(restoration.open_files()?) {
             let mut results = sources
                 .iter()
                 .map(|peer| self.fetch_outcomes(round, *peer, &plan, &restoration));

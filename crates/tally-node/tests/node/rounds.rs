@@ -280,6 +280,12 @@ async fn archive_and_receipts_survive_a_missed_checkpoint_and_the_replacement_of
     let (mut nodes, client) = start_committee().await;
     let round = open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
     nodes.stop_node(0).unwrap();
+    // A node can stop with a block's outcomes, and without their certificate.
+    std::fs::write(
+        nodes.configs[0].data_directory.join("round-1/certificates"),
+        [],
+    )
+    .unwrap();
     client.wait_for_result(&round, TIMEOUT).await.unwrap();
     for node in 2..=4 {
         wait_for_second_round(&client, node).await;

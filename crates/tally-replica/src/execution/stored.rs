@@ -205,6 +205,13 @@ impl StoredOutcomes {
         Some(Self { roots, outcomes })
     }
 
+    /// Returns whether `source` has the certificate of every block. A node that stopped just after it
+    /// had executed a block has only the outcomes.
+    pub fn has_every_certificate(&self, source: &dyn BatchSource) -> bool {
+        (0..self.roots.count())
+            .all(|index| read_certificate(source, index, self.roots.get(index)).is_some())
+    }
+
     /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
     /// [`Answer::Unknown`] if `source` lacks the certificate.
     pub fn get_answers(&self, source: &dyn BatchSource, ids: &[ItemId]) -> Vec<Option<Answer>> {
