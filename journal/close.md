@@ -88,6 +88,10 @@ On processes, 13 clocks an hour ahead for 12 s sealed nothing, and the other 8 n
   page, which keeps the first verdict. The simulator reads the final report, so it passed. A command that was repeated after the
   outage did not know its entry nodes at all. Now `late` is passed on last, and a resend asks every node. The price is up to
   6 s more for a late bid whose entry node is down.
+- **Two more ways to miss the true reason,** which simulator seeds found. An entry node counted as heard after any refusal, although
+  screening gives one for a single item. And an entry node with a verification backlog looked silent, because an older request to it was
+  still waiting. Entry nodes are now tracked per item, and always get a new query. One gap remains: if the round ends before a lagging
+  entry node has answered, the reason stays `late`. That takes a lag of the whole claim period.
 - **The last live node never got the bid.** A process test of the previous point seemed to need a fast machine, but 3 of 14
   runs failed on repetition. The client had asked that node for outcomes while its upload to a dead node was failing, and a pending
   query excluded a node from uploads. Queries and uploads are now tracked apart.
@@ -120,5 +124,10 @@ heavily loaded by other work, and the programs also differ in commits that do no
 | None | 4,322; 4,299; 4,274 | 2,326; 2,289; 2,282 |
 | 5 paused and 2 slowed by 3 s, from −1 s | 6,465; 4,336; 4,323 | 2,396; 2,372; 2,365 |
 
-1,500 new seeds passed. With a planted bug that ignores unordered batches, 4 of the 24 scenarios on the close and on overload fail.
+That version tested for silent peers only at the instant of the seal. A later change made the test above lose 11 of 54 bids: seven
+returning peers stopped being silent with their first message, before their acknowledgements came. The condition must now have held for a
+quiet period. With no fault the times are unchanged (2,301; 2,301; 2,306). With 5 paused and 2 slowed they are 2,863, 2,855 and
+2,871, because the two slowed nodes are silent for a moment.
+
+1,500 new seeds passed with the first version. With a planted bug that ignores unordered batches, 4 of the 24 scenarios on the close and on overload fail.
 The exchange now has about 2 s less in which to cancel after the close.

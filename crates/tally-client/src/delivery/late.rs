@@ -72,6 +72,7 @@ impl Delivery {
     /// Returns the requests of a delivery whose items all have a verdict, or ends it.
     pub(super) fn poll_late_check(&mut self, now: Duration) -> Vec<Request> {
         let check = &mut self.late_check;
+        let is_first_poll = check.started_at.is_none();
         let started_at = *check.started_at.get_or_insert(now);
         let ends_at =
             (started_at.max(check.heard_at) + SILENCE_TIMEOUT).min(started_at + TOTAL_TIMEOUT);
@@ -79,14 +80,18 @@ impl Delivery {
             self.next_wakeup = None;
             return Vec::new();
         }
-        let mut nodes = NodeSet::default();
-        if now >= self.next_poll_at || now == started_at {
+        // An earlier request can wait for longer than the silence timeout, so it delays no query.
+        let nodes = match (is_first_poll, now >= self.next_poll_at) {
+            (true, _) => self.find_unheard_nodes(),
+            (false, true) => self.find_unheard_nodes().difference(self.get_pending()),
+            (false, false) => NodeSet::default(),
+        };
+        if is_first_poll || now >= self.next_poll_at {
             self.next_poll_at = now + POLL_INTERVAL;
-            nodes = self.find_unheard_nodes();
         }
         self.next_wakeup = Some(self.next_poll_at);
-        let nodes = nodes.difference(self.get_pending()).iter();
         nodes
+            .iter()
             .map(|node| self.start_query(now, node, self.tracker.get_late_ids()))
             .collect()
     }

@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use tally_client::*;
-use tally_protocol::{NodeId, Reason};
+use tally_protocol::{Answers, NodeId, Reason};
 
 use crate::fixture::*;
 
 const ENTRY_NODE: NodeId = NodeId(21);
 
 /// Runs a transfer after the close, and returns the reasons that it passes to its caller. The entry
-/// node had the items in time, and refuses connections until `restart_time`.
+/// node had the items in time, and refuses connections until `restart_time`. If that is zero,
+/// it lags instead: it has no verdict on the upload, and leaves its first query waiting.
 fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) -> Vec<Reason> {
     let committee = create_offline_committee();
     let submission = create_submission(&committee, 0);
@@ -25,6 +26,7 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
         transfer.mark_resent();
     }
     let (mut now, mut reasons) = (Duration::ZERO, Vec::new());
+    let mut is_lagging = restart_time.is_zero();
     while transfer.next_wakeup().is_some() {
         let commands = transfer.poll_commands(now, &health);
         let verdicts = transfer.take_verdicts();
@@ -38,7 +40,16 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
             let refuse = |reason| Response::Answers(refuse_items(&committee, node, &ids, reason));
             let response = match request.call {
                 _ if node == ENTRY_NODE && now < restart_time => Response::Failed("refused".into()),
-                Call::Status => Response::Status(create_status(&committee, node).into()),
+                Call::Status => {
+                    Response::Status(create_connected_status(&committee, node, |_| true).into())
+                }
+                Call::Submit { .. } if node == ENTRY_NODE && is_lagging => {
+                    Response::Answers(Answers {
+                        items: Vec::new(),
+                        refusal: None,
+                    })
+                }
+                _ if node == ENTRY_NODE && std::mem::take(&mut is_lagging) => continue,
                 _ if node == ENTRY_NODE => refuse(Reason::NotRecordedBeforeClose),
                 _ => refuse(Reason::Late),
             };
@@ -52,6 +63,12 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
 #[test]
 fn restarting_entry_node_corrects_the_reason_before_the_caller_gets_it() {
     let reasons = collect_reasons(ENTRY_NODE, false, Duration::from_secs(4));
+    assert_eq!(reasons, [Reason::NotRecordedBeforeClose; 2]);
+}
+
+#[test]
+fn entry_node_is_asked_again_although_an_older_query_is_waiting() {
+    let reasons = collect_reasons(ENTRY_NODE, false, Duration::ZERO);
     assert_eq!(reasons, [Reason::NotRecordedBeforeClose; 2]);
 }
 
