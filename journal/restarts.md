@@ -4,7 +4,7 @@
 2 vCPUs at 4,700 bids/s, a rolling restart stopped receipts for over 30 s, and a restart of all nodes for about 70 s.
 
 Cluster figures below are single runs of that load: 800,000 bids, round trips of 30 to 80 ms, and a new seed and new victims
-each time. The vCPUs are hyperthreads on shared hosts, and the network is a tunnel on the same vCPUs, which took 7 to 17% of them.
+each time. The vCPUs are hyperthreads on shared hosts, and the network is a tunnel on the same vCPUs, which took 9 to 17% of them.
 
 ## What a node needs, and when
 
@@ -27,7 +27,7 @@ The design had passed the simulator, and I expected it to meet every target. It 
 | Case | Target | First version | Cause |
 |---|---|---|---|
 | Rolling restart | Worst 10 s p99 under 2 s | Under 1 s in every second | |
-| All restart 10 s before the close | Receipts in 3 s | 6 s | Opening storage took 1.0 to 2.1 s, and restoring 3.2 s |
+| All restart 10 s before the close | Receipts in 3 s | 6 s | The median node took 1.4 s to open its storage, and 3.3 s more to restore |
 | Old and empty disks, then a split | Under 1 s within 10 s | 10 s | An empty node imported for 12 s, so the slowest of the others set the pace |
 | Seven nodes miss the burst | Receipts in 5 s, result in 50 s | 17 s, 65 s | The import took 13 s |
 
@@ -37,20 +37,20 @@ Several went in together, so each is shown by the time of the step that it chang
 
 | Change | Step | Before | After |
 |---|---|---|---|
-| An index for each segment, and for the commit log | Opening storage, with 13,000 to 38,000 batches | 1.0 to 3.6 s | 0.2 to 0.4 s |
-| Hash tables of positions instead of B-trees of ids; 24 bytes per restored bid instead of about 100; decoding one record at a time; starting before the log is replayed | From the start until 750,000 outcomes are restored, under load | 4.4 s | 0.9 to 3.0 s, median 1.7 s |
-| Asking several peers at once, and fetching no old batch meanwhile | Importing 560,000 outcomes | 13 s | 1.5 to 2.5 s |
+| An index for each segment, and for the commit log | Opening storage with over 10,000 batches, in 45 starts each | 0.6 to 4.5 s, median 1.3 s | 0.14 to 0.62 s, median 0.24 s |
+| Hash tables of positions instead of B-trees of ids; 24 bytes per restored bid instead of about 100; decoding one record at a time; starting before the log is replayed | From the start until 750,000 outcomes are restored, under load, with the row above | 3.1 to 9.1 s, median 4.7 s | 0.9 to 3.0 s, median 1.6 s |
+| Asking several peers at once, and fetching no old batch meanwhile | Importing 560,000 outcomes | 13 s | 2.1 to 2.5 s |
 | Passing fetched batches to the workers in memory, together with decompression hints | Verifying the missed bids | 12,500/s | 12,000/s |
 | Asking peers that lack a batch last, 4 batches a request, and fewer snapshots | The same | 12,000/s | 13,000/s |
 
 The last two rows are within the difference between machines: the seven nodes of one run finished 6 to 7 s apart. The profile
-is the better evidence. The workers' share of the machine was 69%, 60% and 65% in the three runs, with the tunnel at 7%, 17% and 12%,
+is the better evidence. The workers' share of the machine was 69%, 60% and 65% in the three runs, with the tunnel at 9%, 17% and 12%,
 and the kernel's share of the workers fell from a sixth to a tenth once they no longer read batches back through the page cache.
 
 ## Wrong guesses
 
 1. **Reading only headers is cheap.** Segments are written past the page cache, so each header is a read from the disk, and the next
-   offset depends on it. The scan was fastest when *all* nodes restarted, and slowest on a lone node.
+   offset depends on it.
 2. **The import was slow because it was serial.** Mostly, each reply waited on the bulk channel behind batches that the same node had
    asked for. Checking all replies took only 2.5 of the 13 s.
 3. **Restoring is bound by sorting.** In a fresh process it is bound by page faults: zeroing pages was the workers' largest cost after the curve
@@ -58,6 +58,8 @@ and the kernel's share of the workers fell from a sixth to a tenth once they no 
 4. **Fetching the last blocks during an import saves a round trip.** While commits were still arriving, each group's last blocks passed for
    the newest, and their batches held up the outcomes for a second. It now waits until the log has caught up.
 5. **Larger jobs would speed up the backlog.** Not tried: [the kernel](vector-kernel.md) already splits 256 bids into chunks that fit the cache.
+6. **An unread batch has about 32 items.** After a restart with a backlog of one-bid batches, each job then checked 8 bids. The simulator found it as a
+   round with slow workers that made no progress for three minutes. Jobs now go by the size of the last job's batches.
 
 ## A wrong total must not be decrypted
 
@@ -74,9 +76,3 @@ and a scenario for it, the mutant fails: its node halts at the second check, and
 
 **Power loss.** All 21 nodes lost their unsynced writes six times in one round at 1,000 bids/s, twice within 6 s and once while decrypting. Every
 on-time bid counted, all 600 curves were exact, and the archive passed the audit. A start verified a median of 2,000 bids again, and at most 6,618.
-
-LONG_ROUND
-
-## What is left
-
-FINAL
