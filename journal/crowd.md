@@ -100,3 +100,50 @@ peers but no quorum, the other side has at most 13, so no node is better.
 The lesson of all three: a rule that is cheap for one client in trouble is an attack when the trouble is shared, and a client cannot
 tell the two apart by itself. The failover model has no CPU limit, so it showed 14 connections and 51 probes per delayed
 submission as harmless columns of a table.
+
+### What the simulator then found in these changes
+
+Seven of 24,000 seeds left a bid without a verdict, for three causes. A probe interval that equalled the submission's age never expired
+before its cap. Queries that wait for 20 s filled a node's few slots, and it then refused even those whose answers were ready. And a
+client whose only reachable node refused falsely never probed the others. All seven pass now.
+
+## The result
+
+The brief's load is 800,000 bids of 40,000 carriers at 4,700 bids/s, with 18 generators on three machines with 8 vCPUs. The nodes' vCPUs
+are hyperthreads on shared hosts, of which the slowest lost 20 to 60% of one to its host. The build lacks the first two of those fixes.
+In a run marked *extended*, the generators overran their preparation and extended the round, so each page surveyed 7 nodes on opening.
+
+| The brief's load, all generators merged | Run 1, extended | Run 2 | Run 3 | Target |
+|---|---|---|---|---|
+| p99 beyond the upload time, worst 10 s | 954 ms | 884 ms | 774 ms | 1 s |
+| The same over the whole run | 774 ms | 722 ms | 669 ms | |
+| p99 with the upload time | 2.5 s | 2.3 s | 2.2 s | |
+| Uncounted, of the bids that had time to arrive | 0 | 0 | 0 | 0 |
+| Late because their upload could not end in time | 343 | 919 | 721 | |
+| From the result until every page has verified it | 4.97 s | 3.0 s | 2.3 s | 5 s |
+| Bytes that the median carrier received | 116 kB | 94 kB | 94 kB | 400 kB |
+| Highest memory of a node | 760 MiB, of 6 nodes read | 715 MiB | 713 MiB | 1.5 GiB |
+
+The other runs were not merged. They give the median and the worst generator, and a generator's p99 rests on few submissions.
+
+| One run each | p99 beyond the upload, worst 10 s | Uncounted that had time | Target |
+|---|---|---|---|
+| 7 killed at −20 s, full length, extended | 5.5 and 9.6 s; 3.1 s over the whole run | 0 | **Missed:** 3 s |
+| 7 killed at −20 s, 70 s of load | 1.0 and 1.3 s | 0 | 3 s |
+| 200,000 pages, nodes with 8 vCPUs, 90 s of load | 0.63 and 1.5 s | 0 | 1 s |
+| Extended, and 40,000 pages open within 51 s | 2.9 and 6.6 s | 0 | |
+| The rising load, up to 10,000 bids/s, extended | 23 and 28 s | **579** | |
+
+With 200,000 pages a node used at most 1,237 MiB, and the result took up to 6.4 s. The four generators of one machine had all their
+receipts, but had not finished 36 s after the close and were stopped. I do not know why, and the figures cover the other 28. Under the
+rising load a node used up to 1,621 MiB.
+
+## What remains
+
+- With exactly 14 nodes, a receipt waits for the slowest, and on 2 vCPUs that one has no idle time. So the same fault gave 1.0, 1.8 and 5.5 s.
+- Above about 7,000 bids/s these nodes are saturated, and then uploads of the last seconds can miss the close. Before the last three
+  changes, the one generator that I inspected had 5% of its bids refused; now 0.3% of all are.
+- An extension costs every page 7 handshakes, and an open page may show the old close for a minute. A certificate of the adoption, which one
+  node could relay, would remove both. The 14 approvals are not one, since the log can order them after the close.
+- A browser decides by itself whether a handshake outlives its request. The crowd was measured with the command's transport.
+- The replay limits no download, and its generators are exempt from the limits per address.
