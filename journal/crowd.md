@@ -134,15 +134,15 @@ The other runs were not merged. They give the median and the worst generator, an
 | Extended, and 40,000 pages open within 51 s | 2.9 and 6.6 s | 0 | |
 | The rising load, up to 10,000 bids/s, extended | 23 and 28 s | **579** | |
 
-With 200,000 pages a node used at most 1,237 MiB, and the result took up to 6.4 s. The four generators of one machine had all their
-receipts, but had not finished 36 s after the close and were stopped. I do not know why, and the figures cover the other 28. Under the
+With 200,000 pages a node used at most 1,237 MiB, and the result took up to 6.4 s. The four generators of one machine had not finished
+36 s after the close and were stopped, although the one whose log I read had all its receipts. I do not know why, and the figures cover the other 28. Under the
 rising load a node used up to 1,621 MiB.
 
 ## What remains
 
 - With exactly 14 nodes, a receipt waits for the slowest, and on 2 vCPUs that one has no idle time. So the same fault gave 1.0, 1.8 and 5.5 s.
-- Above about 7,000 bids/s these nodes are saturated, and then uploads of the last seconds can miss the close. Before the last three
-  changes, the one generator that I inspected had 5% of its bids refused; now 0.3% of all are.
+- In the last 30 s of the rising load these nodes are saturated, and uploads can miss the close. Before the changes for a slow committee
+  and for outages, the one generator that I inspected had 5% of its bids refused; now 0.2% of all are.
 - An extension costs every page 7 handshakes, and an open page may show the old close for a minute. A certificate of the adoption, which one
   node could relay, would remove both. The 14 approvals are not one, since the log can order them after the close.
 - A browser decides by itself whether a handshake outlives its request. The crowd was measured with the command's transport.
