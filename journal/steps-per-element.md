@@ -1,5 +1,7 @@
 # Three or four steps per element
 
+[The shared search](shared-search.md) has replaced this decision.
+
 Times are the fastest samples on one core of a shared AMD EPYC machine under heavy load, with the IFMA
 backend unless stated. For the rows at 40,000 carriers, the roster limit of `k = 4` was raised in a
 temporary build, and the benchmarks' layouts were changed to match.
