@@ -119,6 +119,24 @@ export class Committee {
     await this.run(`exchange create ${options} --lanes`, this.writeFile("lanes.csv", laneSheet));
   }
 
+  /**
+   * Keeps the close 45 s ahead until the returned function is called, so that slow steps do not miss
+   * it and the wait for it stays short.
+   */
+  keepRoundOpen(): () => Promise<void> {
+    const controller = new AbortController();
+    const { signal } = controller;
+    const extendRepeatedly = async () => {
+      while (!signal.aborted) {
+        // An extension fails while a test has stopped the quorum.
+        await this.run("exchange extend --close +45s --timeout 10s").catch(() => undefined);
+        await sleep(5_000, undefined, { signal, ref: false }).catch(() => undefined);
+      }
+    };
+    const loop = extendRepeatedly();
+    return () => (controller.abort(), loop);
+  }
+
   /** Returns the output of `tally page`. */
   pinPage(name: string): Promise<string> {
     return this.run(`page --output ${name} --template`, this.build.template);

@@ -34,6 +34,7 @@ const DATE = String.raw`\w+, .*20\d\d.*`;
 const committee = new Committee();
 let browser: Browser;
 let page: Page;
+let stopExtending: (() => Promise<void>) | undefined;
 /** A carrier that closes the page before it gets an answer. */
 let carrier: Page;
 
@@ -52,6 +53,7 @@ function openModifiedPage(modify: (status: Record<string, unknown>) => void): Pr
 before(async () => {
   await committee.start(7);
   await committee.openRound(LANES, "--close +45s --claim-period 10s --outage-hold 1h --title Week");
+  stopExtending = committee.keepRoundOpen();
   browser = await launchBrowser();
   page = await openPage(browser, committee.pageUrl);
   await Promise.all(
@@ -63,7 +65,6 @@ before(async () => {
       );
     }),
   );
-  await committee.run("exchange extend --by 1s");
   carrier = await openPage(browser, `${committee.pageUrl}#bid`);
   carrier.on("dialog", (dialog) => void dialog.accept());
   await importKey(carrier, committee.readFile("carrier/secret.key"));
@@ -84,6 +85,7 @@ before(async () => {
 });
 
 after(async () => {
+  await stopExtending?.();
   committee.stop();
   await browser.close();
 });
@@ -113,6 +115,7 @@ test("nodes that are catching up do not count as live", async () => {
 });
 
 test("with five nodes down across the close, the result is said to be delayed", async () => {
+  await stopExtending?.();
   await committee.stopNodes(committee.nodes.slice(2), "SIGKILL");
   const later = await openPage(browser, committee.pageUrl);
   for (const viewer of [page, later]) {

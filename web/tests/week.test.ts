@@ -46,6 +46,7 @@ let carrier: Page;
 let visitor: Page;
 let keyFile: Buffer;
 let keyBackup: Buffer;
+let stopExtending: (() => Promise<void>) | undefined;
 /** Script errors, CSP violations, alerts, and requests to anything but the committee. */
 const incidents: string[] = [];
 /** The SHA-256 of every submission that a page has uploaded, and its node. */
@@ -79,10 +80,9 @@ function watchPage(page: Page): void {
   });
 }
 
-/** Runs a test that needs bidding to be open. Extending the close keeps the final wait short. */
+/** Runs a test that needs bidding to be open, and records only its own uploads. */
 function testWhileBidding(name: string, run: () => Promise<void>): void {
   test(name, async () => {
-    await committee.run("exchange extend --close +45s");
     uploads.length = 0;
     await run();
   });
@@ -124,6 +124,7 @@ before(async () => {
 });
 
 after(async () => {
+  await stopExtending?.();
   committee.stop();
   await browser.close();
 });
@@ -171,6 +172,7 @@ test("a carrier creates a key, backs it up and enrols", async () => {
     "exchange create --lanes lanes.csv --close +40s --claim-period 35s --title",
     HOSTILE_TITLE,
   );
+  stopExtending = committee.keepRoundOpen();
   await waitForText(getCard(carrier, "Your key"), "Enrolled as MC-<1>");
 });
 
@@ -341,6 +343,7 @@ test("the browser's storage holds neither the key nor the bids in the clear", as
 });
 
 test("another browser recovers the bids from the key backup alone, and claims", async () => {
+  await stopExtending?.();
   await carrier.context().close();
   carrier = await openPage(browser, `${committee.pageUrl}#bid`, watchPage);
   await uploadFile(carrier, "Import a key file", "key.backup", keyBackup);
