@@ -103,7 +103,7 @@ The suite also passed once with the nodes behind TLS, with a test certificate. C
 
 Sending a bid on every one of 3,000 lanes was again the slowest step. Encryption had moved from
 curve25519-dalek's tables to the kernel's, which in WebAssembly ran one lane at a time. A `Simd128`
-backend of 130 lines gives it two.
+backend gives it two.
 
 | CPU time per bid at 4 steps per element, Node.js 20, three alternating runs | Runs, ms |
 |---|---|
@@ -114,3 +114,6 @@ Each figure is the last of three batches of 100 bids, on a loaded machine. The f
 instead of 68 to 101 ms, with compilation and tables. We had expected no gain, since WebAssembly lacks x86's
 multiplication of each lane's low half and needs shuffles for it. But the constant-time scan of the table
 is vector work too. Nearly half of what remains is the proof's arithmetic in curve25519-dalek.
+
+The kernel's tests do not run in WebAssembly. Both builds gave the same ciphertext for each of the 256 steps,
+and in the browser tests, real nodes verify and tally its bids.

@@ -73,7 +73,7 @@ CSV, where the digits may be lost. Details are text, so `1 310` and `1310` stay 
 
 The reader passed its twelve examples, so we wrote 528 new inputs of the same kinds, with the expected
 value fixed first, as CSV, with openpyxl and through LibreOffice. They aim at weak points, so the
-counts say nothing about how often real sheets fail.
+counts say nothing about how often real sheets fail, and the fixes were made with these inputs in view.
 
 | Through the command | As expected | Silently read otherwise | Ordinary, but refused |
 |---|---|---|---|
