@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    AwardRule, Manifest, Motion, Proposal, SignedProposal, Timestamp, derive_award_secret,
+    AwardRule, Manifest, Motion, NodeId, Proposal, SignedProposal, Timestamp, derive_award_secret,
 };
 
 use crate::Milestone;
@@ -34,6 +34,7 @@ pub(crate) struct Exchange {
 
 impl Simulation<'_> {
     pub(crate) fn run_exchange_task(&mut self, task: ExchangeTask) {
+        let is_new_proposal = matches!(task, ExchangeTask::Propose(..));
         match task {
             ExchangeTask::Poll => {
                 self.propose_round();
@@ -47,7 +48,17 @@ impl Simulation<'_> {
             }
             ExchangeTask::Propose(..) => {}
         }
-        let node = self.choose_node();
+        let mut node = self.choose_node();
+        // A crashed node refuses the connection, so the command tries another at once.
+        let is_running = |node: &NodeId| self.hosts[usize::from(node.0) - 1].replica.is_some();
+        if is_new_proposal && !is_running(&node) {
+            node = self
+                .committee
+                .nodes()
+                .iter()
+                .find(is_running)
+                .unwrap_or(node);
+        }
         if !self.is_paused(node)
             && let Some(replica) = &mut self.hosts[usize::from(node.0) - 1].replica
         {

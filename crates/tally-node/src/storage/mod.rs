@@ -18,7 +18,7 @@ mod tests;
 mod writer;
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -37,7 +37,7 @@ pub(crate) use self::ended::{EndedRound, Restoration, RoundFiles};
 use self::files::{PathContext, Series, create_directory, sync_directory};
 use self::keys::{KeyStore, erase_round};
 use self::log::Log;
-use self::owner::{Owner, lock_directory};
+use self::owner::{DirectoryLock, Owner, lock_directory};
 use self::record::RecordCodec;
 pub use self::retention::{StoredRound, get_available_bytes};
 use self::writer::DataStore;
@@ -79,7 +79,7 @@ pub(crate) struct Storage {
     checkpoint_log: Mutex<Log>,
     endings: RwLock<Vec<Ending>>,
     damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
-    _locks: [File; 2],
+    _locks: [DirectoryLock; 2],
 }
 
 impl Storage {

@@ -81,12 +81,21 @@ impl Owner {
     }
 }
 
-/// Creates `directory` if needed, and locks it until the returned file is closed.
-pub(super) fn lock_directory(directory: &Path) -> Result<File> {
+pub(super) struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing the file is not enough while a child process between `fork` and `exec` has a copy.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+/// Creates `directory` if needed, and locks it until the result is dropped.
+pub(super) fn lock_directory(directory: &Path) -> Result<DirectoryLock> {
     create_directory(directory)?;
     let file = File::open(directory).with_path("open", directory)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(DirectoryLock(file)),
         Err(TryLockError::WouldBlock) => bail!("{} is in use by another node", directory.display()),
         Err(TryLockError::Error(error)) => Err(error).with_path("lock", directory),
     }
