@@ -29,7 +29,7 @@ The design had passed the simulator, and I expected it to meet every target. It 
 | Rolling restart | Worst 10 s p99 under 2 s | Under 1 s in every second | |
 | All restart 10 s before the close | Receipts in 3 s | 6 s | The median node took 1.4 s to open its storage, and 3.3 s more to restore |
 | Old and empty disks, then a split | Under 1 s within 10 s | 10 s | An empty node imported for 12 s, so the slowest of the others set the pace |
-| Seven nodes miss the burst | Receipts in 5 s, result in 50 s | 17 s, 65 s | The import took 13 s |
+| Seven nodes miss the burst | Receipts in 5 s, result in 50 s | 18 s, 65 s | The import took 13 s |
 
 ## Changes
 
@@ -76,3 +76,48 @@ and a scenario for it, the mutant fails: its node halts at the second check, and
 
 **Power loss.** All 21 nodes lost their unsynced writes six times in one round at 1,000 bids/s, twice within 6 s and once while decrypting. Every
 on-time bid counted, all 600 curves were exact, and the archive passed the audit. A start verified a median of 2,000 bids again, and at most 6,618.
+
+## A round that has been open for three days
+
+An idle log makes no blocks, so 40,000 submissions make at most 40,000 blocks. The benchmark takes one block a second for three days. Two node
+processes open a round, signed blocks are appended to their storage, and they verify and certify all of them. One is then killed and started three
+times, on a virtual machine with 6 vCPUs and 2 workers a node.
+
+| 800,000 bids in | Admits bids after | Signs a receipt after | Resident memory | Verifying the round instead |
+|---|---|---|---|---|
+| 2,000 blocks | 0.06 s | 0.63, 0.63, 0.66 s | 212 to 214 MiB | 50 s |
+| 259,200 blocks | 0.72 to 1.00 s | 1.85, 1.63, 1.99 s | 458 to 507 MiB | 70 s |
+
+So a start is not independent of the round. It costs 0.8 µs a bid and 5 µs a block, against 63 µs to verify a bid. Each block with its batch also keeps
+1.1 kB of memory, in the chain, three tables of batch ids and the list of roots. That is bounded by the bids only because a block has at least one.
+
+Not queueing every stored batch for acknowledgement, shrinking the ledger's queue and a smaller entry in the batch index together saved 8 to 19% of that
+process's memory, in two pairs of starts. Removing the rest needs tables on disk, behind a replica that does no I/O. I did not build that.
+
+## Where it ended
+
+| Case | Target | Last measured |
+|---|---|---|
+| Rolling restart | Worst 10 s p99 under 2 s | At most 986 ms in any second |
+| All restart, at −90, −50 or −10 s | Receipts in 3 s | In the third second, in four of four restarts. The result came at +7.3 and +7.5 s. |
+| Old and empty disks, then a split | Under 1 s within 10 s | After 6 s |
+| Seven nodes miss the burst | Receipts in 5 s, result in 50 s | All within 5 s, in three of three runs. **Missed:** 59, 54 and 55 s. |
+
+In the last run the returning nodes had every outcome after 2.9 to 4.0 s, and had verified the 560,000 bids after 42 to 49 s. With exactly 14 nodes the
+slowest decides, and shares and decryption then took 6 s. They have no idle time: two thirds of the machine verify, and the rest receives and stores 2 GB.
+Releasing a share on the strength of the certificates would by these figures take about 10 s, and would give up P6.
+
+## Against version 0.1.0
+
+`benchmarks/run restart:1200:KIND:7`, alternately with the same three seeds, each kind on its own virtual machine with 6 vCPUs. At 72,000 bids and one
+restart at a time the old version keeps up, so only two kinds differ by more than the 2 s of the earlier seal.
+
+| Kind | Figure | 0.1.0 | Now |
+|---|---|---|---|
+| `rolling` | Worst 10 s p99 | 397, 431, 421 ms | 414, 439, 426 ms |
+| `all` | The same | 11.3, 14.1, 11.8 s | 1.8, 1.8 s |
+| | Close to result | 7.5, 10.6, 8.1 s | 4.7, 4.4 s; 3.8 to 4.1 s in `rolling` |
+| `disks` | Worst 10 s p99, with a 5 s split | 6.1, 6.2 s | 5.7, 5.8, 5.9 s |
+| `absent` | Return to result | 8.2, 8.2 s | 5.9, 5.4, 5.7 s |
+
+Two runs of 0.1.0 ended early, because a restarted node found its port in use. The last run of `all` was stopped before it had finished.
