@@ -86,3 +86,27 @@ had become overdue gave no sample, or one of zero if a fetched copy had overtake
 were fullest. That is fixed, and **the collapse is not**: a node still receives 1.6 times what it needs, and clients'
 uploads share the full link. The likely remedy is the broadcast window throughout the round, and not only near the deadline.
 It is not built. Operators need bandwidth well above the peak's 3.6 kB a bid each way.
+
+## Where it ended up
+
+One run each, for 30 s after 5 s at half the rate. The hosts were busier than in the runs above, and the 8-vCPU machines were others.
+
+| vCPUs | Bids/s | p50, ms | p99, ms | On-time bids refused as late |
+|---|---|---|---|---|
+| 2 | 6,300 | 413; version 0.1.0 had 417 | 710; 770 | 0 |
+| 2 | 9,000 | 496 | 811 | 0 |
+| 2 | 10,000 | 495 | 751 | 0 |
+| 2 | 11,000 | 1,078 | 3,461 | 0 |
+| 2 | 12,000 | 1,429 | 7,282 | 0 |
+| 8 | 47,000, from idle | 589 | 1,721 | 0 |
+| 8 | 52,000 | 1,040 | 9,243 | **39,989** of 1,690,000 |
+| 8 | 60,000 | 14,561 | 38,431 | **69,392** of 1,950,000 |
+
+I expected the 56,000 bids/s of the short runs, with their p99 of 887 and 952 ms, to hold for 30 s. On these machines 52,000 did
+not: latency crept up from the eighth second, with two vCPUs idle. At 47,000, one generator's p99 was under 1 s in all but the first and
+last three seconds. **No 8-vCPU run of 30 s met the bound,** and none was run below 47,000.
+
+The late bids are the fault of the previous section. Nodes answered submissions with 503, and the median jumped to 6 s when the
+broadcast window began. The likely cause is that batches behind the window count against the 64 MiB that an origin may have without 7
+acknowledgements, which is 7 s of its intake. Shorter overloads of an earlier build, 10 s at 50,000 and 13 s at 58,000, had a p99 of 9 to
+11 s and no late bid. Whether the length or a later change makes the difference was not separated.

@@ -19,6 +19,17 @@ id, signature or archive. Wrong hints cost a node a little more than none.
 | Send Edwards coordinates | Twice the bytes, and their torsion can reveal the step. |
 | The carrier makes the hints | 21% more on the slowest link. The entry node takes the roots anyway, when it screens. |
 
+With IFMA, on one vCPU of a busy Zen 5 host, the fastest sample of each of three alternating runs, in µs a bid. The host's other
+work was lightest in the third run, and hides small differences.
+
+| | 3 steps an element | 4 steps |
+|---|---|---|
+| Version 0.1.0 | 92, 81, **73** | 80, 69, 57 |
+| No hints, 128-bit weights, as in an audit | 108, 124, 76 | 90, 95, 58 |
+| Only short weights | 130, 113, 72 | 96, 51, 56 |
+| Only hints | 55, 85, 53 | 44, 70, 43 |
+| Both, as on a node | 79, 75, 48 | 67, 57, **39** |
+
 ## Where hints go
 
 They add 608 bytes to 2,944. The runs are those of [the closing burst](closing-burst.md).
@@ -75,3 +86,4 @@ NEON was not built: no aarch64 machine was available, and emulation cannot show 
 It has no hints and keeps 128-bit weights. Its other costs were cut instead, without measuring each by itself: signatures are
 checked in batches, item ids are hashed 16 at a time, and bids are folded for the awards with one bid in each lane, where a
 multiscalar multiplication by ones had used one lane of eight. About 80% of its profile is now the kernel.
+Three audits of 800,000 bids still took 10.2, 11.2 and 10.9 s on 8 vCPUs, against a target of 7 s.

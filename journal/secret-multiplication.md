@@ -18,6 +18,16 @@ Each lane holds one public point: a lane's `R` for shares, and a key `H_j` for e
 - The step's term is added to one ciphertext element by the same blends, so neither index becomes an address.
 - Buffers never grow, and they and the stack are wiped.
 
+The fastest sample of each of three alternating runs, on one vCPU of a busy Zen 5 host. Version 0.1.0 has 86 elements, and the
+others 64.
+
+| | Version 0.1.0, IFMA | `ifma` | `avx2` | `portable` |
+|---|---|---|---|---|
+| Shares and proofs of 128 lanes, ms | 202, 183, 191 | 16, 14, 14 | 102, 67, 62 | 102, 110, 115 |
+| Encrypt and prove 20 bids, ms | 47, 43, 43 | 29, 18, 18 | 45, 32, 30 | 41, 40, 42 |
+
+So a share takes 1.7 µs instead of 17. Encryption gains less, because its proof still uses curve25519-dalek.
+
 ## Is the compiled code constant-time?
 
 `cargo run --release --example constant_time` does both checks.
