@@ -62,3 +62,52 @@ The seven misses all have a wrong clock. They came from a temporary switch that 
 runs until the replica was fixed, which was meant to skip only the new rule. With the switch off, the new checker
 names the same bid as the old one in all seven. The counts leave out seed 286, which failed without any planted bug: the
 check of unanswered requests blamed a node whose wait a pause had delayed. That was a false violation, and is fixed.
+
+## What the new schedules found
+
+The generator then drew clock steps, partial restarts, outages across each deadline, long splits, share losses and
+restores. The replica was being changed at the same time, so each batch ran on the newest code.
+
+| Batch | Commit | Seeds | Failed |
+|---|---|---|---|
+| 1 | Before `49e7b2d` | 300 | 11 |
+| 2 | The same, with the client's question to its entry nodes | 3,000 | 7 |
+| 3 | `49e7b2d`, which has entry screening | 1,500 | 12 |
+| 4 | `06e2f05` | Up to 24,000; it was stopped before its end | 93 |
+| 5 | Just before `e4b30c7` | 24,000, of which at least one had not ended after 10 minutes | 21 |
+
+### Faults of the system
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 100394 | **Two blocks at one height,** with 3 nodes and no faulty one | A node decided with its own precommit, which was not synced yet. It crashed, came back with old data, and voted for another block. The commit had only been queued, so nobody saw the fork, but the two directories sync independently. | A commit waits for the sync of the node's precommit. Every simulated commit is now checked for that. |
+| 116785, 119443 | A node without its votes proposed twice in one view | Its peer had lost blocks, and reported only the latest view of the latest height. | A report has the views of earlier undecided heights too. |
+| 110864 | No seal, for ever | Weak certificates went only to nodes that had not signed them. The signers had lost their disks. | After 4 s without progress, a relay goes to every peer. |
+| 104004 | No seal, for ever | A node waited for a frozen batch whose only live copy was corrupt. | It stops waiting for a batch that it no longer stores. |
+| 304, 306 | A claim period of 13.7 s instead of 15 s | The release of a hold set the period of any open set to zero. | It applies to bids only. |
+| 2631 | A hold was 0.4 s short | After a pause, queued heartbeats looked like a quorum. | Only fresh heartbeats count. |
+| 215, 301203 | Up to 1,560 timely bids lost on full links | The drain ended after a quiet second, while announced batches were still queued. | It lasts while a timely batch is in transit, in either direction, within the same 10 periods. |
+| 311185 | Timely bids declined | A request came before a restarted node's first poll, which opened the set. | The constructor opens it. |
+| 50, 378, 120359 | Timely bids called `late` | The client did not ask its entry nodes; a screened duplicate was not stored; one refusal ended the question for all items. | See [the close](close.md) and [entry screening](entry-screening.md). |
+| 18 | One seed gave two traces | A batch verification of signatures stops drawing random numbers at a bad key, in hash table order. The first three guesses were hash tables of the replica. Logging the generator's position at each job found it. | Each simulated job has its own generator. |
+
+Waiting for announced batches has a price. A malicious node that announces a batch and withholds it now delays the
+close by the 9 grace periods that the threat model allows. Before, it had to send batches slowly to do that.
+
+### Checks that were wrong
+
+Each of these reported something that no promise forbids. A model that had not written the change reviewed the first five.
+
+| Check | What it demanded | Now |
+|---|---|---|
+| `outage_holds_the_result` | With 5 nodes and a threshold of 4, a hold although a weak quorum had no outage | The specification's rule. It is unchanged for 21 nodes. |
+| `set_closes_after_the_grace_period` | A close later than the true expiry, if many clocks stepped back | Never more than `grace` in true time |
+| `admitted_bid_is_counted` | That a bid survives a crash of all nodes while its only transfer is queued on a link that is 4 `grace` periods behind | The interval lasts until such transfers end. P7 itself excludes these links. |
+| `late_bid_is_refused_as_late` | A right clock on a node that restarted after the set had closed | The node's clock is judged when the bid arrives. |
+| A verdict within 12 s | Also for a late claim, while a malicious node delays that close | 9 `grace` periods more in that case only |
+| P7's "knows the round" | A stored commit, although the node needs the stored round | The stored round, and a direct check that a node stores what it serves |
+| The stall timeout with slow workers | 180 s, derived for 32 bids a batch, also with one bid a batch | 32 times that, for those rounds and only after the set has closed. **This is weaker:** a livelock there takes 96 simulated minutes to show. |
+| Acknowledgements follow the sync | Also for a node's own old signature that it relays after losing data | The first sending is checked. |
+
+The generator also exceeded its own bound: a node that stayed down until the checkpoint did not count among those that
+may lose a batch, so with 3 nodes every copy could vanish.
