@@ -1,4 +1,4 @@
-//! The open connections to one node: one with HTTP/2, or one per concurrent request with HTTP/1.1.
+//! The open connections to one node: usually one with HTTP/2, or one per concurrent request with HTTP/1.1.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -23,16 +23,26 @@ const CONNECTION_WINDOW: u32 = 64 << 20;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 /// For the same reason, a connection is only replaced when it has not answered for this long.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
+/// Half of a node's limit of streams on a connection, which leaves room for open response bodies.
+/// At that limit a new upload would queue behind the long polls of older submissions.
+const MAX_PENDING_REQUESTS: usize = 512;
+
+#[derive(Clone, Debug)]
+struct Http2Sender {
+    sender: http2::SendRequest<Full<Bytes>>,
+    /// The pool has one reference, and so does each request that waits for its response's headers.
+    references: Arc<()>,
+}
 
 enum Sender {
     Http1(http1::SendRequest<Full<Bytes>>),
-    Http2(http2::SendRequest<Full<Bytes>>),
+    Http2(Http2Sender),
 }
 
 #[derive(Debug, Default)]
 struct State {
     addresses: Option<Vec<SocketAddr>>,
-    http2: Option<http2::SendRequest<Full<Bytes>>>,
+    http2: Vec<Http2Sender>,
     /// Each is ready once the body of its last response has been read.
     http1: Vec<http1::SendRequest<Full<Bytes>>>,
     is_http1: bool,
@@ -109,8 +119,11 @@ impl Pool {
 
     fn take_open_sender(&self) -> Option<Sender> {
         let mut state = self.lock_state();
-        if let Some(sender) = state.http2.as_ref().filter(|sender| !sender.is_closed()) {
-            return Some(Sender::Http2(sender.clone()));
+        state.http2.retain(|http2| !http2.sender.is_closed());
+        let has_capacity =
+            |http2: &&Http2Sender| Arc::strong_count(&http2.references) <= MAX_PENDING_REQUESTS;
+        if let Some(http2) = state.http2.iter().find(has_capacity) {
+            return Some(Sender::Http2(http2.clone()));
         }
         state.http1.retain(|sender| !sender.is_closed());
         let index = state.http1.iter().position(|sender| sender.is_ready())?;
@@ -145,8 +158,13 @@ impl Pool {
             .await?;
         tokio::spawn(connection);
         let mut state = self.lock_state();
-        (state.http2, state.silent_since) = (Some(sender.clone()), None);
-        Ok(Sender::Http2(sender))
+        let references = Arc::default();
+        let http2 = Http2Sender { sender, references };
+        if state.http2.is_empty() {
+            state.silent_since = None;
+        }
+        state.http2.push(http2.clone());
+        Ok(Sender::Http2(http2))
     }
 
     async fn exchange(
@@ -155,7 +173,7 @@ impl Pool {
         mut request: Request<Full<Bytes>>,
     ) -> Result<Response<Incoming>, BoxError> {
         match sender {
-            Sender::Http2(mut sender) => Ok(sender.send_request(request).await?),
+            Sender::Http2(mut http2) => Ok(http2.sender.send_request(request).await?),
             Sender::Http1(mut sender) => {
                 let parts = std::mem::take(request.uri_mut()).into_parts();
                 if let Some((authority, path)) = parts.authority.zip(parts.path_and_query) {

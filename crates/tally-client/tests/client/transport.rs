@@ -128,6 +128,24 @@ async fn handshake_outlives_the_request_that_started_it() -> TestResult {
 }
 
 #[tokio::test]
+async fn request_does_not_queue_behind_512_pending_requests() -> TestResult {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let committee = create_committee(3, vec![format!("http://{}", listener.local_addr()?); 4]);
+    let status = create_connected_status(&committee, NodeId(1), |_| true);
+    let client = Client::new(committee)?;
+    tokio::spawn(async move {
+        let _unanswered_connection = listener.accept().await?;
+        let router = Router::new().route("/v1/status", get(Json(status)));
+        axum::serve(listener, router).await
+    });
+    let requests = (0..513).map(|_| client.get_status(NodeId(1)));
+    let mut responses: stream::FuturesUnordered<_> = requests.collect();
+    let first_status = responses.next().await.expect("there are 513 requests")?;
+    assert_eq!(first_status.node, NodeId(1));
+    Ok(())
+}
+
+#[tokio::test]
 async fn interrupted_archive_resumes_by_range() -> TestResult {
     const ARCHIVE: &str = "0123456789";
     let listener = TcpListener::bind("127.0.0.1:0").await?;
