@@ -238,9 +238,11 @@ impl Simulation<'_> {
             ),
             _ => unreachable!("a delivery only uploads, queries and probes"),
         };
-        if let Some(answers) = self.forge_answers(node, &request)? {
+        if self.scenario.malicious.iter().any(|(id, _)| *id == node) {
             self.checker
-                .observe_forged_answer(id, index, node, &request, self.queue.now());
+                .observe_malicious_upload(id, index, node, &request, self.queue.now());
+        }
+        if let Some(answers) = self.forge_answers(node, &request)? {
             self.send_response(id, Response::Answers(answers));
         }
         self.checker

@@ -57,8 +57,8 @@ impl Checker<'_> {
         );
     }
 
-    /// Notes an upload that the malicious `node` has answered, whether or not its replica gets it.
-    pub(crate) fn observe_forged_answer(
+    /// Notes an upload to the malicious `node`, which can use it even while its replica is paused.
+    pub(crate) fn observe_malicious_upload(
         &mut self,
         id: RequestId,
         client_index: usize,
