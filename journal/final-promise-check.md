@@ -202,3 +202,65 @@ the close. Storing the totals and outcomes would shorten this. It changes the st
 - **These power losses keep completed `O_DIRECT` writes.** So the runs would show an acknowledgement before a segment's write,
   but not a missing `fdatasync` after it. That call was checked by reading. Logs and votes go through the page cache, and are covered.
 - No run lost a disk, skewed a clock or limited a link's bandwidth.
+
+## The third check, for 0.2.0
+
+**Problem.** No run at full load had lost a disk, stepped a clock, used separate clients or continued through the claim period.
+A model that wrote none of the replica ran these with the 27 [checks by true time](true-time-checks.md). It had by then fixed
+some of the faults that the simulator found.
+
+21 machines with 2 vCPUs and 6 load generators with 8, at 30 to 80 ms. 40,000 carriers send 800,000 bids at 4,700 a second,
+with 5,600 bad or repeated rows. Separate clients use TLS and uplinks of 1 to 50 Mbit/s. The outage hold is 20 s, and the
+claim period 100 s. Each cell below is one run.
+
+- **Disks.** Seven clocks step an hour ahead in turn. Five nodes lose their data, two of them their keys too, and three are
+  rolled back. All lose power at −44 s; 13 restart at once, and 8 at 8 s. Three clocks are to be an hour off at the close.
+  Later two nodes lose their data, and 8 are down for 30 s.
+- **Split.** 11/10 from −122 s to 11 s, with lost and rolled-back disks, restarts, clock steps and a pause inside it. All lose
+  power at 23 s. Later two nodes lose their data, and there is a 7/7/7 split of 20 s.
+
+| | Disks, pooled | Split, pooled | Disks, separate | Split, separate |
+|---|---|---|---|---|
+| Code | About `e8637c4` | The same | `430bd54` | `430bd54` |
+| Timely bids not counted | 0 | 0 | **62,432** | **90,272** |
+| Rows without a verdict | 0 | 0 | 0 | **11** |
+| Checks with a violation | 0 | 0 | 0 | 1, for those rows |
+| Signatures checked against the signers' disks | 6,656,729 | 7,903,751 | 6,259,870 | 6,736,175 |
+| Cases of P7 | 224,980 | 643,589 | 249,028 | 542,255 |
+| Time to a receipt, p50 and p99 | 468 ms, 62 s | 97 s, 172 s | 716 ms, 90 s | 209 s, 285 s |
+| Closed set after the close | 20.8 s | 52.6 s | 23.7 s | 93.9 s |
+| Result after the close | 34.3 s | 75.1 s | 73.5 s | 237.2 s |
+| Peak memory of a node since its last start | 820 MiB | 1,408 MiB | 1,831 MiB | 2,201 MiB |
+| Declarations accepted | All 800,000 | All 800,000 | 671,665 of 737,568 | 698,313 of 709,718 |
+
+Every audit passed, and every curve equalled the plaintexts of the counted bids.
+
+**Nodes with 2 vCPUs do not keep up with separate clients under these faults.** The lost bids were sent in the last 25 s
+and 40 s, and nearly all were refused as `late`. P7's check passes only because nothing shows that they reached a node.
+After the power losses, most nodes did not serve `/metrics` within 1 s for up to 69 s and 82 s. In the split a client opened 52
+connections and sent 11 times its payload, on average. The cause was not profiled, and larger nodes were not tried. This is open.
+
+**The first attempt was worse.** On `06e2f05`, clients abandoned their handshakes, and one node saw 985 failed ones for 47
+good ones in 2 s. The disk schedule counted 641,164 bids, with the result at 134 s, and the runs were stopped unchecked.
+See [the crowd](crowd.md) for that fix.
+
+**The 11 rows are one carrier's submission,** sent at −81 s. It had no verdict 51 s after the result. The cause is unknown.
+
+### Real processes on one machine
+
+48 of the 49 scenarios passed on `430bd54`, on 8 vCPUs. `split-with-backlog` lost 1,026 timely bids from its last 15 s. Its one
+pooled client had thousands of long polls waiting, and requests to the first three nodes took up to 40 s. The client had one
+HTTP/2 connection to a node, which allows 1,024 streams, so new uploads queued behind the polls. Now it opens another
+connection at 512 pending requests. The scenario then passed, and lost only bids of the last 0.2 s. Why the client prefers those
+three nodes was not found. A separate client has few requests, so this does not explain the losses above.
+
+### Limits of the third check
+
+- **The fault log was corrected once.** The script logged a restart when `/metrics` first answered, which was up to 82 s late.
+  With that log the disk run violated `set_closes_with_a_quorum` and `outage_holds_the_result`, and P7 had 4,600 cases. The table uses
+  the start times in the nodes' own logs.
+- The same delay postponed two of the three clock steps of the disk schedule until after the close, and the split's later faults
+  fell before its result instead of in the claim period.
+- `outage_holds_the_result` had no case in the separate runs, where more than 8 nodes ran at the close.
+- The generators began to declare late and spread the declarations over 60 s. The unaccepted ones were probably sent after
+  the claim deadline, which was not verified.

@@ -73,8 +73,9 @@ restores. The replica was being changed at the same time, so each batch ran on t
 | 1 | Before `49e7b2d` | 300 | 11 |
 | 2 | The same, with the client's question to its entry nodes | 3,000 | 7 |
 | 3 | `49e7b2d`, which has entry screening | 1,500 | 12 |
-| 4 | `06e2f05` | Up to 24,000; it was stopped before its end | 93 |
-| 5 | Just before `e4b30c7` | 24,000, of which at least one had not ended after 10 minutes | 21 |
+| 4 | `06e2f05` | Up to 24,000; it was stopped before its end | 92 |
+| 5 | Just before `e4b30c7` | 24,000, of which at least one had not ended after 10 minutes | About 21 |
+| 6 | `b886b19` | 50,000, from 1,000,000 | 9 |
 
 ### Faults of the system
 
@@ -97,6 +98,7 @@ close by the 9 grace periods that the threat model allows. Before, it had to sen
 ### Checks that were wrong
 
 Each of these reported something that no promise forbids. A model that had not written the change reviewed the first five.
+The last three have had no review.
 
 | Check | What it demanded | Now |
 |---|---|---|
@@ -106,8 +108,26 @@ Each of these reported something that no promise forbids. A model that had not w
 | `late_bid_is_refused_as_late` | A right clock on a node that restarted after the set had closed | The node's clock is judged when the bid arrives. |
 | A verdict within 12 s | Also for a late claim, while a malicious node delays that close | 9 `grace` periods more in that case only |
 | P7's "knows the round" | A stored commit, although the node needs the stored round | The stored round, and a direct check that a node stores what it serves |
-| The stall timeout with slow workers | 180 s, derived for 32 bids a batch, also with one bid a batch | 32 times that, for those rounds and only after the set has closed. **This is weaker:** a livelock there takes 96 simulated minutes to show. |
+| The stall timeout with slow workers | 180 s, derived for 32 bids a batch, also with one bid a batch | 32 times that, for those rounds and only once the log holds enough seals. With 180 s, three of eight such seeds still fail on `82e5fe5`. **This is weaker:** a livelock there takes 96 simulated minutes to show. |
 | Acknowledgements follow the sync | Also for a node's own old signature that it relays after losing data | The first sending is checked. |
 
 The generator also exceeded its own bound: a node that stayed down until the checkpoint did not count among those that
 may lose a batch, so with 3 nodes every copy could vanish.
+
+## The last 50,000 seeds
+
+The target was no violation, and it was missed. CI's seeds 60 to 2,059 passed on the same commit. A seed costs about one
+CPU second. Two of the nine failures were the simulator's, and the other seven are open.
+
+| Seeds | Symptom | What the reduced schedule shows | State |
+|---|---|---|---|
+| 1004956, 1038403 | A late bid counts | A paused malicious node injected it within `grace`, which is allowed. The history lacked that upload, since the replica never handled it. | The history records it. |
+| 1016535 | A bid sent 1.4 s after the close counts | 3 of 7 nodes run. One has a slow clock and admits the bid. After that clock is right again, the other two step back, reopen the set and acknowledge the batch. At most two clocks are wrong at once. | Open. A node reopens so that a forward step cannot end its round. So wrong clocks in turn add up for a late bid, although not for an early result. |
+| 1041126 | The same, at 1.1 s | Two of 6 clocks step back during a partition. Not traced further. | Open |
+| 1023525 | P7, 161 bids | 2 of 4 nodes run, on limited links. One of them had lost its data, and learns that bidding is open only 7 s after the close. | Open |
+| 1037990 | P7, 31 bids | One of the three connected nodes was rolled back, and drains 2 s before the extended close. | Open |
+| 1010736, 1015846 | Lost timely bids are called `late` | In the second, only one node runs at the close, and the claim period is 0. That fits the gap in [the close](close.md), but was not traced. | Open |
+| 1032576 | No verdict for 23 s | Two malicious nodes of 7, tight quotas and a split of 32 s. Not traced. | Open |
+
+A precondition that every member of P7's group knows the deadline would excuse both P7 seeds. It was not added, because the
+threat model does not have it.

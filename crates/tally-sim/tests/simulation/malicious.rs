@@ -110,6 +110,21 @@ fn batch_announced_late_to_paused_nodes_is_not_counted() {
     }
 }
 
+/// The node's replica never gets the uploads that the node publishes within the grace period.
+#[test]
+fn bid_injected_by_a_paused_malicious_node_is_within_its_bound() {
+    for seed in 0..8 {
+        let pause = tally_sim::Fault::Pause(select_nodes([4]));
+        let mut scenario = Scenario::new(seed, 4, 3).with_fault(
+            Milestone::Close.offset_by(-500),
+            crate::end_at(Milestone::Checkpoint),
+            pause,
+        );
+        scenario.malicious = vec![(NodeId(4), MaliciousBehaviour::LateBidInjection)];
+        assert!(run_to_result(&scenario).malicious_action_count > 0);
+    }
+}
+
 /// Node 1 restarts after the others have finished the search, and gets the solutions from them.
 #[test]
 fn lying_and_withholding_nodes_do_not_change_or_stop_the_shared_search() {
