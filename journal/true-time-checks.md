@@ -121,7 +121,7 @@ CPU second. Two of the nine failures were the simulator's, and the other seven a
 
 | Seeds | Symptom | What the reduced schedule shows | State |
 |---|---|---|---|
-| 1004956, 1038403 | A late bid counts | A paused malicious node injected it within `grace`, which is allowed. The history lacked that upload, since the replica never handled it. | The history records it. |
+| 1004956, 1038403 | A late bid counts | A paused malicious node injected it within `grace`, which is allowed. The history lacked that upload, since the node crashed before its replica got it. | The history records it. |
 | 1016535 | A bid sent 1.4 s after the close counts | 3 of 7 nodes run. One has a slow clock and admits the bid. After that clock is right again, the other two step back, reopen the set and acknowledge the batch. At most two clocks are wrong at once. | Open. A node reopens so that a forward step cannot end its round. So wrong clocks in turn add up for a late bid, although not for an early result. |
 | 1041126 | The same, at 1.1 s | Two of 6 clocks step back during a partition. Not traced further. | Open |
 | 1023525 | P7, 161 bids | 2 of 4 nodes run, on limited links. One of them had lost its data, and learns that bidding is open only 7 s after the close. | Open |

@@ -110,16 +110,18 @@ fn batch_announced_late_to_paused_nodes_is_not_counted() {
     }
 }
 
-/// The node's replica never gets the uploads that the node publishes within the grace period.
+/// The node publishes uploads within the grace period, and crashes before its replica gets them.
 #[test]
 fn bid_injected_by_a_paused_malicious_node_is_within_its_bound() {
     for seed in 0..8 {
-        let pause = tally_sim::Fault::Pause(select_nodes([4]));
-        let mut scenario = Scenario::new(seed, 4, 3).with_fault(
-            Milestone::Close.offset_by(-500),
-            crate::end_at(Milestone::Checkpoint),
-            pause,
+        let (nodes, end) = (select_nodes([4]), crate::end_at(Milestone::Checkpoint));
+        let (pause, crash) = (
+            tally_sim::Fault::Pause(nodes),
+            tally_sim::Fault::crash(nodes),
         );
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_fault(Milestone::Close.offset_by(-500), end, pause)
+            .with_fault(Milestone::Shares.offset_by(0), FaultEnd::After(100), crash);
         scenario.malicious = vec![(NodeId(4), MaliciousBehaviour::LateBidInjection)];
         assert!(run_to_result(&scenario).malicious_action_count > 0);
     }
