@@ -109,11 +109,11 @@ client whose only reachable node refused falsely never probed the others. All se
 
 ## The result
 
-The brief's load is 800,000 bids of 40,000 carriers at 4,700 bids/s, with 18 generators on three machines with 8 vCPUs. The nodes' vCPUs
+A full round is 800,000 bids of 40,000 carriers at 4,700 bids/s, with 18 generators on three machines with 8 vCPUs. The nodes' vCPUs
 are hyperthreads on shared hosts, of which the slowest lost 20 to 60% of one to its host. The build lacks the first two of those fixes.
 In a run marked *extended*, the generators overran their preparation and extended the round, so each page surveyed 7 nodes on opening.
 
-| The brief's load, all generators merged | Run 1, extended | Run 2 | Run 3 | Target |
+| A full round, all generators merged | Run 1, extended | Run 2 | Run 3 | Target |
 |---|---|---|---|---|
 | p99 beyond the upload time, worst 10 s | 954 ms | 884 ms | 774 ms | 1 s |
 | The same over the whole run | 774 ms | 722 ms | 669 ms | |

@@ -47,6 +47,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             Entry::Checkpoint(checkpoint) => {
                 inputs.push(("protocol", encode_versioned(&(0u32, checkpoint))))
             }
+            Entry::ClearingSteps(_) => {}
             Entry::Record(record) => {
                 inputs.push(("peer_message", wrap(Batch::from_record((**record).clone()))));
                 match &record.statement.body {
