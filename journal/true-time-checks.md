@@ -108,7 +108,7 @@ The last three have had no review.
 | `late_bid_is_refused_as_late` | A right clock on a node that restarted after the set had closed | The node's clock is judged when the bid arrives. |
 | A verdict within 12 s | Also for a late claim, while a malicious node delays that close | 9 `grace` periods more in that case only |
 | P7's "knows the round" | A stored commit, although the node needs the stored round | The stored round, and a direct check that a node stores what it serves |
-| The stall timeout with slow workers | 180 s, derived for 32 bids a batch, also with one bid a batch | 32 times that, for those rounds and only once the log holds enough seals. With 180 s, three of eight such seeds still fail on `82e5fe5`. **This is weaker:** a livelock there takes 96 simulated minutes to show. |
+| The stall timeout with slow workers | 180 s, derived for 32 bids a batch, also with one bid a batch | 180 s again. The 50,000 seeds ran with 32 times that for those rounds, which is weaker, so their count of failures may be too low. With 180 s, three of eight seeds of that kind still failed on `82e5fe5`. |
 | Acknowledgements follow the sync | Also for a node's own old signature that it relays after losing data | The first sending is checked. |
 
 The generator also exceeded its own bound: a node that stayed down until the checkpoint did not count among those that

@@ -20,8 +20,6 @@ use crate::{Damage, Fault, FaultEnd, Milestone, Random, Report, Scenario, Trigge
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(90);
 /// The same while workers are slowed. Verifying 4,800 bids again at 3 s a job takes about 100 s.
 const SLOW_WORKER_PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
-/// With one bid in each batch, a restarted node needs this many times the jobs to verify the closed set.
-const SINGLE_BID_JOB_FACTOR: u32 = 32;
 
 /// Something that happens at a scheduled time.
 pub(crate) enum Task {
@@ -119,14 +117,7 @@ impl<'a> Simulation<'a> {
 
     fn is_stalled(&self) -> bool {
         let elapsed = self.now().saturating_sub(self.progress_time);
-        let mut plans = self.scenario.rounds.iter();
-        let factor = match plans.any(|plan| plan.max_submission_size == 1)
-            && self.checker.find_undecrypted_round().is_some()
-        {
-            true => SINGLE_BID_JOB_FACTOR,
-            false => 1,
-        };
-        elapsed > SLOW_WORKER_PROGRESS_TIMEOUT * factor
+        elapsed > SLOW_WORKER_PROGRESS_TIMEOUT
             || elapsed > PROGRESS_TIMEOUT
                 && !self.has_fault(|fault| matches!(fault, Fault::SlowWorkers(..)))
     }
