@@ -6,7 +6,7 @@
 | `bytes`, `str`, `list[T]` | `bytes`, `string`, `list<T>` |
 | A dataclass | Its fields, in order |
 | `T | None` | `option<T>` |
-| `T | U`, where `T` has a `PREFIX` | The prefix and a `T`, or else a `U` |
+| A union whose first type has a `PREFIX` | A type's prefix and its fields. The last needs none. |
 | Any other union, or an `IntEnum` | Variants, numbered in order from 0 |
 """
 
@@ -40,8 +40,8 @@ def encode(value: Any, schema: Any = None) -> bytes:
     if origin in (Union, UnionType):
         if NoneType in arguments:
             return b"\0" if value is None else b"\1" + encode(value, arguments[0])
-        if prefix := getattr(arguments[0], "PREFIX", b""):
-            return (prefix if type(value) is arguments[0] else b"") + encode(value)
+        if hasattr(arguments[0], "PREFIX"):
+            return getattr(value, "PREFIX", b"") + encode(value)
         tag = [get_origin(variant) or variant for variant in arguments].index(type(value))
         return bytes([tag]) + encode(value, arguments[tag])
     if isinstance(value, IntEnum):
@@ -75,12 +75,13 @@ def _read_value(stream: io.BytesIO, schema: Any) -> Any:
     if origin is list:
         return [_read_value(stream, arguments[0]) for _ in range(_read_value(stream, U32))]
     if origin in (Union, UnionType):
-        if prefix := getattr(arguments[0], "PREFIX", b""):
+        if hasattr(arguments[0], "PREFIX"):
             start = stream.tell()
-            if stream.read(len(prefix)) == prefix:
-                return _read_value(stream, arguments[0])
-            stream.seek(start)
-            return _read_value(stream, arguments[1])
+            for variant in arguments[:-1]:
+                if stream.read(len(variant.PREFIX)) == variant.PREFIX:
+                    return _read_value(stream, variant)
+                stream.seek(start)
+            return _read_value(stream, arguments[-1])
         variants = (NoneType, arguments[0]) if NoneType in arguments else arguments
         return _read_value(stream, variants[_read_tag(stream, len(variants))])
     if origin is None and issubclass(schema, IntEnum):

@@ -13,6 +13,7 @@ from .messages import (
     ManifestV1,
     PointBytes,
     Terms,
+    TermsV3,
 )
 
 
@@ -36,9 +37,8 @@ def hash_manifest(manifest: Manifest) -> bytes:
         return compute_hash("tally v1 manifest", encode(manifest))
     leaves = [compute_hash("tally v2 roster entry", encode(each)) for each in manifest.carriers]
     omitted_roster = b"\1" + encode(len(leaves), U32) + compute_merkle_root(leaves)
-    return compute_hash(
-        "tally v2 manifest", manifest.PREFIX, encode(manifest, Terms), omitted_roster
-    )
+    terms = encode(manifest, TermsV3 if isinstance(manifest, TermsV3) else Terms)
+    return compute_hash("tally v2 manifest", manifest.PREFIX, terms, omitted_roster)
 
 
 def derive_dkg_context(

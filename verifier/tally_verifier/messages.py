@@ -95,7 +95,7 @@ class RosterForm(IntEnum):
 
 @dataclass(frozen=True)
 class Terms:
-    """The fields of a version 2 manifest that precede its roster."""
+    """The fields with which a manifest starts from version 2 on."""
 
     title: str
     close_time: U64
@@ -118,8 +118,25 @@ class ManifestV2(Terms):
     carriers: list[Carrier]
 
 
+class BidderList(IntEnum):
+    PRIVATE = 0
+    PUBLIC = 1
+
+
+@dataclass(frozen=True)
+class TermsV3(Terms):
+    bidder_list: BidderList
+
+
+@dataclass(frozen=True)
+class ManifestV3(TermsV3):
+    PREFIX: ClassVar[bytes] = b"TLM\x03"
+    roster_form: RosterForm
+    carriers: list[Carrier]
+
+
 Lane = LaneV2 | LaneV1
-Manifest = ManifestV2 | ManifestV1
+Manifest = ManifestV3 | ManifestV2 | ManifestV1
 
 
 @dataclass(frozen=True)

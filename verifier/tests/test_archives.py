@@ -41,8 +41,15 @@ def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
     assert Sample(name).encode() == path.read_bytes()
 
 
-@pytest.mark.parametrize("directory", [SAMPLE_DIRECTORY, SAMPLE_DIRECTORY.with_name("archive-v1")])
-def test_tables_equal_the_committed_files(directory, tmp_path):
+@pytest.mark.parametrize("name", ["cancelled", "voided"])
+def test_cancelled_archive_of_version_2_passes(name):
+    path = SAMPLE_DIRECTORY.with_name("archive-v2") / f"{name}.archive"
+    assert run_verifier(path, "--require-checkpoint") == 0
+
+
+@pytest.mark.parametrize("directory_name", ["archive", "archive-v2", "archive-v1"])
+def test_tables_equal_the_committed_files(directory_name, tmp_path):
+    directory = SAMPLE_DIRECTORY.with_name(directory_name)
     assert run_verifier(directory / "completed.archive", "--output", tmp_path) == 0
     names = {path.name for path in tmp_path.iterdir()}
     assert names == {path.name for path in directory.glob("*.csv")}
@@ -90,7 +97,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
     ("data", "check", "pattern"),
     [
         (b"", "1.1", "header"),
-        (b"TALLYAR\x03", "1.1", "header"),
+        (b"TALLYAR\x04", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
         (MAGIC + encode(b"\x06"), "1.2", "variant 6"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),

@@ -118,7 +118,9 @@ def test_manifest():
     verify_manifest(manifest)
     assert digests.hash_manifest(manifest).hex() == VECTORS["manifest"]["digest"]
     expected = VECTORS["manifest"]["value"]
-    for name in expected.keys() - {"format", "award_rule", "award_key", "lanes", "carriers"}:
+    assert manifest.bidder_list.name.lower() == expected["bidder_list"]
+    other_names = {"format", "award_rule", "award_key", "lanes", "bidder_list", "carriers"}
+    for name in expected.keys() - other_names:
         assert getattr(manifest, name) == expected[name]
     assert manifest.lanes[0].origin == expected["lanes"][0]["origin"]
     assert format_price(manifest.lanes[0], 0) == expected["lanes"][0]["min_price"]

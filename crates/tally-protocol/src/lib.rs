@@ -43,7 +43,7 @@ pub use ending::{EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
 pub use manifest::{
-    AwardRule, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
+    AwardRule, BidderList, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
 };
 pub use outcome::{
     Answer, Answers, Outcome, OutcomeRoot, Reason, Receipt, ReceiptError, Refusal, RefusalScope,

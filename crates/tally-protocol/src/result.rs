@@ -137,7 +137,7 @@ impl ClosedSet {
     fn hash_lanes(&self, lanes: &[LaneResult]) -> Digest {
         match self.format {
             Format::V1 => hash("tally v1 lane results", lanes),
-            Format::V2 => LaneSummaries::new(lanes).get_digest(),
+            Format::V2 | Format::V3 => LaneSummaries::new(lanes).get_digest(),
         }
     }
 }

@@ -110,9 +110,10 @@ fn start_review(context: &mut Context, digest: Digest, motion: &Motion) -> Revie
         return Review::Checked(None);
     };
     if manifest.format != Format::CURRENT {
-        let defect =
-            "the manifest has format version 1, whose awards reveal prices; upgrade `tally`";
-        return Review::Checked(Some(defect.to_owned()));
+        let (version, expected) = (manifest.format as u8, Format::CURRENT as u8);
+        return Review::Checked(Some(format!(
+            "the manifest has format version {version}; expected {expected}, so upgrade `tally`"
+        )));
     }
     let manifest = manifest.clone();
     context.run_job("check_manifest", move |_, _| {

@@ -93,7 +93,7 @@ impl ArchivePlan {
         let result = self.result.as_ref()?.certificate.statement;
         Some(match self.round.as_ref()?.manifest.format {
             Format::V1 => Conclusion::completed(result, &self.claims),
-            Format::V2 => Conclusion::Declared {
+            Format::V2 | Format::V3 => Conclusion::Declared {
                 result,
                 declarations: self.declarations.as_ref()?.0,
             },

@@ -9,7 +9,7 @@ from ..crypto.bids import Ciphertext
 from ..crypto.ristretto import IDENTITY
 from ..digests import compute_award_rank, compute_hash, compute_merkle_root
 from ..errors import attribute_errors, require
-from ..messages import Claim, DeclarationSummary, ManifestV2, PublishedResult
+from ..messages import Claim, DeclarationSummary, ManifestV2, ManifestV3, PublishedResult
 from ..round import VerifiedRound
 from .bids import CountedBids
 from .claims import list_claimed_bids
@@ -18,19 +18,19 @@ from .structure import Archive
 
 def check_clearing_steps(round_: VerifiedRound, archive: Archive, result: PublishedResult) -> None:
     """archive.md 6.5."""
-    is_version_2 = isinstance(round_.manifest, ManifestV2)
+    has_declarations = isinstance(round_.manifest, ManifestV2 | ManifestV3)
     with attribute_errors("6.5", "clearing steps"):
         if archive.clearing_steps is None:
-            require(not (is_version_2 and archive.claims), "the entry is missing")
+            require(not (has_declarations and archive.claims), "the entry is missing")
         else:
-            require(is_version_2, "a version 1 round has no such entry")
+            require(has_declarations, "a version 1 round has no such entry")
             expected = [lane.clearing_step for lane in result.lanes]
             require(archive.clearing_steps.steps == expected, "they are not those of the result")
 
 
 def check_declarations(
     round_: VerifiedRound,
-    manifest: ManifestV2,
+    manifest: ManifestV2 | ManifestV3,
     counted: CountedBids,
     archive: Archive,
     result: PublishedResult,
@@ -46,7 +46,7 @@ def check_declarations(
 
 
 def summarize_declarations(
-    manifest: ManifestV2,
+    manifest: ManifestV2 | ManifestV3,
     counted: CountedBids,
     result: PublishedResult,
     answers: dict[Claim, Ciphertext],

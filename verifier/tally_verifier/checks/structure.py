@@ -25,8 +25,8 @@ from ..messages import (
     Void,
 )
 
-MAGIC = b"TALLYAR\x02"
-VERSION_1_MAGIC = b"TALLYAR\x01"
+MAGIC = b"TALLYAR\x03"
+OLDER_MAGICS = (b"TALLYAR\x01", b"TALLYAR\x02")
 MAX_FRAME_SIZE = 64 * 2**20
 
 
@@ -67,7 +67,7 @@ class Archive:
 def read_entries(stream: BinaryIO) -> Iterator[Entry]:
     with attribute_errors("1.1", "header"):
         header = stream.read(len(MAGIC))
-        require(header in (MAGIC, VERSION_1_MAGIC), f"found {header!r}, expected {MAGIC!r}")
+        require(header in (MAGIC, *OLDER_MAGICS), f"found {header!r}, expected {MAGIC!r}")
     offset = len(MAGIC)
     while prefix := stream.read(4):
         with attribute_errors("1.2", f"frame at offset {offset}"):

@@ -123,7 +123,25 @@ fn round_cancelled_in_any_phase_passes_as_cancelled() {
     }
 }
 
-/// Every later version must accept these files. `UPDATE_VECTORS=1` rewrites them.
+#[test]
+fn archives_of_released_versions_pass() {
+    let vectors = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/spec/vectors");
+    for (path, expected) in [
+        ("archive-v1/completed.archive", ArchiveState::Completed),
+        ("archive-v1/cancelled.archive", ArchiveState::Cancelled),
+        ("archive-v2/completed.archive", ArchiveState::Completed),
+        ("archive-v2/cancelled.archive", ArchiveState::Cancelled),
+        ("archive-v2/voided.archive", ArchiveState::Cancelled),
+    ] {
+        let path = vectors.join(path);
+        let text = fs::read_to_string(path.with_file_name("committee.toml")).unwrap();
+        let committee = Committee::from_toml(&text).unwrap();
+        let report = audit_bytes(&committee, &fs::read(&path).unwrap()).unwrap();
+        assert_eq!(report.state(), expected, "{path:?}");
+    }
+}
+
+/// `UPDATE_VECTORS=1` rewrites these files.
 #[test]
 fn committed_archives_pass() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/spec/vectors/archive");

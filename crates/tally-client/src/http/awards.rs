@@ -51,7 +51,7 @@ impl Client {
     ) -> Result<Vec<LaneSummary>, ClientError> {
         Ok(match round.manifest().format {
             Format::V1 => self.get_result(round).await?.get_overview(),
-            Format::V2 => self.get_result_overview(round).await?,
+            Format::V2 | Format::V3 => self.get_result_overview(round).await?,
         }
         .summaries
         .lanes)

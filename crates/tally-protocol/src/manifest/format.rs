@@ -8,25 +8,29 @@ use std::io::{self, Read};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use super::{Carrier, Lane, Manifest, Roster};
+use super::{BidderList, Carrier, Lane, Manifest, Roster};
 use crate::{Price, Timestamp};
 
 /// The format version of a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Format {
     /// Rounds of release 0.1.0. They can be read and audited, but not proposed.
     V1 = 1,
-    /// Rounds with lane details, a roster commitment, an outage hold and private awards.
+    /// Rounds of release 0.2.0, with lane details, a roster commitment, an outage hold and private
+    /// awards. They can be read and audited, but not proposed.
     V2 = 2,
+    /// Rounds whose public record need not say who bid where.
+    V3 = 3,
 }
 
 impl Format {
     /// The version of new rounds and of the peer protocol.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
-/// Starts a version 2 manifest. In version 1 these bytes are the title's length, at most 200.
-const VERSION_2_PREFIX: [u8; 4] = *b"TLM\x02";
+/// Precedes the version byte of a manifest. In version 1 the four bytes are the title's length, which
+/// is at most 200.
+const PREFIX: [u8; 3] = *b"TLM";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct LaneV1 {
@@ -72,6 +76,7 @@ impl From<ManifestV1> for Manifest {
             step_count: manifest.step_count,
             steps_per_element: manifest.steps_per_element,
             lanes: lanes.collect(),
+            bidder_list: BidderList::Public,
             carriers: Roster::Complete(manifest.carriers),
             ..Self::default()
         }
@@ -102,34 +107,54 @@ impl From<&Manifest> for ManifestV1 {
     }
 }
 
-/// Implements both directions from one list of the version 2 fields, in their order on the wire.
+/// Implements both directions from one list of the fields, in their order on the wire. A field that
+/// version 2 lacks is followed by its first version, and by its value in the versions before that.
 macro_rules! implement_encoding {
-    ($($field:ident),+) => {
+    ($($field:ident $(: $first_format:ident or $default:expr)?),+) => {
         impl BorshSerialize for Manifest {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
                 if self.format == Format::V1 {
                     return ManifestV1::from(self).serialize(writer);
                 }
-                writer.write_all(&VERSION_2_PREFIX)?;
-                $(BorshSerialize::serialize(&self.$field, writer)?;)+
+                BorshSerialize::serialize(&(PREFIX, self.format as u8), writer)?;
+                $(if true $(&& self.format >= Format::$first_format)? {
+                    BorshSerialize::serialize(&self.$field, writer)?;
+                })+
                 Ok(())
             }
         }
 
         impl BorshDeserialize for Manifest {
             fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-                let prefix = <[u8; 4]>::deserialize_reader(reader)?;
-                if prefix != VERSION_2_PREFIX {
-                    let mut reader = prefix.as_slice().chain(reader);
+                let start = <[u8; 4]>::deserialize_reader(reader)?;
+                let Some(format) = parse_format(start)? else {
+                    let mut reader = start.as_slice().chain(reader);
                     return ManifestV1::deserialize_reader(&mut reader).map(Self::from);
-                }
+                };
                 Ok(Self {
-                    format: Format::V2,
-                    $($field: BorshDeserialize::deserialize_reader(reader)?,)+
+                    format,
+                    $($field: $(if format < Format::$first_format { $default } else)? {
+                        BorshDeserialize::deserialize_reader(reader)?
+                    },)+
                 })
             }
         }
     };
+}
+
+/// Returns the version that a manifest's first bytes name, or `None` for version 1.
+fn parse_format(start: [u8; 4]) -> io::Result<Option<Format>> {
+    match start.strip_prefix(&PREFIX) {
+        None => Ok(None),
+        Some([2]) => Ok(Some(Format::V2)),
+        Some([3]) => Ok(Some(Format::V3)),
+        Some(_) => {
+            let (version, newest) = (start[3], Format::CURRENT as u8);
+            let message =
+                format!("the manifest has version {version}; this build reads 1 to {newest}");
+            Err(io::Error::new(io::ErrorKind::InvalidData, message))
+        }
+    }
 }
 
 implement_encoding!(
@@ -145,5 +170,6 @@ implement_encoding!(
     award_key,
     detail_names,
     lanes,
+    bidder_list: V3 or BidderList::Public,
     carriers
 );

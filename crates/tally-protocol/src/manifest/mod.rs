@@ -1,5 +1,6 @@
 //! The terms of a round: lanes, roster, times and parameters.
 
+mod bidder_list;
 mod format;
 mod roster;
 
@@ -12,6 +13,7 @@ use tally_crypto::PointBytes;
 use tally_crypto::bid::BidLayout;
 use tally_crypto::bid::award::{AnswerScheme, AwardKey};
 
+pub use self::bidder_list::BidderList;
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
 use crate::encoding::hash;
@@ -145,6 +147,8 @@ pub struct Manifest {
     pub detail_names: Vec<String>,
     /// The lanes.
     pub lanes: Vec<Lane>,
+    /// Who may learn on which lanes a carrier bid.
+    pub bidder_list: BidderList,
     /// The roster.
     pub carriers: Roster,
 }
@@ -166,6 +170,7 @@ impl Default for Manifest {
             award_key: AwardKey::derive_placeholder_keys(),
             detail_names: Vec::new(),
             lanes: Vec::new(),
+            bidder_list: BidderList::default(),
             carriers: Roster::default(),
         }
     }
@@ -294,7 +299,7 @@ impl Manifest {
     pub fn get_digest(&self) -> Digest {
         match self.format {
             Format::V1 => hash("tally v1 manifest", self),
-            Format::V2 => hash("tally v2 manifest", &self.get_terms()),
+            Format::V2 | Format::V3 => hash("tally v2 manifest", &self.get_terms()),
         }
     }
 
@@ -306,7 +311,7 @@ impl Manifest {
             lanes: self.lanes.clone(),
             carriers: match self.format {
                 Format::V1 => self.carriers.clone(),
-                Format::V2 => self.carriers.to_omitted(),
+                Format::V2 | Format::V3 => self.carriers.to_omitted(),
             },
             ..*self
         }

@@ -102,6 +102,24 @@ fn terms_verify_like_the_round_but_cannot_be_proposed() {
 }
 
 #[test]
+fn manifest_keeps_its_version_and_older_ones_have_a_public_bidder_list() {
+    let decode = |bytes: &[u8]| encoding::decode::<Manifest>(bytes);
+    let mut manifest = create_manifest(2);
+    let mut bytes = encoding::encode(&manifest);
+    assert_eq!(manifest.bidder_list, BidderList::Private);
+    assert_eq!(decode(&bytes).as_ref(), Ok(&manifest));
+
+    let private_digest = manifest.get_digest();
+    manifest.bidder_list = BidderList::Public;
+    assert_ne!(manifest.get_digest(), private_digest);
+    manifest.format = Format::V2;
+    assert_eq!(decode(&encoding::encode(&manifest)), Ok(manifest));
+
+    bytes[3] = 4;
+    assert_error(decode(&bytes), "has version 4; this build reads 1 to 3");
+}
+
+#[test]
 fn roster_entry_proves_its_carrier_and_index() {
     let manifest = create_manifest(1);
     let (tree, roster) = (
