@@ -49,6 +49,22 @@ pub fn write_file(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> anyhow::Result<()> {
+    replace_file(path, false, write)
+}
+
+/// As [`write_file`], but only the owner can read a regular file, even while it is written.
+pub fn write_private_file(
+    path: &Path,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    replace_file(path, true, write)
+}
+
+fn replace_file(
+    path: &Path,
+    is_private: bool,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
     let write_buffered = |file: &File| {
         let mut writer = BufWriter::new(file);
         write(&mut writer).and_then(|()| writer.flush())
@@ -63,9 +79,11 @@ pub fn write_file(
         }
         let target = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
         let directory = target.parent().unwrap_or(&target);
-        let temporary =
-            tempfile::Builder::new().make_in(directory, |path| File::create_new(path))?;
-        if let Some(metadata) = metadata {
+        let temporary = match is_private {
+            true => tempfile::NamedTempFile::new_in(directory)?,
+            false => tempfile::Builder::new().make_in(directory, |path| File::create_new(path))?,
+        };
+        if let Some(metadata) = metadata.filter(|_| !is_private) {
             temporary
                 .as_file()
                 .set_permissions(metadata.permissions())?;

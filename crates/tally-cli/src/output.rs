@@ -44,6 +44,16 @@ impl Output {
         let _ = writeln!(std::io::stderr(), "{}", escape_lines(message));
     }
 
+    /// Asks `question` and returns the answer, or `None` if standard input is not a terminal.
+    pub fn ask_confirmation(&self, question: &str) -> Option<bool> {
+        std::io::stdin().is_terminal().then(|| {
+            self.print_message(&format!("{question} [y/N]"));
+            let mut answer = String::new();
+            _ = std::io::stdin().read_line(&mut answer);
+            matches!(answer.trim().to_lowercase().as_str(), "y" | "yes")
+        })
+    }
+
     /// Prints the error that ends a command.
     pub fn print_error(&self, error: &anyhow::Error) {
         let message = format!("{error:#}");

@@ -34,8 +34,8 @@ pub use award::{
     decode_standing, decode_totals,
 };
 pub use book::{
-    BidBook, BidPlan, BookError, MergeReport, RecordedItems, RecoveryError, RowEvidence, SavedItem,
-    SavedLane, UndeclaredBid, recover_bid,
+    BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryStep, RowEvidence,
+    SavedItem, SavedLane, UndeclaredBid, recover_bid,
 };
 pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
@@ -46,7 +46,7 @@ pub use document::{
 pub use download::Download;
 pub use health::{ALTERNATIVE_NODE_COUNT, NodeHealth, Profile, get_median, is_status_usable};
 #[cfg(feature = "http")]
-pub use http::{Client, ClientError, Socket, SocketLayer, SubmitOptions, Watcher};
+pub use http::{Client, ClientError, RecordReader, Socket, SocketLayer, SubmitOptions, Watcher};
 pub use operation::{Command, Operation, RequestId};
 pub use prepare::{
     ITEMS_PER_SUBMISSION, PrepareError, PreparedBid, SUBMISSION_SIZE, prepare_bid,

@@ -1,8 +1,8 @@
-//! The carrier's declarations and awards, and the recovery of its bids from its key.
+//! The carrier's declarations and awards.
 
-use tally_client::{CarrierAwards, OutcomeKind, RecordedItems, decode_notice, decode_standing};
+use tally_client::{CarrierAwards, LaneOutcome, decode_notice, decode_standing};
 use tally_protocol::encoding::{decode, encode_versioned};
-use tally_protocol::{Item, Price};
+use tally_protocol::{Item, LaneIndex, Price};
 use tsify::Ts;
 use wasm_bindgen::prelude::*;
 
@@ -113,7 +113,19 @@ impl Awards {
         }))
     }
 
-    /// Returns the file for `tally carrier verify --dispute`, about the first wrong notice.
+    /// Returns what the file of [`Self::export_dispute`] reveals. Show it before exporting.
+    #[wasm_bindgen(js_name = describeDispute)]
+    pub fn describe_dispute(
+        &self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Option<String> {
+        let outcome = self.find_disputed(round, identity, book)?;
+        Some(outcome.describe_disclosure(&round.verified))
+    }
+
+    /// Returns the file for `tally carrier verify --dispute`, about one wrong notice.
     #[wasm_bindgen(js_name = exportDispute)]
     pub fn export_dispute(
         &self,
@@ -121,38 +133,30 @@ impl Awards {
         identity: &Identity,
         book: &Book,
     ) -> Result<Vec<u8>, JsError> {
-        let (verified, key, book) = (&round.verified, &identity.0, &book.book);
-        (self
-            .0
-            .list_outcomes(verified, round.get_summaries()?, key, book)
-            .iter())
-        .find(|outcome| matches!(outcome.kind, OutcomeKind::InvalidNotice(_)))
-        .and_then(|outcome| self.0.create_dispute(verified, key, book, outcome.lane))
+        let lane = self
+            .find_disputed(round, identity, book)
+            .map(|outcome| outcome.lane);
+        lane.and_then(|lane| {
+            self.0
+                .create_dispute(&round.verified, &identity.0, &book.book, lane)
+        })
         .map(|dispute| encode_versioned(&dispute))
         .ok_or_else(|| JsError::new("no notice is wrong"))
     }
 }
 
-/// See [`RecordedItems`].
-#[wasm_bindgen]
-pub struct Recorded(RecordedItems);
-
-#[wasm_bindgen]
-impl Recorded {
-    /// See [`RecordedItems::decode`].
-    #[wasm_bindgen(constructor)]
-    pub fn new(round: &Round, identity: &Identity, bytes: &[u8]) -> Result<Self, JsError> {
-        Ok(Self(RecordedItems::decode(
-            &round.verified,
-            &identity.0.public_key(),
-            bytes,
-        )?))
-    }
-
-    /// Whether the node reports no item.
-    #[wasm_bindgen(getter, js_name = isEmpty)]
-    pub fn is_empty(&self) -> bool {
-        self.0 == RecordedItems::default()
+impl Awards {
+    fn find_disputed(
+        &self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Option<LaneOutcome> {
+        let summaries = round.get_summaries().ok()?;
+        let outcomes = self
+            .0
+            .list_outcomes(&round.verified, summaries, &identity.0, &book.book);
+        LaneOutcome::select_disputed(&round.verified, &outcomes).copied()
     }
 }
 
@@ -179,33 +183,21 @@ impl Book {
         }))
     }
 
-    /// See [`tally_client::BidBook::is_confirmed_by`].
-    #[wasm_bindgen(js_name = isConfirmedBy)]
-    pub fn is_confirmed_by(&self, recorded: &Recorded) -> bool {
-        self.book.is_confirmed_by(&recorded.0)
+    /// See [`tally_client::BidBook::list_unconfirmed_lanes`].
+    #[wasm_bindgen(js_name = listUnconfirmedLanes)]
+    pub fn list_unconfirmed_lanes(&self, round: &Round) -> Vec<u32> {
+        let summaries = round.get_summaries().unwrap_or_default();
+        let lanes = self.book.list_unconfirmed_lanes(summaries);
+        lanes.into_iter().map(|lane| lane.0).collect()
     }
 
-    /// Returns the jobs that find the prices of the bids of `recorded` that the book lacks.
-    #[wasm_bindgen(js_name = createRecoveryJobs, unchecked_return_type = "Uint8Array[]")]
-    pub fn create_recovery_jobs(&self, identity: &Identity, recorded: &Recorded) -> Vec<JsValue> {
-        split_jobs(&self.book.list_recoverable_bids(&recorded.0), |bids| {
-            Job::RecoverBids {
-                seed: *identity.0.as_seed(),
-                bids: bids
-                    .into_iter()
-                    .map(|bid| (bid.lane, bid.bytes.into()))
-                    .collect(),
-            }
-        })
+    /// See [`tally_client::BidBook::confirm_bid`].
+    #[wasm_bindgen(js_name = confirmBid)]
+    pub fn confirm_bid(&mut self, lane: u32) {
+        self.book.confirm_bid(LaneIndex(lane));
     }
 
-    /// See [`tally_client::BidBook::insert_recorded_claims`].
-    #[wasm_bindgen(js_name = addRecordedClaims)]
-    pub fn add_recorded_claims(&mut self, recorded: &Recorded) -> usize {
-        self.book.insert_recorded_claims(&recorded.0)
-    }
-
-    /// Adds the output of a job of [`Self::create_claim_jobs`] or [`Self::create_recovery_jobs`].
+    /// Adds the output of a job of [`Self::create_claim_jobs`] or of a recovery.
     #[wasm_bindgen(js_name = addJobOutput)]
     pub fn add_job_output(&mut self, output: &[u8]) -> Result<(), JsError> {
         match decode(output)? {

@@ -51,6 +51,8 @@ define_views! {
         price: Option<Price>,
         /// Whether the lane takes no other bid.
         is_final: bool,
+        /// See [`SavedLane::is_unconfirmed`].
+        is_unconfirmed: bool,
         bid: ItemView,
         #[serde(skip_serializing_if = "Option::is_none")]
         claim: Option<ItemView>,
@@ -150,6 +152,7 @@ impl Book {
                 lane: lane.0,
                 price: saved.step().map(|step| terms.get_price(step)),
                 is_final: saved.is_final(),
+                is_unconfirmed: saved.is_unconfirmed(),
                 bid: describe_item(saved.bid()),
                 claim: saved.get_item(ItemKind::Claim).map(describe_item),
             })

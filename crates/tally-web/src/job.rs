@@ -130,20 +130,10 @@ impl Round {
             Job::RecoverBids { seed, bids } => {
                 let key = SigningKey::from_seed(&seed);
                 let recover = |(lane, bytes): (_, Vec<u8>)| {
-                    Ok(EncodedBid::new(&recover_bid(
-                        round,
-                        &key,
-                        &Item {
-                            lane,
-                            bytes: bytes.into(),
-                        },
-                    )?))
+                    let bytes = bytes.into();
+                    recover_bid(round, &key, &Item { lane, bytes }).map(|bid| EncodedBid::new(&bid))
                 };
-                JobOutput::Bids(
-                    bids.into_iter()
-                        .map(recover)
-                        .collect::<Result<_, JsError>>()?,
-                )
+                JobOutput::Bids(bids.into_iter().filter_map(recover).collect())
             }
             Job::Declare(carrier, bids) => {
                 let declare = |bid: &UndeclaredBid| {

@@ -26,6 +26,7 @@ mod network;
 mod offer;
 mod operation;
 mod overview;
+mod recovery;
 mod request;
 mod round;
 

@@ -9,7 +9,7 @@ import {
   type MergeView,
   type OfferView,
   type OutcomeView,
-  Recorded,
+  Recovery,
   type SavedLaneView,
   type Transfer,
 } from "tally-web";
@@ -193,25 +193,16 @@ export class Session extends Observable {
     this.refresh();
   }
 
-  /** Adds the accepted items that the book lacks. Unless `isThorough`, one empty list is believed. */
+  /** Adds the accepted items that the book lacks. See `Recovery` for `isThorough`. */
   async #recoverItems(isThorough: boolean): Promise<void> {
     const { identity, round } = this;
-    const decode = (bytes: Uint8Array) => new Recorded(round.core, identity, bytes);
-    let copyCount = 0;
+    using recovery = new Recovery(round.core, isThorough);
+    const copies = round.downloadCopies(`carriers/${identity.publicKey}/submissions`, (bytes) =>
+      recovery.addCopy(round.core, identity, bytes),
+    );
     try {
-      for await (using recorded of round.downloadCopies(
-        `carriers/${identity.publicKey}/submissions`,
-        decode,
-      )) {
-        const isSufficient =
-          this.#book.isConfirmedBy(recorded) || (!isThorough && recorded.isEmpty);
-        if (!recorded.isEmpty) await this.#addRecorded(recorded);
-        if (
-          ++copyCount >= (isSufficient && copyCount === 1 ? 1 : this.monitor.committee.weakQuorum)
-        )
-          break;
-      }
-      this.recoveryError = undefined;
+      for await (const _ of copies) if (await this.#applyRecovery(recovery)) break;
+      this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {
       this.recoveryError = formatError(error);
       throw error;
@@ -220,18 +211,22 @@ export class Session extends Observable {
     }
   }
 
-  /** Waits for earlier verdicts, since only a refused bid is replaced, and then adds `recorded`. */
-  async #addRecorded(recorded: Recorded): Promise<void> {
-    const wakeup = new Wakeup();
-    this.#idleWakeups.add(wakeup);
-    while (this.task || this.deliveryCount > 0) await wakeup.wait(MIN_RETRY_INTERVAL_MS);
-    this.#idleWakeups.delete(wakeup);
-    await this.#runTask(async () => {
-      const jobs = this.#book.createRecoveryJobs(this.identity, recorded);
-      for (const output of await this.#runJobs("Recovering bids", jobs))
-        this.#book.addJobOutput(output);
-      if (this.#book.addRecordedClaims(recorded) + jobs.length > 0) await this.#resumeDeliveries();
-    });
+  /** Runs the steps of `recovery` until it needs another copy, and returns whether it is done. */
+  async #applyRecovery(recovery: Recovery): Promise<boolean> {
+    for (;;) {
+      const wakeup = new Wakeup();
+      this.#idleWakeups.add(wakeup);
+      while (this.task || this.deliveryCount > 0) await wakeup.wait(MIN_RETRY_INTERVAL_MS);
+      this.#idleWakeups.delete(wakeup);
+      const step = recovery.takeStep(this.identity, this.#book);
+      if (step === "copy" || step === "done") return step === "done";
+      const hasSucceeded = await this.#runTask(async () => {
+        if (typeof step === "string") return this.#startDeliveries(step, false);
+        for (const output of await this.#runJobs("Recovering bids", step))
+          this.#book.addJobOutput(output);
+      });
+      if (!hasSucceeded) throw new Error(this.error);
+    }
   }
 
   /** Runs `task` unless another one is running, and returns whether it succeeded. */

@@ -115,17 +115,11 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .iter()
         .map(|outcome| OutcomeRow::new(&session, outcome))
         .collect();
-    let fault_index = outcomes
-        .iter()
-        .position(|outcome| matches!(outcome.kind, OutcomeKind::InvalidNotice(_)));
-    let dispute_path = fault_index
-        .and_then(|index| {
-            awards.create_dispute(
-                &session.round,
-                &carrier.key,
-                &carrier.book,
-                outcomes[index].lane,
-            )
+    let disputed = LaneOutcome::select_disputed(&session.round, &outcomes);
+    let disclosure = disputed.map(|outcome| outcome.describe_disclosure(&session.round));
+    let dispute_path = disputed
+        .and_then(|outcome| {
+            awards.create_dispute(&session.round, &carrier.key, &carrier.book, outcome.lane)
         })
         .map(|dispute| session.directory.save_dispute(&session.round, &dispute))
         .transpose()?
@@ -136,28 +130,31 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "is_final": awards.is_final(),
         "lanes": rows,
         "dispute_file": dispute_path,
+        "dispute_disclosure": disclosure,
     });
     output.print_result(&value, || {
         let header = ["lane", "bid", "clearing price", "outcome"];
         let table = format_table(header, rows.iter().map(OutcomeRow::format_cells));
         let count_outcomes = |kind| outcomes.iter().filter(|outcome| outcome.kind == kind).count();
         let round = session.describe_round();
-        let conclusion = match (&delay, fault_index.zip(dispute_path.as_ref())) {
-            (_, Some((index, path))) => format!(
-                "Lane {:?}: {}\nAnyone can check this with `tally carrier verify --dispute {path}`. \
-                 That file shows your answer on this one lane.",
-                rows[index].lane_id, rows[index].explanation
+        let conclusion = match (&delay, disputed.zip(dispute_path.as_ref())) {
+            (_, Some((outcome, path))) => format!(
+                "Lane {:?}: {}\nThe evidence is saved privately. {}\nIf you share it, anyone can check \
+                 it with `tally carrier verify --dispute {path}`.",
+                session.get_lane(outcome.lane).id,
+                outcome.explain(session.round.manifest().award_rule),
+                disclosure.unwrap_or_default()
             ),
             (Some(cause), _) if !awards.has_ended() => format!(
                 "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
-                carrier.book.list_undeclared_bids(&summaries).len()
+                carrier.book.list_undeclared_bids(&summaries).len() + carrier.book.list_unconfirmed_lanes(&summaries).len()
             ),
             (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
             (None, _) => format!("Lanes awarded in {round}: {} of {}.", count_outcomes(OutcomeKind::Awarded), rows.len()),
         };
         format!("{table}\n{conclusion}")
     });
-    Ok(match (fault_index, awards.is_final()) {
+    Ok(match (disputed, awards.is_final()) {
         (Some(_), _) => ExitStatus::Failed,
         (None, true) => ExitStatus::Success,
         (None, false) => ExitStatus::Unavailable,

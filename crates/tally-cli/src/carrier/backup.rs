@@ -63,7 +63,10 @@ pub fn run_backup(arguments: BackupArguments, output: &Output) -> anyhow::Result
     let (key, path) = (arguments.directory.read_key()?, arguments.file.display());
     let passphrase = read_passphrase(&["New passphrase: ", "Repeat the passphrase: "])?;
     let text = encrypt_key(&key, &passphrase, &mut create_rng())?;
-    File::create_new(&arguments.file)
+    let mut options = File::options();
+    #[cfg(unix)]
+    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
+    (options.write(true).create_new(true).open(&arguments.file))
         .and_then(|mut file| {
             file.write_all(text.as_bytes())
                 .and_then(|()| file.sync_all())

@@ -1,25 +1,27 @@
 //! `tally carrier lanes`, `preview`, `prepare` and `submit`: from the lane sheet to receipts.
 
-use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tally_client::{BidPlan, Verdict, prepare_bid};
+use tally_client::{BidPlan, SavedLane, Verdict, prepare_bid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, Timestamp};
 use tally_sheets::{DecimalSeparator, Format, Offer, read_offers, write_lane_sheet};
 
 use super::preview::Preview;
+use super::recover::recover_items;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::{format_bid_price, print_verdicts};
+use super::status::{VerdictSummary, format_bid_price};
 use crate::exit::ExitStatus;
-use crate::files::write_file;
+use crate::files::write_private_file;
 use crate::output::Output;
 use crate::random::create_rng;
-use crate::round::is_cancelled;
 use crate::sheets::InputErrors;
 use crate::time::format_time;
+
+const CLAIM_REMINDER: &str =
+    "A bid wins nothing unless you claim it after the result: run `tally carrier claim --wait`.";
 
 /// Download the round's lanes as a sheet with an empty price column
 #[derive(clap::Args)]
@@ -120,9 +122,11 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
         "{name} exists and may hold your prices: choose another name, or pass --overwrite"
     );
     let session = Session::open(arguments.options, DefaultRound::Current)?;
+    // This saves the roster entry for an offline `prepare`. The lanes are public, so it may fail.
+    _ = session.read_carrier();
     let manifest = session.round.manifest();
     let bytes = write_lane_sheet(manifest, format)?;
-    write_file(&arguments.sheet, |file| file.write_all(&bytes))?;
+    write_private_file(&arguments.sheet, |file| file.write_all(&bytes))?;
     let value = serde_json::json!({
         "round": session.round.id(),
         "title": manifest.title,
@@ -248,16 +252,6 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
     Ok(ExitStatus::Success)
 }
 
-fn ask_confirmation(output: &Output) -> anyhow::Result<()> {
-    output.print_message("The first bid on a lane is final. Send these bids? [y/N]");
-    let mut answer = String::new();
-    std::io::stdin().read_line(&mut answer)?;
-    match answer.trim().to_lowercase().as_str() {
-        "y" | "yes" => Ok(()),
-        _ => Err(ExitStatus::Failed.attach(anyhow!("not confirmed; nothing was sent"))),
-    }
-}
-
 /// Fails if the saved round's receipts could be mistaken for bids that count in the open round.
 /// `is_round_intended` says that the carrier named the round, or had open questions in it.
 fn check_saved_round(
@@ -265,9 +259,8 @@ fn check_saved_round(
     is_round_intended: bool,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let (client, round) = (&session.client, session.round.id());
-    let name = session.describe_round();
-    let Ok(status) = session.runtime.block_on(client.get_current_round()) else {
+    let (round, name) = (session.round.id(), session.describe_round());
+    let Some(status) = session.status else {
         let message =
             format!("too few nodes answer to tell whether {name} is still the current round");
         if !is_round_intended {
@@ -284,7 +277,7 @@ fn check_saved_round(
     });
     let is_round_cancelled = match status.round == round {
         true => status.phase == Phase::Cancelled,
-        false => session.runtime.block_on(is_cancelled(client, round)),
+        false => session.fetch_cancellation() == Some(true),
     };
     let message = match open_round {
         _ if is_round_cancelled => format!(
@@ -310,14 +303,17 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         DefaultRound::LatestSaved
     };
     let is_round_named = arguments.options.round.is_some();
-    let session = Session::open(arguments.options, default_round)?;
+    let mut session = Session::open(arguments.options, default_round)?;
     let mut carrier = session.lock_carrier()?;
     if let Some(path) = &arguments.sheet {
         let offers = read_sheet(&session, &carrier, path, &arguments.sheet_options, output)?;
         let preview = Preview::new(&session, &carrier, &offers);
-        if !arguments.yes && std::io::stdin().is_terminal() && preview.has_unsent_bids() {
-            output.print_message(&preview.format_text(&session));
-            ask_confirmation(output)?;
+        if !arguments.yes && preview.has_unsent_bids() {
+            let question = preview.format_text(&session)
+                + "\nThe first bid on a lane is final. Send these bids?";
+            if output.ask_confirmation(&question) == Some(false) {
+                return Err(ExitStatus::Failed.attach(anyhow!("not confirmed; nothing was sent")));
+            }
         }
         encrypt_offers(&session, &mut carrier, &offers, output)?;
     }
@@ -338,8 +334,32 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         output,
     )?;
     // The query follows the bids, so that it cannot make them late.
-    if session.status.is_none() {
-        check_saved_round(&session, is_round_named || has_undecided_bids, output)?;
+    session.status = session.get_committee_status();
+    check_saved_round(&session, is_round_named || has_undecided_bids, output)?;
+    Ok(print_submission(&session, &mut carrier, output))
+}
+
+/// Prints the verdicts, and for each duplicate the bid that counts.
+fn print_submission(session: &Session, carrier: &mut Carrier, output: &Output) -> ExitStatus {
+    let is_current = session
+        .status
+        .is_some_and(|status| status.round == session.round.id());
+    let is_cancelled = is_current
+        .then_some(false)
+        .or_else(|| session.read_cancellation());
+    let mut summary = VerdictSummary::new(session, carrier, ItemKind::Bid, is_cancelled);
+    if carrier.book.has_duplicates() {
+        if let Err(error) = recover_items(session, carrier, false, &SendOptions::default(), output)
+        {
+            output.print_message(&format!(
+                "Warning: cannot get the bids that count: {error:#}."
+            ));
+        }
+        summary.add_counted_bids(session, carrier);
     }
-    Ok(print_verdicts(&session, &carrier, ItemKind::Bid, output))
+    let status = summary.print(session, output);
+    if is_current && carrier.book.lanes().values().any(SavedLane::may_be_counted) {
+        output.print_message(CLAIM_REMINDER);
+    }
+    status
 }

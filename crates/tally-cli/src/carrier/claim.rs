@@ -5,19 +5,17 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
-use tally_client::{RoundStatus, UndeclaredBid};
+use tally_client::{SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, LaneSummary, Price};
+use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Timestamp};
 
 use super::recover::recover_items;
 use super::send::{SendOptions, prove_in_parallel, send_items};
-use super::session::{DefaultRound, Options, Session};
-use super::status::{VerdictSummary, format_bid_price};
+use super::session::{Carrier, DefaultRound, Options, Session};
+use super::status::{STOLEN_KEY_ADVICE, VerdictSummary, format_bid_price};
 use crate::exit::ExitStatus;
-use crate::network::attach_status;
 use crate::output::{Output, format_table};
 use crate::random::create_rng;
-use crate::round::{describe_phase, is_cancelled, report_cancellation};
 use crate::time::{format_time, parse_duration};
 
 /// Take part in the awards, by declaring every bid on a cleared lane to the exchange
@@ -28,8 +26,8 @@ use crate::time::{format_time, parse_duration};
 
 A declaration tells only the exchange whether the bid says yes at the clearing price. Winning and
 losing declarations look the same to everyone else, so claim even if every bid has lost.
-Exit codes: 0 all received, 1 some refused, or the claim period is over, 3 no result yet, or some
-not yet known.")]
+Exit codes: 0 all received, 1 some refused or unconfirmed, or the claim period is over, 3 no result
+yet, some not yet known, or too few nodes listed the key's bids.")]
 pub struct Arguments {
     /// Wait for the result, at most this long if a duration is given.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -38,9 +36,9 @@ pub struct Arguments {
     /// Declare only this lane. Repeat the option for several. Everyone sees which lanes are declared.
     #[arg(long = "lane", value_name = "LANE_ID")]
     lane_ids: Vec<String>,
-    /// No claim is public, so this has no effect.
-    #[arg(long = "reveal-price", hide = true)]
-    _reveal_price: bool,
+    /// Also declare the bids that were sent from another device. Otherwise only a terminal is asked.
+    #[arg(long)]
+    confirm_recovered: bool,
     /// Show the lanes, and declare nothing.
     #[arg(long)]
     dry_run: bool,
@@ -58,17 +56,7 @@ struct PreviewRow<'a> {
     is_qualified: bool,
 }
 
-impl<'a> PreviewRow<'a> {
-    fn new(session: &'a Session, bid: &UndeclaredBid) -> Self {
-        let (lane, step) = (session.get_lane(bid.lane), bid.secret.step());
-        Self {
-            lane_id: &lane.id,
-            bid_price: step.map(|step| lane.get_price(step)),
-            clearing_price: lane.get_price(bid.clearing_step),
-            is_qualified: step.is_some_and(|step| step <= bid.clearing_step),
-        }
-    }
-
+impl PreviewRow<'_> {
     fn format_cells(&self) -> [String; 4] {
         [
             self.lane_id.to_owned(),
@@ -79,147 +67,242 @@ impl<'a> PreviewRow<'a> {
     }
 }
 
-impl Session {
-    /// Returns the committee's state, if enough nodes answer.
-    fn get_committee_status(&self) -> Option<RoundStatus> {
-        (self.status).or_else(|| self.runtime.block_on(self.client.get_current_round()).ok())
+fn format_rows(rows: &[PreviewRow]) -> String {
+    let header = ["lane", "bid", "clearing price", "answer"];
+    format_table(header, rows.iter().map(PreviewRow::format_cells))
+}
+
+fn describe_omitted_bids(unconfirmed: &[PreviewRow]) -> String {
+    match unconfirmed.len() {
+        0 => String::new(),
+        count => format!(
+            "\n{}\nNOT DECLARED, since they are from another device: {count}. If they are yours, run \
+             `tally carrier claim --confirm-recovered`. {STOLEN_KEY_ADVICE}\n",
+            format_rows(unconfirmed)
+        ),
+    }
+}
+
+/// The lanes of `--lane`, or all.
+struct LaneFilter<'a>(&'a [String]);
+
+impl LaneFilter<'_> {
+    fn contains(&self, session: &Session, lane: LaneIndex) -> bool {
+        self.0.is_empty() || self.0.contains(&session.get_lane(lane).id)
+    }
+}
+
+/// The declarations of one carrier in a round that has a result.
+struct Claimant<'a> {
+    session: &'a Session,
+    carrier: Carrier,
+    summaries: Vec<LaneSummary>,
+    filter: LaneFilter<'a>,
+    deadline: Option<Timestamp>,
+}
+
+impl<'a> Claimant<'a> {
+    fn list_cleared_ids(&self) -> HashSet<&'a String> {
+        (self.carrier.book.lanes().iter())
+            .filter(|(lane, saved)| {
+                saved.may_be_counted() && self.summaries[lane.0 as usize].clearing_step.is_some()
+            })
+            .map(|(lane, _)| &self.session.get_lane(*lane).id)
+            .collect()
     }
 
-    /// Returns, for example, `takes bids until ...` if the session's round is the current one.
-    pub fn describe_current_phase(&self) -> Option<String> {
-        let status = self.get_committee_status()?;
-        (status.round == self.round.id()).then(|| describe_phase(&status))
+    fn list_undeclared_bids(&self) -> Vec<UndeclaredBid> {
+        let mut bids = self.carrier.book.list_undeclared_bids(&self.summaries);
+        bids.retain(|bid| self.filter.contains(self.session, bid.lane));
+        bids
     }
 
-    /// Returns the certified result of every lane, or an error that says why there is none.
-    pub fn get_summaries(&self) -> anyhow::Result<Vec<LaneSummary>> {
-        let (client, round) = (&self.client, self.round.id());
-        let result = self
-            .runtime
-            .block_on(client.get_lane_summaries(&self.round));
-        result.map_err(|error| {
-            if self.runtime.block_on(is_cancelled(client, round)) {
-                return report_cancellation(round);
-            }
-            match self.describe_current_phase() {
-                Some(phase) => ExitStatus::Unavailable
-                    .attach(anyhow!("round {round} has no result yet: it {phase}")),
-                None => attach_status(error),
-            }
+    fn list_unconfirmed_lanes(&self) -> Vec<LaneIndex> {
+        let mut lanes = self.carrier.book.list_unconfirmed_lanes(&self.summaries);
+        lanes.retain(|lane| self.filter.contains(self.session, *lane));
+        lanes
+    }
+
+    fn confirm_bids(&mut self) {
+        for lane in self.list_unconfirmed_lanes() {
+            self.carrier.book.confirm_bid(lane);
+        }
+    }
+
+    fn list_rows(&self, lanes: impl IntoIterator<Item = LaneIndex>) -> Vec<PreviewRow<'a>> {
+        let create_row = |lane: LaneIndex| {
+            let (terms, step) = (
+                self.session.get_lane(lane),
+                self.carrier.book.lanes()[&lane].step(),
+            );
+            let clearing_step = self.summaries[lane.0 as usize].clearing_step?;
+            Some(PreviewRow {
+                lane_id: &terms.id,
+                bid_price: step.map(|step| terms.get_price(step)),
+                clearing_price: terms.get_price(clearing_step),
+                is_qualified: step.is_some_and(|step| step <= clearing_step),
+            })
+        };
+        lanes.into_iter().filter_map(create_row).collect()
+    }
+
+    fn describe_deadline(&self) -> String {
+        self.deadline.map_or(String::new(), |time| {
+            format!("The claim period ends {}.", format_time(time))
         })
     }
 
-    /// Waits until the round has a result or has ended, or `timeout` passes.
-    fn wait_for_result(&mut self, timeout: Duration, output: &Output) {
-        let _progress = output.start_progress("Waiting for the result");
-        let mut watcher = self.client.create_watcher();
-        watcher.add_round(&self.round);
-        let milestone = (self.round.id(), Phase::Claiming);
-        let wait = async {
-            // An error is an outage of the committee, which may end before the timeout.
-            while watcher
-                .wait_until(|status| (status.round, status.phase) >= milestone)
-                .await
-                .is_err()
-            {}
-        };
-        self.runtime
-            .block_on(async { _ = tokio::time::timeout(timeout, wait).await });
-        self.status = None;
+    fn print_preview(&self, output: &Output) {
+        let rows = self.list_rows(self.list_undeclared_bids().iter().map(|bid| bid.lane));
+        let (round, unconfirmed) = (
+            &self.session.round,
+            self.list_rows(self.list_unconfirmed_lanes()),
+        );
+        let value = serde_json::json!({
+            "round": round.id(),
+            "claim_deadline": self.deadline,
+            "lanes": rows,
+            "unconfirmed": unconfirmed,
+        });
+        output.print_result(&value, || {
+            format!(
+                "{}\n{}\nLanes to declare in {}: {}. Nothing was declared.\n{}{}",
+                format_rows(&rows),
+                round.manifest().award_rule.description(),
+                self.session.describe_round(),
+                rows.len(),
+                describe_omitted_bids(&unconfirmed),
+                self.describe_deadline()
+            )
+        });
     }
+
+    fn declare_bids(&mut self, options: &SendOptions, output: &Output) -> anyhow::Result<()> {
+        let (session, key) = (self.session, self.carrier.key.public_key());
+        let bids = self.list_undeclared_bids();
+        for item in prove_in_parallel(&bids, output.start_progress("Proving"), |bid| {
+            Ok(bid.prepare_declaration(&session.round, &key, &mut create_rng())?)
+        })? {
+            self.carrier.book.insert_claim(&item)?;
+        }
+        if self.list_cleared_ids().is_empty() {
+            return Ok(());
+        }
+        send_items(
+            session,
+            &mut self.carrier,
+            ItemKind::Claim,
+            self.deadline,
+            options,
+            output,
+        )
+    }
+
+    fn print_result(&self, output: &Output) -> ExitStatus {
+        let summary =
+            VerdictSummary::new(self.session, &self.carrier, ItemKind::Claim, Some(false));
+        let unconfirmed = self.list_rows(self.list_unconfirmed_lanes());
+        let value = serde_json::json!({
+            "claim_deadline": self.deadline,
+            "claims": summary,
+            "unconfirmed": unconfirmed,
+            "skipped": [],
+        });
+        output.print_result(&value, || match self.list_cleared_ids().len() {
+            0 => format!(
+                "This key has no counted bid on a cleared lane of {}, so there is nothing to claim.",
+                self.session.describe_round()
+            ),
+            _ => format!(
+                "{}An accepted declaration is not an award: `tally carrier awards` shows those after the claim period.\n{}{}",
+                summary.format_text(self.session),
+                describe_omitted_bids(&unconfirmed),
+                self.describe_deadline()
+            ),
+        });
+        match summary.get_exit_status() {
+            ExitStatus::Success if !unconfirmed.is_empty() => ExitStatus::Failed,
+            status => status,
+        }
+    }
+}
+
+/// Loads the carrier's state with the bids of its other devices. If that fails, it returns the
+/// saved bids and `false`, so that those are declared in any case.
+fn recover_carrier(
+    session: &Session,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<(Carrier, bool)> {
+    let mut carrier = session.lock_carrier()?;
+    let Err(error) = recover_items(session, &mut carrier, true, options, output) else {
+        return Ok((carrier, true));
+    };
+    if !carrier.book.lanes().values().any(SavedLane::may_be_counted) {
+        return Err(error);
+    }
+    output.print_message(&format!(
+        "Warning: bids from other devices may be missing, so run the command again: {error:#}."
+    ));
+    Ok((carrier, false))
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let phase = arguments.wait.map_or(Phase::Claiming, |_| Phase::Bidding);
     let mut session = Session::open(arguments.options, DefaultRound::LatestFrom(phase))?;
+    session.read_carrier()?;
     if let Some(timeout) = arguments.wait {
-        session.read_carrier()?;
         session.wait_for_result(timeout, output);
     }
-    let mut carrier = session.lock_carrier()?;
     let summaries = session.get_summaries()?;
-    if let Err(error) = recover_items(&session, &mut carrier, &arguments.send_options, output) {
-        if !carrier
-            .book
-            .lanes()
-            .values()
-            .any(|saved| saved.may_be_counted())
-        {
-            return Err(error);
-        }
-        output.print_message(&format!(
-            "Warning: only the bids saved here are claimed: {error:#}."
-        ));
-    }
-    let (round, status) = (session.describe_round(), session.get_committee_status());
-    let deadline = status
-        .filter(|status| status.round == session.round.id())
-        .and_then(|status| status.claim_deadline);
-    let deadline_text = deadline.map_or(String::new(), |time| {
-        format!("The claim period ends {}.", format_time(time))
-    });
-
-    let cleared_ids: HashSet<_> = (carrier.book.lanes().iter())
-        .filter(|(lane, saved)| {
-            saved.may_be_counted() && summaries[lane.0 as usize].clearing_step.is_some()
-        })
-        .map(|(lane, _)| &session.get_lane(*lane).id)
-        .collect();
+    let (carrier, is_complete) = recover_carrier(&session, &arguments.send_options, output)?;
+    let status = session.get_committee_status();
+    let mut claimant = Claimant {
+        session: &session,
+        carrier,
+        summaries,
+        filter: LaneFilter(&arguments.lane_ids),
+        deadline: status
+            .filter(|status| status.round == session.round.id())
+            .and_then(|status| status.claim_deadline),
+    };
+    let cleared_ids = claimant.list_cleared_ids();
     for id in &arguments.lane_ids {
         ensure!(
             cleared_ids.contains(id),
             "--lane {id:?} is not a cleared lane with a counted bid; see `tally carrier awards`"
         );
     }
-    let mut bids = carrier.book.list_undeclared_bids(&summaries);
-    bids.retain(|bid| {
-        arguments.lane_ids.is_empty() || arguments.lane_ids.contains(&session.get_lane(bid.lane).id)
-    });
-    if !bids.is_empty() && status.is_some_and(|status| status.round > session.round.id()) {
+    if arguments.confirm_recovered {
+        claimant.confirm_bids();
+    }
+    let unconfirmed = claimant.list_rows(claimant.list_unconfirmed_lanes());
+    let is_declared = claimant.list_undeclared_bids().is_empty() && unconfirmed.is_empty();
+    if !is_declared && status.is_some_and(|status| status.round > session.round.id()) {
         return Err(ExitStatus::Failed.attach(anyhow!(
-            "the claim period of {round} is over; `tally carrier awards` shows the outcome"
+            "the claim period of {} is over; `tally carrier awards` shows the outcome",
+            session.describe_round()
         )));
     }
     if arguments.dry_run {
-        let rows: Vec<_> = bids
-            .iter()
-            .map(|bid| PreviewRow::new(&session, bid))
-            .collect();
-        let value = serde_json::json!({ "round": session.round.id(), "claim_deadline": deadline, "lanes": rows });
-        output.print_result(&value, || {
-            let header = ["lane", "bid", "clearing price", "answer"];
-            let table = format_table(header, rows.iter().map(PreviewRow::format_cells));
-            let (count, rule) = (rows.len(), session.round.manifest().award_rule.description());
-            format!("{table}\n{rule}\nLanes to declare in {round}: {count}. Nothing was declared.\n{deadline_text}")
-        });
+        claimant.print_preview(output);
         return Ok(ExitStatus::Success);
     }
 
-    let key = carrier.key.public_key();
-    let declarations = prove_in_parallel(&bids, output.start_progress("Proving"), |bid| {
-        Ok(bid.prepare_declaration(&session.round, &key, &mut create_rng())?)
-    })?;
-    declarations
-        .iter()
-        .try_for_each(|item| carrier.book.insert_claim(item))?;
-    if !cleared_ids.is_empty() {
-        send_items(
-            &session,
-            &mut carrier,
-            ItemKind::Claim,
-            deadline,
-            &arguments.send_options,
-            output,
-        )?;
+    // The question follows this device's declarations, so that it cannot make them late.
+    claimant.declare_bids(&arguments.send_options, output)?;
+    if !unconfirmed.is_empty() {
+        let table = format_rows(&unconfirmed);
+        let question = format!("{table}\nThese bids are from another device. Are they all yours?");
+        if output.ask_confirmation(&question) == Some(true) {
+            claimant.confirm_bids();
+            claimant.declare_bids(&arguments.send_options, output)?;
+        }
     }
-    let summary = VerdictSummary::new(&session, &carrier, ItemKind::Claim);
-    let value = serde_json::json!({ "claim_deadline": deadline, "claims": summary, "skipped": [] });
-    output.print_result(&value, || match cleared_ids.len() {
-        0 => format!("This key has no counted bid on a cleared lane of {round}, so there is nothing to claim."),
-        _ => format!(
-            "{}An accepted declaration is not an award: `tally carrier awards` shows those after the claim period.\n{deadline_text}",
-            summary.format_text(&session)
-        ),
-    });
-    Ok(summary.get_exit_status())
+    let status = claimant.print_result(output);
+    Ok(if is_complete {
+        status
+    } else {
+        ExitStatus::Unavailable
+    })
 }

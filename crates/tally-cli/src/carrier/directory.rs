@@ -5,6 +5,8 @@
 //! | `secret.key` | The signing key |
 //! | `enrolment.toml` | The public enrolment request |
 //! | `rounds/COMMITTEE-ROUND.round` | The certified manifest and keys, verified on every read |
+//! | `rounds/COMMITTEE-ROUND.entry` | The carrier's roster entry |
+//! | `rounds/COMMITTEE-ROUND.ending` | The certified ending |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
 //! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
 
@@ -144,6 +146,15 @@ impl Directory {
         entry: &RosterEntry,
     ) -> anyhow::Result<()> {
         self.save_file(round, "entry", &encode_versioned(entry))
+    }
+
+    /// Returns the saved ending of `round`, unverified.
+    pub fn read_ending(&self, round: &VerifiedRound) -> Option<Vec<u8>> {
+        fs::read(self.get_round_path(round.committee(), round.id(), "ending")).ok()
+    }
+
+    pub fn save_ending(&self, round: &VerifiedRound, bytes: &[u8]) -> anyhow::Result<()> {
+        self.save_file(round, "ending", bytes)
     }
 
     /// Returns the saved bids of `round`, or an empty book.

@@ -13,6 +13,7 @@ use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
 use tally_sheets::read_receipts;
 
+use super::progress::fetch_ending;
 use super::verify::audit_round;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
@@ -167,12 +168,22 @@ pub fn verify_receipts(
     let archive = archive
         .map(|path| audit_round(&committee, id, path, output))
         .transpose()?;
-    let round = match &archive {
-        Some(report) => report
-            .round
-            .clone()
-            .context("the archive's round was cancelled before it took bids")?,
-        None => block_on(async { Ok(Client::new(committee)?.get_round(id).await?) })?,
+    let (round, is_cancelled) = match &archive {
+        Some(report) => (
+            (report.round.clone())
+                .context("the archive's round was cancelled before it took bids")?,
+            Some(report.result.is_none()),
+        ),
+        None => block_on(async {
+            let client = Client::new(committee)?;
+            let round = client.get_round(id).await?;
+            Ok((
+                round,
+                fetch_ending(&client, id)
+                    .await
+                    .map(|ending| ending.is_cancelled),
+            ))
+        })?,
     };
     let checker = ReceiptChecker {
         round: &round,
@@ -194,7 +205,7 @@ pub fn verify_receipts(
         })
         .collect();
     let is_valid = items.iter().all(|item| item.error.is_none());
-    output.print_result(&serde_json::json!({ "round": id, "is_valid": is_valid, "items": items }), || {
+    output.print_result(&serde_json::json!({ "round": id, "is_valid": is_valid, "is_cancelled": is_cancelled, "items": items }), || {
         let format_row = |item: &CheckedRow| {
             let finding = match (&item.error, item.finding.carrier_id, item.reason) {
                 (Some(error), ..) => format!("INVALID: {error}"),
@@ -208,11 +219,12 @@ pub fn verify_receipts(
         };
         let table = format_table(["lane", "status", "reason", "finding"], items.iter().map(format_row));
         match is_valid {
+            true if is_cancelled == Some(true) => format!("{table}\nCANCELLED: round {id} was cancelled, so none of its bids counts."),
             true => format!("{table}\nEvery receipt and refusal of round {id} in the file has valid signatures."),
             false => format!("{table}\nVerification FAILED."),
         }
     });
-    Ok(if is_valid {
+    Ok(if is_valid && is_cancelled != Some(true) {
         ExitStatus::Success
     } else {
         ExitStatus::Failed

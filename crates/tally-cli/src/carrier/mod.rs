@@ -9,6 +9,7 @@ mod enrol;
 mod evidence;
 mod import;
 mod preview;
+mod progress;
 mod recover;
 mod send;
 mod session;

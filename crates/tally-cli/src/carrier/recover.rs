@@ -1,12 +1,12 @@
 //! `tally carrier recover`: the carrier's bids, prices and receipts, from its key alone.
 
-use tally_client::{RecordedItems, recover_bid};
+use tally_client::{Recovery, RecoveryStep, recover_bid};
 use tally_protocol::ItemKind;
 use tally_protocol::api::Phase;
 
 use super::send::{SendOptions, prove_in_parallel, resend_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::print_verdicts;
+use super::status::VerdictSummary;
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
 use crate::output::Output;
@@ -17,8 +17,9 @@ use crate::output::Output;
   tally carrier recover
   tally carrier recover --round 7
 
-`claim` does this by itself, and so do `status`, `verify` and `awards` if no bid is saved.
-Exit codes: 0 all accepted, 1 some refused, 3 some not yet known, or too few nodes have the round.")]
+`claim`, `status`, `verify` and `awards` do this by themselves.
+Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known, or too few
+nodes have the round.")]
 pub struct Arguments {
     #[command(flatten)]
     send_options: SendOptions,
@@ -26,75 +27,115 @@ pub struct Arguments {
     options: Options,
 }
 
-fn fetch_items(
-    session: &Session,
-    carrier: &Carrier,
-    node_count: usize,
-) -> anyhow::Result<Vec<RecordedItems>> {
-    let key = carrier.key.public_key();
-    let request = session
-        .client
-        .get_recorded_items(&session.round, &key, node_count);
-    session.runtime.block_on(request).map_err(attach_status)
-}
-
 /// Adds the accepted items that the locked book of `carrier` lacks, with their receipts. It sends
-/// nothing that the carrier had not sent before.
+/// nothing that the key had not sent before. See [`Recovery::new`] for `is_thorough`.
 pub fn recover_items(
     session: &Session,
     carrier: &mut Carrier,
+    is_thorough: bool,
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let fetch_verdicts =
-        |carrier: &mut Carrier, kind| resend_items(session, carrier, kind, options, output);
-    let mut answers = fetch_items(session, carrier, 1)?;
-    fetch_verdicts(carrier, ItemKind::Bid)?;
-    if !answers
-        .iter()
-        .all(|recorded| carrier.book.is_confirmed_by(recorded))
-    {
-        answers.extend(fetch_items(
-            session,
-            carrier,
-            session.client.committee().weak_quorum(),
-        )?);
-        answers.dedup();
+    let round = &session.round;
+    let mut recovery = Recovery::new(round, is_thorough);
+    let mut reader = (session.client).create_record_reader(round, &carrier.key.public_key());
+    loop {
+        match recovery.take_step(&mut carrier.book) {
+            RecoveryStep::FetchCopy => {
+                let copy = session.runtime.block_on(reader.read_copy(round));
+                recovery.add_copy(copy.map_err(attach_status)?);
+            }
+            RecoveryStep::OpenBids(items) => {
+                let open_bid = |item: &_| Ok(recover_bid(round, &carrier.key, item));
+                let bids =
+                    prove_in_parallel(&items, output.start_progress("Recovering"), open_bid)?;
+                for bid in bids.into_iter().flatten() {
+                    carrier.book.insert_recovered_bid(bid);
+                }
+            }
+            RecoveryStep::FetchVerdicts(kind) => {
+                resend_items(session, carrier, kind, options, output)?;
+            }
+            RecoveryStep::Done => break,
+        }
     }
-    for recorded in answers {
-        let (items, key) = (carrier.book.list_recoverable_bids(&recorded), &carrier.key);
-        let bids = prove_in_parallel(&items, output.start_progress("Recovering"), |item| {
-            recover_bid(&session.round, key, item).map_err(|error| ExitStatus::Failed.attach(error))
-        })?;
-        if !bids.is_empty() {
-            output.print_message(&format!(
-                "Bids recovered from the committee: {}.",
-                bids.len()
-            ));
-            bids.into_iter()
-                .for_each(|bid| carrier.book.insert_recovered_bid(bid));
-            fetch_verdicts(carrier, ItemKind::Bid)?;
-        }
-        if carrier.book.insert_recorded_claims(&recorded) > 0 {
-            fetch_verdicts(carrier, ItemKind::Claim)?;
-        }
+    if let Some(warning) = recovery.describe_unreadable_bids(round, &carrier.book) {
+        output.print_message(&format!("Warning: {warning}"));
     }
     Ok(())
 }
 
-/// Loads the carrier's state, after recovering it if no bid is saved.
+/// Loads the carrier's state, with the bids of its other devices. If that fails and some bids are
+/// saved, it warns and returns those.
 pub fn read_or_recover_carrier(session: &Session, output: &Output) -> anyhow::Result<Carrier> {
-    let mut carrier = session.read_carrier()?;
-    if carrier.book.lanes().is_empty() {
-        carrier = session.lock_carrier()?;
-        recover_items(session, &mut carrier, &SendOptions::default(), output)?;
+    let is_empty = session.read_carrier()?.book.lanes().is_empty();
+    let result = session.lock_carrier().and_then(|mut carrier| {
+        recover_items(
+            session,
+            &mut carrier,
+            is_empty,
+            &SendOptions::default(),
+            output,
+        )?;
+        Ok(carrier)
+    });
+    match result {
+        Err(error) if !is_empty => {
+            output.print_message(&format!(
+                "Warning: bids from other devices may be missing: {error:#}."
+            ));
+            session.read_carrier()
+        }
+        result => result,
     }
-    Ok(carrier)
+}
+
+/// The `--offline` option.
+#[derive(clap::Args)]
+pub struct RefreshOptions {
+    /// Use only what is saved. Do not ask for a cancellation, or for bids from other devices.
+    #[arg(long)]
+    offline: bool,
+}
+
+impl RefreshOptions {
+    /// Loads the carrier's state, and whether the round was cancelled, if that is known.
+    pub fn load_carrier(
+        &self,
+        session: &Session,
+        output: &Output,
+    ) -> anyhow::Result<(Carrier, Option<bool>)> {
+        let saved = session.read_carrier()?;
+        if self.offline {
+            return Ok((saved, session.read_cancellation()));
+        }
+        let is_cancelled = session.fetch_cancellation();
+        if is_cancelled.is_none() {
+            let round = session.describe_round();
+            output.print_message(&format!(
+                "Warning: too few nodes answer to tell whether {round} was cancelled."
+            ));
+        }
+        Ok(match (is_cancelled, saved.book.lanes().is_empty()) {
+            (Some(true), _) | (None, false) => (saved, is_cancelled),
+            _ => (read_or_recover_carrier(session, output)?, is_cancelled),
+        })
+    }
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Bidding))?;
     let mut carrier = session.lock_carrier()?;
-    recover_items(&session, &mut carrier, &arguments.send_options, output)?;
-    Ok(print_verdicts(&session, &carrier, ItemKind::Bid, output))
+    let is_cancelled = session.fetch_cancellation();
+    if is_cancelled != Some(true) {
+        recover_items(
+            &session,
+            &mut carrier,
+            true,
+            &arguments.send_options,
+            output,
+        )?;
+    }
+    let summary = VerdictSummary::new(&session, &carrier, ItemKind::Bid, is_cancelled);
+    Ok(summary.print(&session, output))
 }

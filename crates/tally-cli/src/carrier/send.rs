@@ -4,12 +4,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tally_client::{SubmitOptions, Verdict};
+use tally_client::{RoundStatus, SubmitOptions, Verdict};
 use tally_protocol::{ItemKind, Submission, Timestamp};
 
 use super::session::{Carrier, Session};
 use crate::output::{Output, Progress};
 use crate::time::parse_duration;
+
+/// Why a bid gets no verdict during an outage hold.
+const HOLD_EXPLANATION: &str = "The round is held after an outage at its close. A bid without a \
+    verdict waits until the exchange extends, releases or cancels the round, or the hold ends: see `tally round status`.";
+/// How long a bid waits for its verdict before the committee is asked whether the round is held.
+const HOLD_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 /// The options of the commands that send.
 #[derive(clap::Args)]
@@ -109,6 +115,7 @@ fn deliver_submissions(
         .map(|submission| submission.items().len())
         .sum();
     options.round = Some(session.round.clone());
+    let hold_check_delay = HOLD_CHECK_DELAY.min(options.timeout / 2);
     let answered_count = AtomicU64::new(0);
     let transfer = session
         .client
@@ -125,9 +132,19 @@ fn deliver_submissions(
             ));
         }
     };
+    let report_hold = async {
+        tokio::time::sleep(hold_check_delay).await;
+        let mut watcher = session.client.create_watcher();
+        let is_held = |status: RoundStatus| status.round == session.round.id() && status.is_held;
+        // An error is an outage of the committee, which a hold may follow.
+        while watcher.wait_until(is_held).await.is_err() {}
+        output.print_message(HOLD_EXPLANATION);
+        std::future::pending().await
+    };
     let reports = session.runtime.block_on(async {
         tokio::select! {
             reports = transfer => reports,
+            reports = report_hold, if kind == ItemKind::Bid => reports,
             reports = show_progress => reports,
         }
     });

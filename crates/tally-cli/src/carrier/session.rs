@@ -57,107 +57,118 @@ pub struct Carrier {
     _lock: Option<File>,
 }
 
-/// Loads the current round, unless it has no keys yet.
-fn load_open_round(
-    status: RoundStatus,
-    load_round: impl Fn(RoundId) -> anyhow::Result<Arc<VerifiedRound>>,
-) -> anyhow::Result<Arc<VerifiedRound>> {
-    let cause = match status.phase {
-        Phase::AwaitingManifest => "the exchange has not opened it yet",
-        // Statuses can lag behind the first node that has the certified keys.
-        Phase::KeyGeneration => match load_round(status.round) {
-            Ok(round) => return Ok(round),
-            Err(_) => "the committee is still generating its keys",
-        },
-        _ => return load_round(status.round),
-    };
-    Err(ExitStatus::Unavailable.attach(anyhow!(
-        "round {} does not take bids: {cause}",
-        status.round
-    )))
+/// Chooses and loads the round of a [`Session`].
+struct RoundLoader {
+    client: Client,
+    directory: Directory,
+    runtime: Runtime,
+}
+
+/// A round, and the committee's state if choosing the round took a request.
+type Choice = (Arc<VerifiedRound>, Option<RoundStatus>);
+
+impl RoundLoader {
+    fn load_round(&self, id: RoundId) -> anyhow::Result<Arc<VerifiedRound>> {
+        if let Some(round) = self.directory.read_round(self.client.committee(), id)? {
+            return Ok(Arc::new(round));
+        }
+        let request = self.client.get_terms(id);
+        let round = self.runtime.block_on(request).map_err(attach_status)?;
+        self.directory.save_round(&round)?;
+        Ok(round)
+    }
+
+    /// Loads the round of `status`, unless it has no keys yet.
+    fn load_open_round(&self, status: RoundStatus) -> anyhow::Result<Arc<VerifiedRound>> {
+        let cause = match status.phase {
+            Phase::AwaitingManifest => "the exchange has not opened it yet",
+            // Statuses can lag behind the first node that has the certified keys.
+            Phase::KeyGeneration => match self.load_round(status.round) {
+                Ok(round) => return Ok(round),
+                Err(_) => "the committee is still generating its keys",
+            },
+            _ => return self.load_round(status.round),
+        };
+        Err(ExitStatus::Unavailable.attach(anyhow!(
+            "round {} does not take bids: {cause}",
+            status.round
+        )))
+    }
+
+    fn load_current_round(&self) -> anyhow::Result<Choice> {
+        let mut watcher = self.client.create_watcher();
+        // This status may be from one node. The certified terms, or else more nodes, confirm it.
+        let reported = self.wait_for_status(&mut watcher)?;
+        let mut round = self.load_open_round(reported);
+        match &round {
+            Ok(round) => watcher.add_round(round),
+            Err(_) => watcher.confirm_status(),
+        }
+        let status = self.wait_for_status(&mut watcher)?;
+        if (status.round, status.phase) != (reported.round, reported.phase) {
+            round = self.load_open_round(status);
+        }
+        Ok((round?, Some(status)))
+    }
+
+    fn wait_for_status(&self, watcher: &mut Watcher) -> anyhow::Result<RoundStatus> {
+        let status = self.runtime.block_on(watcher.get_status());
+        status.map_err(attach_status)
+    }
+
+    /// Loads the latest round that has saved bids or has reached `phase`.
+    fn load_latest_round(&self, phase: Phase) -> anyhow::Result<Choice> {
+        self.directory.read_key()?;
+        let saved_round = self.directory.find_latest_round(self.client.committee());
+        let status = match self.runtime.block_on(self.client.get_current_round()) {
+            Err(error) if saved_round.is_none() => return Err(attach_status(error)),
+            result => result.ok(),
+        };
+        let first_round = self.client.committee().file().first_round;
+        let reached = status
+            .map(|status| RoundId(status.round.0.saturating_sub((status.phase < phase).into())));
+        let id = reached
+            .max(saved_round)
+            .unwrap_or_default()
+            .max(first_round);
+        Ok((self.load_round(id)?, status))
+    }
+
+    fn load_default_round(&self, default_round: DefaultRound) -> anyhow::Result<Choice> {
+        match default_round {
+            DefaultRound::Current => self.load_current_round(),
+            DefaultRound::LatestFrom(phase) => self.load_latest_round(phase),
+            DefaultRound::LatestSaved => {
+                match self.directory.find_latest_round(self.client.committee()) {
+                    Some(id) => Ok((self.load_round(id)?, None)),
+                    None => self.load_latest_round(Phase::Bidding),
+                }
+            }
+        }
+    }
 }
 
 impl Session {
     pub fn open(options: Options, default_round: DefaultRound) -> anyhow::Result<Self> {
-        let Options {
-            committee,
-            directory,
-            round,
-        } = options;
-        let client = Client::new(committee.load()?)?;
-        let runtime = create_runtime()?;
-        let load_round = |id| {
-            if let Some(round) = directory.read_round(client.committee(), id)? {
-                return Ok(Arc::new(round));
-            }
-            let round = runtime
-                .block_on(client.get_terms(id))
-                .map_err(attach_status)?;
-            // The saved round must suffice offline. A command that needs the entry reports a failure.
-            if let Ok(key) = directory.read_key()
-                && let Ok(Some(entry)) =
-                    runtime.block_on(client.find_roster_entry(&round, &key.public_key()))
-            {
-                directory.save_roster_entry(&round, &entry)?;
-            }
-            directory.save_round(&round)?;
-            anyhow::Ok(round)
+        let loader = RoundLoader {
+            client: Client::new(options.committee.load()?)?,
+            directory: options.directory,
+            runtime: create_runtime()?,
         };
-        let saved_round = directory.find_latest_round(client.committee());
-        let load_latest_round = |phase| {
-            directory.read_key()?;
-            let status = match runtime.block_on(client.get_current_round()) {
-                Err(error) if saved_round.is_none() => return Err(attach_status(error)),
-                result => result.ok(),
-            };
-            let first_round = client.committee().file().first_round;
-            let reached = status.map(|status| {
-                RoundId(status.round.0.saturating_sub((status.phase < phase).into()))
-            });
-            let id = reached
-                .max(saved_round)
-                .unwrap_or_default()
-                .max(first_round);
-            Ok((load_round(id)?, status))
-        };
-        let (round, status) = match (round, default_round) {
-            (Some(round), _) => (load_round(RoundId(round))?, None),
-            (None, DefaultRound::LatestSaved) if let Some(saved) = saved_round => {
-                (load_round(saved)?, None)
-            }
-            (None, DefaultRound::LatestSaved) => load_latest_round(Phase::Bidding)?,
-            (None, DefaultRound::LatestFrom(phase)) => load_latest_round(phase)?,
-            (None, DefaultRound::Current) => {
-                let mut watcher = client.create_watcher();
-                let wait_for_status = |watcher: &mut Watcher| {
-                    runtime
-                        .block_on(watcher.get_status())
-                        .map_err(attach_status)
-                };
-                // This may be one node's word, which the certified terms or else more nodes confirm.
-                let reported = wait_for_status(&mut watcher)?;
-                let mut round = load_open_round(reported, load_round);
-                match &round {
-                    Ok(round) => watcher.add_round(round),
-                    Err(_) => watcher.confirm_status(),
-                }
-                let status = wait_for_status(&mut watcher)?;
-                if (status.round, status.phase) != (reported.round, reported.phase) {
-                    round = load_open_round(status, load_round);
-                }
-                (round?, Some(status))
-            }
+        let (round, status) = match options.round {
+            Some(id) => (loader.load_round(RoundId(id))?, None),
+            None => loader.load_default_round(default_round)?,
         };
         Ok(Self {
-            client,
-            directory,
+            client: loader.client,
+            directory: loader.directory,
             round,
             status,
-            runtime,
+            runtime: loader.runtime,
         })
     }
 
-    /// Returns the roster position of `key`. Its entry is downloaded once, and saved.
+    /// Returns the roster index of `key`. Its entry is downloaded once, and saved for offline use.
     fn find_carrier_index(&self, key: &PublicKey) -> anyhow::Result<Option<CarrierIndex>> {
         if let Some(index) = self.round.find_carrier(key) {
             return Ok(Some(index));

@@ -10,23 +10,25 @@ use tally_protocol::api::encode_base64;
 use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
 use tally_sheets::{DECOY, Format, write_receipts};
 
-use super::recover::read_or_recover_carrier;
+use super::recover::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
-use crate::files::write_file;
+use crate::files::write_private_file;
 use crate::output::{Output, format_table};
 
-/// Show each saved bid as accepted, refused, not yet known or not sent, without the network
+/// Show each bid of the key as accepted, refused, not yet known or not sent
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally carrier status
   tally carrier status --round 7 --output receipts.xlsx
 
-Exit codes: 0 all accepted, 1 some refused, 3 some not yet known or not sent.")]
+Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known or not sent.")]
 pub struct Arguments {
     /// Also write the lanes and their receipts to this .xlsx or .csv file. It has no prices.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    refresh_options: RefreshOptions,
     #[command(flatten)]
     options: Options,
 }
@@ -34,6 +36,11 @@ pub struct Arguments {
 /// Returns a bid's price, or the word for a bid that says no at every step.
 pub fn format_bid_price(price: Option<Price>) -> String {
     price.map_or(DECOY.to_owned(), |price| price.to_string())
+}
+
+#[derive(Clone, Copy, Serialize)]
+struct CountedBid {
+    bid_price: Option<Price>,
 }
 
 /// The state of one saved bid or claim.
@@ -45,10 +52,47 @@ pub struct VerdictRow<'a> {
     pub bid_price: Option<Price>,
     /// `accepted`, `refused`, `unknown` or `not_sent`.
     pub status: &'static str,
+    /// Whether the bid is from another device, and the carrier has not confirmed it.
+    is_unconfirmed: bool,
+    /// For a duplicate, the bid that counts, if it was recovered.
+    counted_bid: Option<CountedBid>,
     pub reason: Option<Reason>,
     remedy: Option<&'static str>,
     pub id: ItemId,
     receipt: Option<String>,
+}
+
+impl VerdictRow<'_> {
+    fn format_cells(&self) -> [String; 4] {
+        let mut status = match (self.status, self.reason) {
+            (_, Some(reason)) => format!("refused: {reason}"),
+            ("unknown", _) => "not yet known".to_owned(),
+            (status, _) => status.replace('_', " "),
+        };
+        if let Some(CountedBid { bid_price }) = self.counted_bid {
+            status += &format!("; the bid that counts is {}", format_bid_price(bid_price));
+        } else if self.is_unconfirmed {
+            status += ", from another device";
+        }
+        [
+            self.lane_id.to_owned(),
+            format_bid_price(self.bid_price),
+            status,
+            format!("{:.16}", self.id),
+        ]
+    }
+}
+
+/// What to do about bids that the carrier does not recognize.
+pub const STOLEN_KEY_ADVICE: &str =
+    "If they are not yours, your key is stolen: tell the exchange, and ask it to replace the key.";
+
+/// Returns the sentences for a carrier whose round was cancelled.
+pub fn describe_cancellation(session: &Session) -> String {
+    format!(
+        "CANCELLED: {} was cancelled, so none of its bids counts. Submit a sheet in the next round.",
+        session.describe_round()
+    )
 }
 
 /// Returns the carrier's saved items of this `kind`, in the order of the manifest.
@@ -65,6 +109,8 @@ pub fn list_verdicts<'a>(
             lane_id: &terms.id,
             bid_price: saved.step().map(|step| terms.get_price(step)),
             status: item.status_code(),
+            is_unconfirmed: saved.is_unconfirmed(),
+            counted_bid: None,
             reason: verdict.reason(),
             remedy: verdict.reason().map(Reason::remedy),
             id: carrier.book.get_item_id(&session.round, kind, lane)?,
@@ -78,6 +124,8 @@ pub fn list_verdicts<'a>(
 #[derive(Serialize)]
 pub struct VerdictSummary<'a> {
     round: RoundId,
+    /// `None` if the committee was not asked or did not answer.
+    is_cancelled: Option<bool>,
     kind: ItemKind,
     accepted_count: usize,
     refused_count: usize,
@@ -87,11 +135,17 @@ pub struct VerdictSummary<'a> {
 }
 
 impl<'a> VerdictSummary<'a> {
-    pub fn new(session: &'a Session, carrier: &Carrier, kind: ItemKind) -> Self {
+    pub fn new(
+        session: &'a Session,
+        carrier: &Carrier,
+        kind: ItemKind,
+        is_cancelled: Option<bool>,
+    ) -> Self {
         let lanes = list_verdicts(session, carrier, kind);
         let count_rows = |status| lanes.iter().filter(|row| row.status == status).count();
         Self {
             round: session.round.id(),
+            is_cancelled,
             kind,
             accepted_count: count_rows("accepted"),
             refused_count: count_rows("refused"),
@@ -101,9 +155,21 @@ impl<'a> VerdictSummary<'a> {
         }
     }
 
+    /// Adds to each duplicate the bid that has since replaced it in the book of `carrier`.
+    pub fn add_counted_bids(&mut self, session: &Session, carrier: &Carrier) {
+        for row in &mut self.lanes {
+            let saved = &carrier.book.lanes()[&row.lane];
+            let terms = session.get_lane(row.lane);
+            let bid_price = saved.step().map(|step| terms.get_price(step));
+            row.counted_bid = (row.reason.is_some() && saved.may_be_counted())
+                .then_some(CountedBid { bid_price });
+        }
+    }
+
     /// An open question takes precedence over a refusal, since only it calls for a retry.
     pub fn get_exit_status(&self) -> ExitStatus {
         match (self.unknown_count + self.not_sent_count, self.refused_count) {
+            _ if self.is_cancelled == Some(true) => ExitStatus::Failed,
             (0, 0) => ExitStatus::Success,
             (0, _) => ExitStatus::Failed,
             _ => ExitStatus::Unavailable,
@@ -111,19 +177,9 @@ impl<'a> VerdictSummary<'a> {
     }
 
     pub fn format_text(&self, session: &Session) -> String {
-        let format_row = |row: &VerdictRow| {
-            let status = match (row.status, row.reason) {
-                (_, Some(reason)) => format!("refused: {reason}"),
-                ("unknown", _) => "not yet known".to_owned(),
-                (status, _) => status.replace('_', " "),
-            };
-            [
-                row.lane_id.to_owned(),
-                format_bid_price(row.bid_price),
-                status,
-                format!("{:.16}", row.id),
-            ]
-        };
+        if self.is_cancelled == Some(true) {
+            return describe_cancellation(session);
+        }
         let (noun, command) = match self.kind {
             ItemKind::Bid => ("Bids", "submit"),
             ItemKind::Claim => ("Declarations", "claim"),
@@ -132,7 +188,7 @@ impl<'a> VerdictSummary<'a> {
         if !self.lanes.is_empty() {
             text = format_table(
                 ["lane", "bid", "status", "id"],
-                self.lanes.iter().map(format_row),
+                self.lanes.iter().map(VerdictRow::format_cells),
             ) + "\n";
         }
         let Self {
@@ -173,32 +229,36 @@ impl<'a> VerdictSummary<'a> {
                 "Prepared but NOT SENT: {not_sent_count}. Run `tally carrier {command}`."
             );
         }
+        let unconfirmed_count = self.lanes.iter().filter(|row| row.is_unconfirmed).count();
+        if unconfirmed_count > 0 {
+            let _ = writeln!(
+                text,
+                "Bids from another device: {unconfirmed_count}. {STOLEN_KEY_ADVICE}"
+            );
+        }
         text
     }
-}
 
-/// Prints the states of the carrier's items of this `kind`, and returns their exit status.
-pub fn print_verdicts(
-    session: &Session,
-    carrier: &Carrier,
-    kind: ItemKind,
-    output: &Output,
-) -> ExitStatus {
-    let summary = VerdictSummary::new(session, carrier, kind);
-    output.print_result(&summary, || summary.format_text(session));
-    summary.get_exit_status()
+    /// Prints the states, and returns their exit status.
+    pub fn print(&self, session: &Session, output: &Output) -> ExitStatus {
+        output.print_result(self, || self.format_text(session));
+        self.get_exit_status()
+    }
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
-    let carrier = read_or_recover_carrier(&session, output)?;
+    let (carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
     if let Some(path) = &arguments.output {
         let bytes = write_receipts(
             Format::from_path(path)?,
             &carrier.book.list_receipt_rows(&session.round),
         )?;
-        write_file(path, |file| file.write_all(&bytes))?;
+        write_private_file(path, |file| file.write_all(&bytes))?;
         output.print_message(&format!("Wrote the receipts to {}.", path.display()));
     }
-    Ok(print_verdicts(&session, &carrier, ItemKind::Bid, output))
+    Ok(
+        VerdictSummary::new(&session, &carrier, ItemKind::Bid, is_cancelled)
+            .print(&session, output),
+    )
 }

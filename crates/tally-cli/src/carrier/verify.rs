@@ -8,9 +8,9 @@ use tally_audit::{ArchiveState, AuditError, Report};
 use tally_protocol::{Claim, Committee, ItemKind, RoundId};
 
 use super::evidence::{verify_dispute, verify_receipts};
-use super::recover::read_or_recover_carrier;
+use super::recover::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
-use super::status::{VerdictRow, list_verdicts};
+use super::status::{VerdictRow, describe_cancellation, list_verdicts};
 use crate::archive::audit_file;
 use crate::exit::ExitStatus;
 use crate::output::{Output, format_table};
@@ -22,7 +22,8 @@ use crate::output::{Output, format_table};
   tally carrier verify --round 7 --archive round-7.archive
   tally carrier verify --receipts receipts.csv
 
-Exit codes: 0 everything agrees, 1 a receipt or the archive is invalid, or they contradict each other.")]
+Exit codes: 0 everything agrees, 1 a receipt or the archive is invalid, they contradict each other,
+or the round was cancelled.")]
 pub struct Arguments {
     /// Audit this archive, and check that it counts exactly the accepted bids and claims.
     #[arg(long, value_name = "FILE")]
@@ -33,6 +34,8 @@ pub struct Arguments {
     /// Check any carrier's evidence against the exchange instead. This needs no key or network.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["round", "archive", "receipts"])]
     dispute: Option<PathBuf>,
+    #[command(flatten)]
+    refresh_options: RefreshOptions,
     #[command(flatten)]
     options: Options,
 }
@@ -51,6 +54,7 @@ struct CheckedItem<'a> {
 struct Summary<'a> {
     round: RoundId,
     is_valid: bool,
+    is_cancelled: Option<bool>,
     archive_state: Option<ArchiveState>,
     items: Vec<CheckedItem<'a>>,
 }
@@ -153,16 +157,14 @@ impl Summary<'_> {
             _ if !self.is_valid => {
                 "Verification FAILED. Keep the directory and the archive as evidence."
             }
-            None => "They are signed by the committee.",
+            _ if self.is_cancelled == Some(true) => &describe_cancellation(session),
             Some(ArchiveState::Completed) => {
                 "They are signed by the committee, and the audited archive agrees."
             }
             Some(ArchiveState::ResultPublished) => {
                 "They are signed by the committee, and the audited archive agrees on the bids. It has no claims yet."
             }
-            Some(_) => {
-                "They are signed by the committee. The round was cancelled, so no bid is counted."
-            }
+            _ => "They are signed by the committee.",
         };
         let decided_count = self.items.iter().filter(is_decided).count();
         format!(
@@ -185,9 +187,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         );
     }
     let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
-    let carrier = read_or_recover_carrier(&session, output)?;
+    let (carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
     ensure!(
-        !carrier.book.lanes().is_empty(),
+        !carrier.book.lanes().is_empty() || is_cancelled == Some(true),
         "no bids are saved for {}",
         session.describe_round()
     );
@@ -222,11 +224,12 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let summary = Summary {
         round: session.round.id(),
         is_valid,
+        is_cancelled: (archive.as_ref().map(|report| report.result.is_none())).or(is_cancelled),
         archive_state: archive.map(|archive| archive.state()),
         items,
     };
     output.print_result(&summary, || summary.format_text(&session));
-    Ok(if is_valid {
+    Ok(if is_valid && summary.is_cancelled != Some(true) {
         ExitStatus::Success
     } else {
         ExitStatus::Failed

@@ -11,8 +11,10 @@ use tally_protocol::{Declarations, LaneAward, LaneSummary, Manifest, NodeSet};
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
 use super::key::KeyArgument;
+use super::revoked::RevokedAwards;
+use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
-use crate::files::write_file;
+use crate::files::write_private_file;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_nodes, format_table};
 use crate::round::{
@@ -43,11 +45,16 @@ pub struct Arguments {
     /// Write those carriers, ranked by their short lanes.
     #[arg(long, value_name = "FILE")]
     ranking: Option<PathBuf>,
+    /// Write the awards of carriers that were since suspended, re-keyed or removed, as a lane sheet.
+    #[arg(long, value_name = "FILE")]
+    revoked: Option<PathBuf>,
     /// Derive the awards and write the files, but post nothing.
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
     key: KeyArgument,
+    #[command(flatten)]
+    roster: RosterArgument,
     #[command(flatten)]
     round: RoundArguments,
 }
@@ -170,7 +177,7 @@ fn export_sheet(
 ) -> anyhow::Result<()> {
     path.map_or(Ok(()), |path| {
         let bytes = write(Format::from_path(path)?)?;
-        write_file(path, |file| file.write_all(&bytes))
+        write_private_file(path, |file| file.write_all(&bytes))
     })
 }
 
@@ -180,9 +187,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         unfilled,
         non_declarers,
         ranking,
+        revoked,
         ..
     } = &arguments;
-    let paths = [awards_path, unfilled, non_declarers, ranking].map(Option::as_deref);
+    let paths = [awards_path, unfilled, non_declarers, ranking, revoked].map(Option::as_deref);
     paths
         .iter()
         .flatten()
@@ -229,6 +237,24 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         })?;
         export_sheet(paths[2], |format| shortfalls.write_non_declarers(format))?;
         export_sheet(paths[3], |format| shortfalls.write_ranking(format))?;
+        let revoked =
+            match RevokedAwards::find(manifest, &lane_awards, &arguments.roster.roster_path) {
+                Err(error) if revoked.is_none() => {
+                    output.print_message(&format!(
+                        "Warning: the winners were not compared with --roster: {error}"
+                    ));
+                    None
+                }
+                result => Some(result?),
+            };
+        if let Some(revoked) = &revoked {
+            export_sheet(paths[4], |format| {
+                write_lanes(manifest, &revoked.lanes, format)
+            })?;
+            revoked
+                .format_warning()
+                .inspect(|text| output.print_message(text));
+        }
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
@@ -257,6 +283,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "notice_count": notice_count,
             "nodes": nodes.iter().collect::<Vec<_>>(),
             "short_lanes": shortfalls.lanes,
+            "revoked_winners": revoked.map(|revoked| revoked.winners),
             "ranking": shortfalls.ranking,
         });
         output.print_result(&value, || {

@@ -5,6 +5,7 @@ mod award;
 mod create;
 mod key;
 mod proposal;
+mod revoked;
 mod roster;
 
 use clap::Subcommand;

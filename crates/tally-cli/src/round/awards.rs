@@ -158,7 +158,7 @@ pub fn print_awards(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     };
     let summary = summarize_awards(&rows);
     table.print_table(
-        (&round, summary),
+        (&round, summary, key.is_some()),
         rows,
         AWARD_COLUMNS,
         format_row,

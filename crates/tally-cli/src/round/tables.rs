@@ -13,7 +13,7 @@ use tally_sheets::{Format, WriteError, write_curves, write_results};
 
 use super::source::{Milestone, SourceArguments};
 use crate::audit::LaneCounts;
-use crate::files::write_file;
+use crate::files::{write_file, write_private_file};
 use crate::output::{Output, format_table};
 
 #[derive(clap::Args)]
@@ -57,10 +57,10 @@ impl Arguments {
         Ok(move |id: &str| ids.is_empty() || ids.contains(id))
     }
 
-    /// Exports or prints `rows`, followed by `summary`.
+    /// Exports or prints `rows`, followed by `summary`. Only the owner can read a file that `is_private`.
     pub fn print_table<Row: Serialize, const N: usize>(
         &self,
-        (round, summary): (&VerifiedRound, String),
+        (round, summary, is_private): (&VerifiedRound, String, bool),
         rows: Vec<Row>,
         header: [&str; N],
         format_row: fn(&Row) -> [String; N],
@@ -78,7 +78,10 @@ impl Arguments {
         match &self.output {
             Some(path) => {
                 let bytes = write_rows(Format::from_path(path)?, rows)?;
-                write_file(path, |file| file.write_all(&bytes))?;
+                match is_private {
+                    true => write_private_file(path, |file| file.write_all(&bytes))?,
+                    false => write_file(path, |file| file.write_all(&bytes))?,
+                }
                 table.output = Some(path.display().to_string());
             }
             None => table.rows = Some(rows),
@@ -118,7 +121,7 @@ pub fn print_results(arguments: &Arguments, output: &Output) -> anyhow::Result<(
         ]
     };
     arguments.print_table(
-        (&round, summary),
+        (&round, summary, false),
         rows,
         RESULT_COLUMNS,
         format_row,
@@ -150,7 +153,7 @@ pub fn print_curves(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         ]
     };
     arguments.print_table(
-        (&documents.round, summary),
+        (&documents.round, summary, false),
         rows,
         CURVE_COLUMNS,
         format_row,

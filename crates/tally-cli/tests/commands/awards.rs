@@ -161,12 +161,13 @@ fn key_backup_alone_restores_bids_prices_receipts_and_awards() {
     );
     assert_eq!(run_with_passphrase(backup, "too short\n"), 2);
     assert_eq!(run_with_passphrase(backup, "caf\u{e9} au lait\n"), 0);
+    workspace.assert_private("backup");
     assert_eq!(run_with_passphrase(restore, "cafe au lait\n"), 2);
     assert_eq!(run_with_passphrase(restore, "cafe\u{301} au lait\r\n"), 0);
 
     let original = workspace.run_json("carrier status --directory A", 0);
     workspace.run_command("round result --wait 2m", 0);
-    let claim = workspace.run_json("carrier claim --directory second", 0);
+    let claim = workspace.run_json("carrier claim --confirm-recovered --directory second", 0);
     assert_eq!(claim["claims"]["accepted_count"], 2);
     // The first device learns of those declarations, and sends no duplicates.
     let repeated = workspace.run_json("carrier claim --directory A", 0);
@@ -221,6 +222,11 @@ fn floor_bidder_that_never_claims_leads_the_ranking_and_its_lanes_run_again() {
     let expected = "lane_id,shortfall,undeclared_supply,carrier_id\nL0,1,1,A\nL1,1,1,A\nL1,1,1,F\n";
     assert!(workspace.read_text("lanes-short.csv").starts_with(expected));
     assert_eq!(list_outcomes(&workspace, "A", 0)[0], "not_claimed");
+    workspace.write_file("awards.csv", "a file that others can read");
+    export_awards(&workspace, "");
+    for name in ["next.xlsx", "lanes-short.csv", "ranking.csv", "awards.csv"] {
+        workspace.assert_private(name);
+    }
 
     let next = workspace.run_json(
         "exchange create --lanes next.xlsx --step-count 16 --close +1h --dry-run",
@@ -326,6 +332,14 @@ fn exchange_can_neither_omit_a_notice_nor_pass_over_a_winner_unprovably() {
         ("B", "IGNORED", "but it is not"),
     ] {
         let report = workspace.run_json(&format!("carrier awards --directory {id}"), 1);
+        let disclosure = format!("your exact price on lane {lane_id:?}, 1100.00");
+        assert!(
+            report["dispute_disclosure"]
+                .as_str()
+                .unwrap()
+                .contains(&disclosure)
+        );
+        workspace.assert_output(&format!("carrier awards --directory {id}"), 1, &disclosure);
         let path = report["dispute_file"].as_str().unwrap();
         let proven = workspace.run_json(&format!("carrier verify --dispute {path}"), 0);
         assert_eq!(proven["lane_id"], lane_id);

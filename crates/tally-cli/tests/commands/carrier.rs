@@ -15,7 +15,7 @@ pub fn list_field(rows: &Value, field: &str) -> Value {
         .collect()
 }
 
-fn open_round(carrier_ids: &[&str], times: &str) -> Workspace {
+pub fn open_round(carrier_ids: &[&str], times: &str) -> Workspace {
     let mut workspace = Workspace::new();
     carrier_ids
         .iter()
@@ -70,11 +70,8 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     let book_path = paths
         .find(|path| path.extension().unwrap() == "bids")
         .unwrap();
-    #[cfg(unix)]
-    assert_eq!(
-        std::os::unix::fs::MetadataExt::mode(&book_path.metadata().unwrap()) & 0o077,
-        0
-    );
+    workspace.assert_private(book_path.to_str().unwrap());
+    workspace.assert_private("sheet.xlsx");
 
     // Restoring the book after the send is what a crash before the verdict is saved leaves.
     let book = fs::read(&book_path).unwrap();
@@ -101,8 +98,10 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     workspace.assert_output(
         "carrier submit changed.csv --directory copy",
         1,
-        "refused: duplicate",
+        "refused: duplicate; the bid that counts is 110.00",
     );
+    fs::remove_dir_all(workspace.get_path("copy/rounds")).unwrap();
+    workspace.run_command("carrier prepare changed.csv --directory copy", 0);
     let import = format!("carrier import {} --directory copy", book_path.display());
     assert_eq!(workspace.run_json(&import, 0)["replaced"], json!(["007"]));
     assert_eq!(
@@ -123,16 +122,40 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
 }
 
 #[test]
-fn submit_without_a_sheet_never_reports_a_cancelled_round_as_accepted() {
-    let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
+fn no_command_reports_a_cancelled_round_as_accepted() {
+    let mut workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
     workspace.write_file("prices.csv", "lane_id,price\nTIE,200\n");
-    workspace.run_command("carrier submit prices.csv", 0);
+    workspace.assert_output(
+        "carrier submit prices.csv",
+        0,
+        "run `tally carrier claim --wait`",
+    );
+    let report = workspace.run_json("carrier status --output receipts.csv", 0);
+    assert_eq!(report["is_cancelled"], false);
     workspace.assert_output("carrier submit", 0, "1 accepted");
     workspace.run_command("exchange cancel --round 1 --reason storm", 0);
     workspace.wait_for_status(|status| status["round"] == 2);
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
     let expected = "was cancelled, so none of its bids counts. Nothing was sent for round 2";
+    assert_eq!(
+        workspace.run_json("carrier status --offline", 0)["is_cancelled"],
+        Value::Null
+    );
+    let assert_cancelled = |workspace: &Workspace, line: &str| {
+        assert_eq!(workspace.run_json(line, 1)["is_cancelled"], true);
+        workspace.assert_output(line, 1, "was cancelled, so none of its bids counts");
+    };
+    for command in [
+        "status",
+        "verify",
+        "verify --receipts receipts.csv",
+        "recover --round 1",
+    ] {
+        assert_cancelled(&workspace, &format!("carrier {command}"));
+    }
     workspace.assert_output("carrier submit", 1, expected);
+    (1..=4).for_each(|node| workspace.stop_node(node));
+    assert_cancelled(&workspace, "carrier status");
 }
 
 #[test]

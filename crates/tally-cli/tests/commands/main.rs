@@ -3,6 +3,7 @@
 mod audit;
 mod awards;
 mod carrier;
+mod devices;
 mod exchange;
 mod operators;
 mod outages;

@@ -98,6 +98,11 @@ fn exchange_releases_a_held_round() {
     cause_hold(&mut workspace, &close_time);
     workspace.assert_output("round status", 0, "Held until");
     workspace.assert_output("round result", 3, "had an outage at its close");
+    let line = "carrier submit prices.csv --directory B --timeout 10s";
+    workspace.assert_output(line, 3, "The round is held after an outage");
+    workspace.run_command("carrier restore A/secret.key --directory new", 0);
+    let report = workspace.run_json("carrier status --directory new", 0);
+    assert_eq!(report["lanes"][0]["bid_price"], "120.00");
     workspace.run_command("exchange release --round 1", 0);
     assert_eq!(
         assert_archived_hold(&workspace, &close_time, "released")["bid_count"],
@@ -148,7 +153,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     );
     workspace.restart_node(3);
     workspace.wait_for_status(|status| status["claim_deadline"].as_u64() > Some(get_wall_time().0));
-    workspace.run_command("carrier claim --reveal-price --directory A", 0);
+    workspace.run_command("carrier claim --directory A", 0);
 }
 
 #[test]

@@ -38,6 +38,18 @@ impl Workspace {
         fs::read_to_string(self.get_path(name)).expect(name)
     }
 
+    /// Checks that only the owner can read the file `name`.
+    #[track_caller]
+    pub fn assert_private(&self, name: &str) {
+        let _metadata = self.get_path(name).metadata().expect(name);
+        #[cfg(unix)]
+        assert_eq!(
+            std::os::unix::fs::MetadataExt::mode(&_metadata) & 0o777,
+            0o600,
+            "{name}"
+        );
+    }
+
     /// `line` is split at spaces.
     pub fn create_command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_tally"));

@@ -8,7 +8,7 @@ use tally_protocol::{
 };
 
 /// Evidence that anyone can check with the committee file. It reveals the carrier's answer on one
-/// lane, and no price.
+/// lane, which can imply its price: see [`LaneOutcome::describe_disclosure`](crate::LaneOutcome::describe_disclosure).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Dispute {
     /// The round's terms.

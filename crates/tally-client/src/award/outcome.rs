@@ -66,6 +66,54 @@ pub struct LaneOutcome {
 }
 
 impl LaneOutcome {
+    /// Returns the wrong notice among `outcomes` whose [`Dispute`] reveals the least.
+    pub fn select_disputed<'a>(round: &VerifiedRound, outcomes: &'a [Self]) -> Option<&'a Self> {
+        (outcomes.iter())
+            .filter(|outcome| matches!(outcome.kind, OutcomeKind::InvalidNotice(_)))
+            .min_by_key(|outcome| outcome.is_price_implied(round))
+    }
+
+    /// Returns whether the declared answer implies the bid's price, whatever the other bids are.
+    fn is_price_implied(&self, round: &VerifiedRound) -> bool {
+        let manifest = round.manifest();
+        let demand = manifest.lanes[self.lane.0 as usize].demand;
+        match (
+            self.step.zip(self.summary.clearing_step),
+            manifest.award_rule,
+        ) {
+            // Fewer than `demand` bids are below the clearing price.
+            (Some((step, clearing_step)), AwardRule::CheapestFirst) => {
+                step == clearing_step || (step < clearing_step && demand == 2)
+            }
+            (Some((step, clearing_step)), AwardRule::Draw) => {
+                step == clearing_step && (demand == 1 || step == 0)
+            }
+            (None, _) => false,
+        }
+    }
+
+    /// Returns what a [`Dispute`] about this lane reveals. Show it before the file is exported.
+    pub fn describe_disclosure(&self, round: &VerifiedRound) -> String {
+        let lane = &round.manifest().lanes[self.lane.0 as usize];
+        if let Some(step) = self.step.filter(|_| self.is_price_implied(round)) {
+            let (id, price) = (&lane.id, lane.get_price(step));
+            return format!(
+                "Whoever gets this evidence learns your exact price on lane {id:?}, {price}."
+            );
+        }
+        let clearing_step = self.summary.clearing_step;
+        let relation = match round.manifest().award_rule {
+            _ if self.step.is_none() || self.step > clearing_step => "above",
+            AwardRule::CheapestFirst => "below",
+            AwardRule::Draw => "at or below",
+        };
+        format!(
+            "Whoever gets this evidence learns that your bid on lane {:?} is {relation} the clearing \
+             price. If the lane's public curve has only one such price, that is your exact price.",
+            lane.id
+        )
+    }
+
     /// Returns one sentence for the carrier on why the outcome is what it is.
     pub fn explain(&self, rule: AwardRule) -> String {
         let text = match self.kind {

@@ -46,6 +46,12 @@ impl UndeclaredBid {
 }
 
 impl SavedLane {
+    /// Returns whether the lane has cleared, and the bid may be counted and has no declaration.
+    pub fn needs_declaration(&self, summary: &LaneSummary) -> bool {
+        let is_undeclared = self.claim.as_ref().is_none_or(SavedItem::is_defective);
+        summary.clearing_step.is_some() && self.may_be_counted() && is_undeclared
+    }
+
     /// Returns the bid's secret if its ciphertext starts with `ephemeral`.
     pub(crate) fn find_secret(&self, ephemeral: &PointBytes) -> Option<&BidSecret> {
         self.bid
@@ -56,19 +62,36 @@ impl SavedLane {
 }
 
 impl BidBook {
-    /// Returns every bid on a cleared lane that may be counted and has no declaration. Losing bids
-    /// are included: declaring only the winning ones would publish which those are.
+    /// Returns the confirmed bids that [`SavedLane::needs_declaration`]. Losing bids are included:
+    /// declaring only the winning ones would publish which those are.
     pub fn list_undeclared_bids(&self, summaries: &[LaneSummary]) -> Vec<UndeclaredBid> {
         let get_bid = |(&lane, saved): (&LaneIndex, &SavedLane)| {
-            let clearing_step = summaries.get(lane.0 as usize)?.clearing_step?;
-            let is_undeclared = saved.claim.as_ref().is_none_or(SavedItem::is_defective);
-            (saved.may_be_counted() && is_undeclared).then(|| UndeclaredBid {
+            let summary = summaries.get(lane.0 as usize)?;
+            let clearing_step = summary.clearing_step?;
+            (saved.needs_declaration(summary) && !saved.is_unconfirmed).then(|| UndeclaredBid {
                 lane,
                 clearing_step,
                 secret: saved.secret.clone(),
             })
         };
         self.lanes.iter().filter_map(get_bid).collect()
+    }
+
+    /// Returns the lanes that [`Self::list_undeclared_bids`] omits until [`Self::confirm_bid`].
+    pub fn list_unconfirmed_lanes(&self, summaries: &[LaneSummary]) -> Vec<LaneIndex> {
+        let is_omitted = |(lane, saved): &(&LaneIndex, &SavedLane)| {
+            let summary = summaries.get(lane.0 as usize);
+            saved.is_unconfirmed && summary.is_some_and(|summary| saved.needs_declaration(summary))
+        };
+        let lanes = self.lanes.iter().filter(is_omitted);
+        lanes.map(|(lane, _)| *lane).collect()
+    }
+
+    /// Records that the carrier has reviewed the recovered bid on `lane`, and that it is its own.
+    pub fn confirm_bid(&mut self, lane: LaneIndex) {
+        if let Some(saved) = self.lanes.get_mut(&lane) {
+            saved.is_unconfirmed = false;
+        }
     }
 
     /// Adds the output of [`UndeclaredBid::prepare_declaration`].

@@ -145,6 +145,7 @@ impl BidBook {
 
 fn merge_lane(lane: LaneIndex, own: &mut SavedLane, incoming: SavedLane, report: &mut MergeReport) {
     if own.bid.bytes == incoming.bid.bytes {
+        own.is_unconfirmed &= incoming.is_unconfirmed;
         let get_precedence =
             |saved: &SavedLane| saved.claim.as_ref().map(SavedItem::get_precedence);
         if get_precedence(&incoming) > get_precedence(own) {

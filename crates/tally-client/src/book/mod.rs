@@ -9,11 +9,11 @@ mod merge;
 mod receipts;
 mod recovery;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::BidSecret;
-use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned, hash};
+use tally_protocol::encoding::{DecodeError, decode, decode_versioned, encode, hash};
 use tally_protocol::{
     Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, Submission,
     SubmissionError, VerifiedRound,
@@ -23,10 +23,12 @@ use zeroize::Zeroizing;
 pub use self::declarations::UndeclaredBid;
 pub use self::merge::MergeReport;
 pub use self::receipts::RowEvidence;
-pub use self::recovery::{RecordedItems, RecoveryError, recover_bid};
+pub use self::recovery::{RecordedItems, Recovery, RecoveryStep, recover_bid};
 use crate::{EvidenceError, ItemReport, PreparedBid, Subject, Verdict, sign_submissions};
 
 const MAGIC: &[u8] = b"TALLYBK";
+/// The lanes of the unconfirmed bids follow a book of this version. Version 1 ends after the book.
+const VERSION: u8 = 3;
 const CHECKSUM_DOMAIN: &str = "tally v1 bid book";
 
 /// Why a [`BidBook`] cannot be read or changed.
@@ -109,6 +111,9 @@ pub struct SavedLane {
     secret: BidSecret,
     bid: SavedItem,
     claim: Option<SavedItem>,
+    /// [`BidBook::to_bytes`] stores this after the book.
+    #[borsh(skip)]
+    is_unconfirmed: bool,
 }
 
 fn write_secret(secret: &BidSecret, writer: &mut impl std::io::Write) -> std::io::Result<()> {
@@ -144,6 +149,12 @@ impl SavedLane {
             ItemKind::Bid => Some(&mut self.bid),
             ItemKind::Claim => self.claim.as_mut(),
         }
+    }
+
+    /// Whether the bid may be counted, was sent from another device, and has not been confirmed by
+    /// the carrier. It may be from a stolen key, so it is not declared.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.is_unconfirmed && self.may_be_counted()
     }
 
     /// Whether the lane takes no other bid.
@@ -189,7 +200,9 @@ impl BidBook {
 
     /// Returns `TALLYBK`, a checksum, and the versioned encoding.
     pub fn to_bytes(&self) -> Zeroizing<Vec<u8>> {
-        let content = Zeroizing::new(encode_versioned(self));
+        let unconfirmed = self.lanes.iter().filter(|(_, saved)| saved.is_unconfirmed);
+        let unconfirmed: Vec<_> = unconfirmed.map(|(lane, _)| lane).collect();
+        let content = Zeroizing::new(encode(&(VERSION, self, unconfirmed)));
         Zeroizing::new([MAGIC, &hash(CHECKSUM_DOMAIN, &content[..]).0, &content].concat())
     }
 
@@ -208,7 +221,13 @@ impl BidBook {
         if hash(CHECKSUM_DOMAIN, content).0 != *checksum {
             return Err(fail("the checksum does not match"));
         }
-        let book: Self = decode_versioned(content)?;
+        let (mut book, unconfirmed): (Self, BTreeSet<LaneIndex>) = match content {
+            [VERSION, rest @ ..] => decode(rest)?,
+            _ => (decode_versioned(content)?, BTreeSet::new()),
+        };
+        for (lane, saved) in &mut book.lanes {
+            saved.is_unconfirmed = unconfirmed.contains(lane);
+        }
         let is_in_manifest = |lane: &LaneIndex| round.manifest().get_lane(*lane).is_some();
         if book.round != round.digest() || !book.lanes.keys().all(is_in_manifest) {
             return Err(BookError::Mismatch("round or committee"));
@@ -266,6 +285,7 @@ impl BidBook {
                 bid: SavedItem::new(&bid.item),
                 secret: bid.secret,
                 claim: None,
+                is_unconfirmed: false,
             },
         );
         Ok(())

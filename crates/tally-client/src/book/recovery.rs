@@ -1,14 +1,17 @@
-//! Refills a book from what a node has recorded, with only the carrier's key.
+//! Refills a book from what the nodes have recorded, with only the carrier's key.
 //!
-//! A node can omit items, or list signed ones that were refused, but cannot invent any. So an item
-//! enters the book as sent and undecided, and [`BidBook::resume_submissions`] gets its receipt.
+//! A node can omit items, or list signed ones that were refused, but cannot invent any. So
+//! [`Recovery`] takes the lists of a weak quorum, an item enters the book as sent and undecided, and
+//! [`BidBook::resume_submissions`] gets its receipt.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use tally_crypto::bid::recover_bid_secret;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Digest, Item, ItemId, ItemKind, PublicKey, SigningKey, VerifiedRound};
+use tally_protocol::{
+    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, VerifiedRound,
+};
 
 use super::{BidBook, SavedItem, SavedLane};
 use crate::{DocumentError, PreparedBid};
@@ -59,27 +62,129 @@ impl RecordedItems {
     }
 }
 
-/// A recorded bid whose randomness was not derived from the carrier's key, as in version 1.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the bid on lane {0:?} was made by an older client, so only its saved bids have the price")]
-pub struct RecoveryError(String);
-
-/// Finds the price of one of [`BidBook::list_recoverable_bids`].
-pub fn recover_bid(
-    round: &VerifiedRound,
-    key: &SigningKey,
-    item: &Item,
-) -> Result<PreparedBid, RecoveryError> {
+/// Finds the price of one bid of [`RecoveryStep::OpenBids`]. It fails if the bid's randomness was
+/// not derived from `key`, as in version 1.
+pub fn recover_bid(round: &VerifiedRound, key: &SigningKey, item: &Item) -> Option<PreparedBid> {
     let (root, context) = (
         key.derive_root_secret(),
         round.get_bid_context(&key.public_key(), item.lane),
     );
-    let secret = recover_bid_secret(round.encryption_key(), &root, &context, &item.bytes)
-        .ok_or_else(|| RecoveryError(round.manifest().lanes[item.lane.0 as usize].id.clone()))?;
-    Ok(PreparedBid {
+    Some(PreparedBid {
         item: item.clone(),
-        secret,
+        secret: recover_bid_secret(round.encryption_key(), &root, &context, &item.bytes)?,
     })
+}
+
+/// What the caller of [`Recovery::take_step`] has to do before the next call.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RecoveryStep {
+    /// Pass the list of one more node to [`Recovery::add_copy`].
+    FetchCopy,
+    /// Pass what [`recover_bid`] returns for each bid to [`BidBook::insert_recovered_bid`].
+    OpenBids(Vec<Item>),
+    /// Send [`BidBook::resume_submissions`] of this kind, record the verdicts, and save the book.
+    FetchVerdicts(ItemKind),
+    /// Nothing: the recovery has finished.
+    Done,
+}
+
+/// One step of applying a node's list to the book.
+#[derive(Debug)]
+enum Task {
+    FetchVerdicts(ItemKind),
+    OpenBids(Vec<Item>),
+    InsertClaims(Vec<Item>),
+}
+
+/// Makes a book show the bids and claims that count, from whichever device they were sent.
+#[derive(Debug)]
+pub struct Recovery {
+    weak_quorum: usize,
+    is_thorough: bool,
+    copies: Vec<RecordedItems>,
+    tasks: VecDeque<Task>,
+    opened_bids: Vec<Item>,
+}
+
+impl Recovery {
+    /// Starts a recovery. One that `is_thorough` asks a weak quorum, and must precede declarations.
+    /// Otherwise one node is asked, and more only while the bid behind a duplicate is missing.
+    pub fn new(round: &VerifiedRound, is_thorough: bool) -> Self {
+        Self {
+            weak_quorum: round.committee().weak_quorum(),
+            is_thorough,
+            copies: Vec::new(),
+            tasks: VecDeque::new(),
+            opened_bids: Vec::new(),
+        }
+    }
+
+    /// Adds the list of a node that has not answered before.
+    pub fn add_copy(&mut self, copy: RecordedItems) {
+        // Only a refused item is replaced, so the book's own verdicts precede the first comparison.
+        if self.copies.is_empty() && self.is_thorough {
+            let kinds = [ItemKind::Bid, ItemKind::Claim];
+            self.tasks.extend(kinds.map(Task::FetchVerdicts));
+        }
+        if !self.copies.contains(&copy) {
+            self.tasks.extend([
+                Task::OpenBids(copy.bids.clone()),
+                Task::InsertClaims(copy.claims.clone()),
+            ]);
+        }
+        self.copies.push(copy);
+    }
+
+    /// Returns the next step. If a step fails, `book` keeps what the earlier ones have recovered.
+    pub fn take_step(&mut self, book: &mut BidBook) -> RecoveryStep {
+        while let Some(task) = self.tasks.pop_front() {
+            match task {
+                Task::FetchVerdicts(kind) if book.has_undecided_items(kind) => {
+                    return RecoveryStep::FetchVerdicts(kind);
+                }
+                Task::FetchVerdicts(_) => {}
+                Task::OpenBids(mut bids) => {
+                    bids.retain(|bid| book.is_missing(bid));
+                    if !bids.is_empty() {
+                        self.tasks.push_front(Task::FetchVerdicts(ItemKind::Bid));
+                        self.opened_bids.extend_from_slice(&bids);
+                        return RecoveryStep::OpenBids(bids);
+                    }
+                }
+                Task::InsertClaims(claims) => {
+                    if book.insert_recorded_claims(&claims) {
+                        return RecoveryStep::FetchVerdicts(ItemKind::Claim);
+                    }
+                }
+            }
+        }
+        let is_thorough = self.is_thorough || book.has_duplicates();
+        match self.copies.len() < if is_thorough { self.weak_quorum } else { 1 } {
+            true => RecoveryStep::FetchCopy,
+            false => RecoveryStep::Done,
+        }
+    }
+
+    /// Returns a warning for the carrier if a node listed bids that [`recover_bid`] could not open.
+    pub fn describe_unreadable_bids(
+        &self,
+        round: &VerifiedRound,
+        book: &BidBook,
+    ) -> Option<String> {
+        let bids = self.opened_bids.iter().filter(|bid| book.is_missing(bid));
+        let lanes: BTreeSet<LaneIndex> = bids.map(|bid| bid.lane).collect();
+        let ids = lanes
+            .iter()
+            .filter_map(|lane| round.manifest().get_lane(*lane));
+        let ids: Vec<_> = ids.map(|lane| format!("{:?}", lane.id)).collect();
+        (!ids.is_empty()).then(|| {
+            format!(
+                "This key signed bids whose prices it cannot recover, on {}. Import the saved bids of \
+                 the program that sent them. If they are not yours, ask the exchange to replace the key.",
+                ids.join(", ")
+            )
+        })
+    }
 }
 
 impl SavedItem {
@@ -98,57 +203,44 @@ impl SavedItem {
 }
 
 impl BidBook {
-    /// Returns whether `recorded` has exactly the bids of the book that may be counted, and there
-    /// are some. Otherwise a weak quorum has to be asked, since one node can omit any bid.
-    pub fn is_confirmed_by(&self, recorded: &RecordedItems) -> bool {
-        let saved = self.lanes.values().filter(|saved| saved.may_be_counted());
-        let saved: BTreeSet<_> = saved.map(|saved| &saved.bid.bytes[..]).collect();
-        !saved.is_empty() && saved == recorded.bids.iter().map(|bid| &bid.bytes[..]).collect()
+    /// Returns whether a bid was refused as a duplicate, so that the book lacks the bid that counts.
+    pub fn has_duplicates(&self) -> bool {
+        let mut reasons = self.lanes.values().map(|saved| saved.bid.verdict.reason());
+        reasons.any(|reason| reason == Some(Reason::Duplicate))
     }
 
-    /// Returns the bids of `recorded` on whose lanes the book has no bid that may be counted.
-    pub fn list_recoverable_bids(&self, recorded: &RecordedItems) -> Vec<Item> {
-        let is_missing = |bid: &&Item| {
-            self.lanes
-                .get(&bid.lane)
-                .is_none_or(|saved| saved.bid.is_replaceable_by(bid))
-        };
-        recorded.bids.iter().filter(is_missing).cloned().collect()
+    fn is_missing(&self, recorded: &Item) -> bool {
+        let saved = self.lanes.get(&recorded.lane);
+        saved.is_none_or(|saved| saved.bid.is_replaceable_by(recorded))
     }
 
-    /// Adds what [`recover_bid`] returned for one of [`Self::list_recoverable_bids`].
+    /// Adds what [`recover_bid`] returned. The bid [`SavedLane::is_unconfirmed`], unless it replaces
+    /// a confirmed one at the same price.
     pub fn insert_recovered_bid(&mut self, PreparedBid { item, secret }: PreparedBid) {
-        if self
-            .lanes
-            .get(&item.lane)
-            .is_none_or(|saved| saved.bid.is_replaceable_by(&item))
-        {
-            let bid = SavedItem::from_recorded(&item);
-            self.lanes.insert(
-                item.lane,
-                SavedLane {
-                    secret,
-                    bid,
-                    claim: None,
-                },
-            );
+        if self.is_missing(&item) {
+            let replaced = self.lanes.get(&item.lane);
+            let saved = SavedLane {
+                is_unconfirmed: replaced
+                    .is_none_or(|saved| saved.is_unconfirmed || saved.step() != secret.step()),
+                secret,
+                bid: SavedItem::from_recorded(&item),
+                claim: None,
+            };
+            self.lanes.insert(item.lane, saved);
         }
     }
 
-    /// Adds the claims of `recorded` that the book lacks, and returns their number.
-    pub fn insert_recorded_claims(&mut self, recorded: &RecordedItems) -> usize {
-        let mut added_count = 0;
-        for item in &recorded.claims {
+    /// Adds those of `claims` that the book lacks, and returns whether there were any.
+    fn insert_recorded_claims(&mut self, claims: &[Item]) -> bool {
+        let mut has_changed = false;
+        for item in claims {
             if let Some(saved) = self.lanes.get_mut(&item.lane)
-                && saved
-                    .claim
-                    .as_ref()
-                    .is_none_or(|claim| claim.is_replaceable_by(item))
+                && (saved.claim.as_ref()).is_none_or(|claim| claim.is_replaceable_by(item))
             {
                 saved.claim = Some(SavedItem::from_recorded(item));
-                added_count += 1;
+                has_changed = true;
             }
         }
-        added_count
+        has_changed
     }
 }

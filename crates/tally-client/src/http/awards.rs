@@ -43,6 +43,34 @@ fn encode_uploads(notices: &[ExchangeSigned<Notice>]) -> Vec<Bytes> {
         .collect()
 }
 
+/// Gets the lists of a carrier's accepted items for a [`Recovery`](crate::Recovery).
+pub struct RecordReader {
+    driver: Driver<Download>,
+    key: PublicKey,
+}
+
+impl RecordReader {
+    /// Returns the list of a node that has not answered before.
+    pub async fn read_copy(&mut self, round: &VerifiedRound) -> Result<RecordedItems, ClientError> {
+        let client = self.driver.client.clone();
+        self.driver.operation.request_next_copy(client.now());
+        loop {
+            self.driver.run_until(|_| false).await;
+            let download = &mut self.driver.operation;
+            let Some(body) = download.body() else {
+                let subject = format!("the recorded bids of round {}", round.id());
+                return Err(ClientError::from_failures(subject, download.failures()));
+            };
+            match RecordedItems::decode(round, &self.key, body) {
+                Ok(items) => return Ok(items),
+                Err(error) => {
+                    download.reject_body(client.now(), &client.0.health, error.to_string())
+                }
+            }
+        }
+    }
+}
+
 impl Client {
     /// Returns the certified result of every lane, for a round of any version.
     pub async fn get_lane_summaries(
@@ -118,42 +146,14 @@ impl Client {
         self.get_document(round.id(), &resource, None, decode).await
     }
 
-    /// Asks `node_count` nodes for the accepted items of `key`, and returns their distinct answers.
-    pub async fn get_recorded_items(
-        &self,
-        round: &VerifiedRound,
-        key: &PublicKey,
-        node_count: usize,
-    ) -> Result<Vec<RecordedItems>, ClientError> {
-        let document = Document::new(
-            self.committee(),
-            round.id(),
-            &format!("carriers/{key}/submissions"),
-        );
-        let mut driver = Driver::new(self, Download::new(document, self.now(), None));
-        let (mut answers, mut answer_count) = (Vec::new(), 0);
-        while answer_count < node_count {
-            driver.run_until(|_| false).await;
-            let download = &mut driver.operation;
-            match download
-                .body()
-                .map(|body| RecordedItems::decode(round, key, body))
-            {
-                Some(Ok(items)) => {
-                    answers.extend(Some(items).filter(|items| !answers.contains(items)));
-                    answer_count += 1;
-                    download.request_next_copy(self.now());
-                }
-                Some(Err(error)) => {
-                    download.reject_body(self.now(), &self.0.health, error.to_string())
-                }
-                None => {
-                    let subject = format!("the recorded bids of round {}", round.id());
-                    return Err(ClientError::from_failures(subject, download.failures()));
-                }
-            }
+    /// Returns a reader of the accepted items of `key`, which has not asked any node yet.
+    pub fn create_record_reader(&self, round: &VerifiedRound, key: &PublicKey) -> RecordReader {
+        let resource = format!("carriers/{key}/submissions");
+        let document = Document::new(self.committee(), round.id(), &resource);
+        RecordReader {
+            driver: Driver::new(self, Download::new(document, self.now(), None)),
+            key: *key,
         }
-        Ok(answers)
     }
 
     async fn post_body(

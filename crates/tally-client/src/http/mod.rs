@@ -22,6 +22,7 @@ use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
 use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound};
 use tokio::time::Instant;
 
+pub use self::awards::RecordReader;
 use self::body::{HttpResponse, describe_error, read_body};
 use self::driver::Driver;
 use self::endpoint::{BoxError, Endpoint};

@@ -119,36 +119,97 @@ fn every_sent_bid_on_a_cleared_lane_is_declared_once() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn recovery_takes_only_signed_items_and_keeps_a_sent_bid() -> TestResult {
-    let ((round, mut lost), key) = (create_book(&[Some(5), None, Some(9)])?, get_carrier_key());
-    let submission = lost
-        .release_submissions(&round, &key, ItemKind::Bid)?
-        .remove(0);
-    let mut archived =
-        ArchivedSubmission::new(&submission, std::iter::repeat(true)).ok_or("no item")?;
-    let decode = |archived: &_| {
-        RecordedItems::decode(
-            &round,
-            &key.public_key(),
-            &encode_versioned(&vec![archived]),
-        )
-    };
-    let recorded = decode(&archived)?;
-    assert!(lost.is_confirmed_by(&recorded));
-    assert!(!BidBook::new(&round, key.public_key()).is_confirmed_by(&RecordedItems::default()));
+/// Returns a node's list of the items of `submission` whose `flags` are set.
+fn archive_items(submission: &Submission, flags: [bool; 3]) -> TestResult<ArchivedSubmission> {
+    Ok(ArchivedSubmission::new(submission, flags.into_iter()).ok_or("no item")?)
+}
 
-    let (_, mut book, _) = create_single_bid(7, true)?;
-    assert!(!book.is_confirmed_by(&recorded));
-    for item in book.list_recoverable_bids(&recorded) {
-        book.insert_recovered_bid(recover_bid(&round, &key, &item)?);
+fn decode_copy(
+    round: &VerifiedRound,
+    archived: &ArchivedSubmission,
+) -> Result<RecordedItems, DocumentError> {
+    let bytes = encode_versioned(&vec![archived]);
+    RecordedItems::decode(round, &get_carrier_key().public_key(), &bytes)
+}
+
+/// Runs a thorough recovery, in which the last node of a weak quorum lists `complete`, the others
+/// list `partial`, and no verdict arrives.
+fn recover_items(
+    round: &VerifiedRound,
+    book: &mut BidBook,
+    [partial, complete]: [RecordedItems; 2],
+) -> Recovery {
+    let mut recovery = Recovery::new(round, true);
+    let mut copies = vec![partial; round.committee().weak_quorum()];
+    copies[0] = complete;
+    loop {
+        match recovery.take_step(book) {
+            RecoveryStep::FetchCopy => recovery.add_copy(copies.pop().expect("a weak quorum")),
+            RecoveryStep::OpenBids(items) => (items.iter())
+                .filter_map(|item| recover_bid(round, &get_carrier_key(), item))
+                .for_each(|bid| book.insert_recovered_bid(bid)),
+            RecoveryStep::FetchVerdicts(_) => {}
+            RecoveryStep::Done => return recovery,
+        }
     }
+}
+
+#[test]
+fn nodes_that_list_only_the_saved_bids_do_not_end_the_recovery() -> TestResult {
+    let ((round, mut book), key) = (create_book(&[Some(5)])?, get_carrier_key());
+    book.release_submissions(&round, &key, ItemKind::Bid)?;
+    let mut other_device = book.clone();
+    for (lane, step) in [(1, None), (2, Some(9))] {
+        let bid = prepare_bid(&round, &key, LaneIndex(lane), step, &mut create_rng())?;
+        other_device.insert_bid(bid)?;
+    }
+    let submission = &other_device.release_submissions(&round, &key, ItemKind::Bid)?[0];
+    let partial = decode_copy(&round, &archive_items(submission, [true, false, false])?)?;
+    let mut complete = archive_items(submission, [true; 3])?;
+    recover_items(
+        &round,
+        &mut book,
+        [partial, decode_copy(&round, &complete)?],
+    );
+
+    let mut book = BidBook::from_bytes(&round, &key.public_key(), &book.to_bytes())?;
+    let list_unconfirmed =
+        |book: &BidBook| Vec::from_iter(book.lanes().values().map(SavedLane::is_unconfirmed));
     assert_eq!(
         list_states(&book),
-        [Some(7), None, Some(9)].map(|step| (step, "unknown"))
+        [Some(5), None, Some(9)].map(|step| (step, "unknown"))
     );
-    archived.items.swap(0, 1);
-    assert_eq!(decode(&archived), Err(DocumentError::Submission));
+    assert_eq!(list_unconfirmed(&book), [false, true, true]);
+    book.merge(&round, &other_device.to_bytes())?;
+    assert_eq!(list_unconfirmed(&book), [false; 3]);
+
+    complete.items.swap(0, 1);
+    assert_eq!(
+        decode_copy(&round, &complete),
+        Err(DocumentError::Submission)
+    );
+    Ok(())
+}
+
+#[test]
+fn unreadable_bid_is_reported_and_a_sent_bid_is_kept() -> TestResult {
+    let ((round, mut book, _), key) = (create_single_bid(7, true)?, get_carrier_key());
+    let mut items = Vec::new();
+    for lane in (0..3).map(LaneIndex) {
+        items.push(prepare_bid(&round, &key, lane, Some(9), &mut create_rng())?.item);
+    }
+    items[1].bytes = items[2].bytes.clone();
+    let submissions = sign_submissions(round.committee(), &key, ItemKind::Bid, round.id(), &items)?;
+    let copy = decode_copy(&round, &archive_items(&submissions[0], [true; 3])?)?;
+    let recovery = recover_items(&round, &mut book, [copy.clone(), copy]);
+    assert_eq!(
+        list_states(&book),
+        [(Some(7), "unknown"), (Some(9), "unknown")]
+    );
+    let warning = recovery
+        .describe_unreadable_bids(&round, &book)
+        .ok_or("no warning")?;
+    assert!(warning.contains(&format!("on {:?}.", round.manifest().lanes[1].id)));
     Ok(())
 }
 

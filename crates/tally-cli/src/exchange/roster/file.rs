@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use tally_sheets::{Format, RosterEntry, read_roster, write_roster};
 
-use crate::files::write_file;
+use crate::files::{write_file, write_private_file};
 use crate::sheets::InputErrors;
 
 /// A roster that other `tally` processes cannot edit until this is dropped.
@@ -56,7 +56,7 @@ impl RosterFile {
             .then(|| candidates.find(|path| !path.exists()))
             .flatten();
         if let Some(backup) = &backup {
-            write_file(backup, |file| file.write_all(&self.original_bytes))?;
+            write_private_file(backup, |file| file.write_all(&self.original_bytes))?;
         }
         let bytes = write_roster(self.format, entries)?;
         write_file(&self.path, |file| file.write_all(&bytes))?;

@@ -1,0 +1,127 @@
+//! How far a session's round is, and whether it was cancelled.
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use tally_client::{Client, DocumentError, RoundStatus, decode_ending};
+use tally_protocol::api::Phase;
+use tally_protocol::{Committee, LaneSummary, RoundEnding, RoundId};
+
+use super::session::Session;
+use crate::exit::ExitStatus;
+use crate::network::attach_status;
+use crate::output::Output;
+use crate::round::{describe_phase, is_cancelled, report_cancellation};
+
+/// What the nodes say about the end of a round.
+pub struct Ending {
+    pub is_cancelled: bool,
+    /// The certified ending, if the round has one and a node still keeps it.
+    document: Option<Vec<u8>>,
+}
+
+/// Verifies the certified ending in `bytes`, and returns whether the round was cancelled.
+fn check_ending(
+    committee: &Committee,
+    round: RoundId,
+    bytes: &[u8],
+) -> Result<bool, DocumentError> {
+    let ending = decode_ending(committee, round, bytes)?;
+    Ok(!matches!(ending, RoundEnding::Completed { .. }))
+}
+
+/// Returns `None` if too few nodes answer.
+pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
+    let status = client.get_current_round().await.ok();
+    let is_cancelled = match status {
+        Some(status) if status.round <= round => {
+            (status.round, status.phase) == (round, Phase::Cancelled)
+        }
+        _ => {
+            let decode = |bytes: &[u8]| {
+                Ok(Ending {
+                    is_cancelled: check_ending(client.committee(), round, bytes)?,
+                    document: Some(bytes.to_vec()),
+                })
+            };
+            if let Ok(ending) = client.get_document(round, "ending", None, decode).await {
+                return Some(ending);
+            }
+            is_cancelled(client, round).await.then_some(true)?
+        }
+    };
+    Some(Ending {
+        is_cancelled,
+        document: None,
+    })
+}
+
+impl Session {
+    /// Returns the committee's state, if enough nodes answer.
+    pub fn get_committee_status(&self) -> Option<RoundStatus> {
+        (self.status).or_else(|| self.runtime.block_on(self.client.get_current_round()).ok())
+    }
+
+    /// Returns, for example, `takes bids until ...` if the session's round is the current one.
+    pub fn describe_current_phase(&self) -> Option<String> {
+        let status = self.get_committee_status()?;
+        (status.round == self.round.id()).then(|| describe_phase(&status))
+    }
+
+    /// Returns whether the round was cancelled, if its certified ending is saved.
+    pub fn read_cancellation(&self) -> Option<bool> {
+        let bytes = self.directory.read_ending(&self.round)?;
+        check_ending(self.client.committee(), self.round.id(), &bytes).ok()
+    }
+
+    /// Returns whether the round was cancelled, unless too few nodes answer.
+    pub fn fetch_cancellation(&self) -> Option<bool> {
+        self.read_cancellation().or_else(|| {
+            let ending = self
+                .runtime
+                .block_on(fetch_ending(&self.client, self.round.id()))?;
+            if let Some(bytes) = &ending.document {
+                // It is only a cache for offline use.
+                _ = self.directory.save_ending(&self.round, bytes);
+            }
+            Some(ending.is_cancelled)
+        })
+    }
+
+    /// Returns the certified result of every lane, or an error that says why there is none.
+    pub fn get_summaries(&self) -> anyhow::Result<Vec<LaneSummary>> {
+        let (client, round) = (&self.client, self.round.id());
+        let result = self
+            .runtime
+            .block_on(client.get_lane_summaries(&self.round));
+        result.map_err(|error| {
+            if self.fetch_cancellation() == Some(true) {
+                return report_cancellation(round);
+            }
+            match self.describe_current_phase() {
+                Some(phase) => ExitStatus::Unavailable
+                    .attach(anyhow!("round {round} has no result yet: it {phase}")),
+                None => attach_status(error),
+            }
+        })
+    }
+
+    /// Waits until the round has a result or has ended, or `timeout` passes.
+    pub fn wait_for_result(&mut self, timeout: Duration, output: &Output) {
+        let _progress = output.start_progress("Waiting for the result");
+        let mut watcher = self.client.create_watcher();
+        watcher.add_round(&self.round);
+        let milestone = (self.round.id(), Phase::Claiming);
+        let wait = async {
+            // An error is an outage of the committee, which may end before the timeout.
+            while watcher
+                .wait_until(|status| (status.round, status.phase) >= milestone)
+                .await
+                .is_err()
+            {}
+        };
+        self.runtime
+            .block_on(async { _ = tokio::time::timeout(timeout, wait).await });
+        self.status = None;
+    }
+}

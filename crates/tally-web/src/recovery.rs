@@ -1,0 +1,66 @@
+//! The recovery of the carrier's bids from its key.
+
+use tally_client::{RecordedItems, RecoveryStep};
+use tally_protocol::ItemKind;
+use wasm_bindgen::prelude::*;
+
+use crate::book::{Book, split_jobs};
+use crate::identity::Identity;
+use crate::job::Job;
+use crate::round::Round;
+
+#[wasm_bindgen(typescript_custom_section)]
+const RECOVERY_STEP: &str = r#"
+/** Call `addCopy`, resend the undecided items of a kind, run jobs for `Book.addJobOutput`, or stop. */
+export type RecoveryStep = "copy" | Kind | Uint8Array[] | "done";
+"#;
+
+/// See [`tally_client::Recovery`].
+#[wasm_bindgen]
+pub struct Recovery(tally_client::Recovery);
+
+#[wasm_bindgen]
+impl Recovery {
+    /// See [`tally_client::Recovery::new`].
+    #[wasm_bindgen(constructor)]
+    pub fn new(round: &Round, is_thorough: bool) -> Self {
+        Self(tally_client::Recovery::new(&round.verified, is_thorough))
+    }
+
+    /// Verifies and adds the list of a node that has not answered before.
+    #[wasm_bindgen(js_name = addCopy)]
+    pub fn add_copy(
+        &mut self,
+        round: &Round,
+        identity: &Identity,
+        bytes: &[u8],
+    ) -> Result<(), JsError> {
+        let copy = RecordedItems::decode(&round.verified, &identity.0.public_key(), bytes)?;
+        self.0.add_copy(copy);
+        Ok(())
+    }
+
+    /// See [`tally_client::Recovery::take_step`].
+    #[wasm_bindgen(js_name = takeStep, unchecked_return_type = "RecoveryStep")]
+    pub fn take_step(&mut self, identity: &Identity, book: &mut Book) -> JsValue {
+        match self.0.take_step(&mut book.book) {
+            RecoveryStep::FetchCopy => "copy".into(),
+            RecoveryStep::FetchVerdicts(ItemKind::Bid) => "bid".into(),
+            RecoveryStep::FetchVerdicts(ItemKind::Claim) => "claim".into(),
+            RecoveryStep::OpenBids(bids) => {
+                let jobs = split_jobs(&bids, |bids| Job::RecoverBids {
+                    seed: *identity.0.as_seed(),
+                    bids: Vec::from_iter(bids.into_iter().map(|bid| (bid.lane, bid.bytes.into()))),
+                });
+                js_sys::Array::from_iter(jobs).into()
+            }
+            RecoveryStep::Done => "done".into(),
+        }
+    }
+
+    /// See [`tally_client::Recovery::describe_unreadable_bids`].
+    #[wasm_bindgen(js_name = describeUnreadableBids)]
+    pub fn describe_unreadable_bids(&self, round: &Round, book: &Book) -> Option<String> {
+        self.0.describe_unreadable_bids(&round.verified, &book.book)
+    }
+}
