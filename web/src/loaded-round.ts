@@ -12,6 +12,7 @@ import {
   type RoundView,
 } from "tally-web";
 
+import type { DocumentStore } from "./document-store";
 import { runOperation } from "./http";
 import { Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
@@ -30,8 +31,11 @@ const RESOURCES: Record<DocumentKind, string> = {
   openings: "awards",
 };
 
-/** A weak quorum says that the document does not exist, and no node serves it. */
-class AbsentDocumentError extends Error {}
+/** A weak quorum answers that it does not have the document, and no node serves it. */
+export class UnpublishedDocumentError extends Error {}
+
+/** A weak quorum also says that the document will never exist. */
+class AbsentDocumentError extends UnpublishedDocumentError {}
 
 /** Yields what `decode` makes of each node's copy of `resource` for which it does not throw. */
 async function* downloadCopies<T>(
@@ -45,8 +49,9 @@ async function* downloadCopies<T>(
     await runOperation(download, network);
     const { body } = download;
     if (!body) {
-      const message = `No node served a valid document for round ${round} (${download.exampleFailure}).`;
-      throw download.isAbsent(network) ? new AbsentDocumentError(message) : new Error(message);
+      const message = `No node sent the data of round ${round} (${download.exampleFailure}).`;
+      if (download.isAbsent(network)) throw new AbsentDocumentError(message);
+      throw new (download.isUnpublished(network) ? UnpublishedDocumentError : Error)(message);
     }
     try {
       yield decode(body);
@@ -65,6 +70,21 @@ async function downloadDocument<T>(
   throw new Error("downloadCopies ends only by throwing");
 }
 
+/** Returns what `decode` makes of the stored copy of `resource`, if there is a valid one. */
+async function decodeStoredDocument<T>(
+  store: DocumentStore,
+  round: number,
+  resource: string,
+  decode: (bytes: Uint8Array) => T,
+): Promise<T | undefined> {
+  const bytes = await store.readDocument(round, resource);
+  try {
+    return bytes && decode(bytes);
+  } catch {
+    return undefined;
+  }
+}
+
 /** Loads how round `id` ended. A round that was cancelled early has this, but no terms. */
 export function downloadEnding(network: Network, id: number): Promise<EndingView> {
   return downloadDocument(network, id, "ending", (bytes) => network.decodeEnding(id, bytes));
@@ -76,9 +96,13 @@ export class LoadedRound {
   results?: LaneResultView[];
   /** The downloads that are running or have succeeded, by resource. */
   readonly #downloads = new Map<string, Promise<void>>();
+  /** The verified downloads that are not in the store, by resource. */
+  readonly #unstored = new Map<string, Uint8Array>();
+  #isEnrolled = false;
 
   private constructor(
     private readonly network: Network,
+    private readonly store: DocumentStore,
     readonly core: Round,
     /** The verified bytes in the order of their loading, from which workers rebuild `core`. */
     readonly documents: Partial<Record<DocumentKind, Uint8Array>>,
@@ -89,13 +113,25 @@ export class LoadedRound {
   }
 
   /** Loads the terms of round `id`. `onChange` follows each further document. */
-  static open(network: Network, id: number, onChange: () => void): Promise<LoadedRound> {
-    return downloadDocument(
-      network,
-      id,
-      RESOURCES.terms,
-      (terms) => new LoadedRound(network, network.decodeRound(id, terms), { terms }, onChange),
-    );
+  static async open(
+    network: Network,
+    store: DocumentStore,
+    id: number,
+    onChange: () => void,
+  ): Promise<LoadedRound> {
+    const decode = (terms: Uint8Array) =>
+      new LoadedRound(network, store, network.decodeRound(id, terms), { terms }, onChange);
+    const stored = await decodeStoredDocument(store, id, RESOURCES.terms, decode);
+    if (stored) return stored;
+    const round = await downloadDocument(network, id, RESOURCES.terms, decode);
+    if (round.documents.terms) round.#unstored.set(RESOURCES.terms, round.documents.terms);
+    return round;
+  }
+
+  /** Returns whether the store has the round's result, so that loading it needs no node. */
+  async hasStoredResult(): Promise<boolean> {
+    const resource = RESOURCES[this.terms.hasPublicClaims ? "result" : "overview"];
+    return (await this.store.readDocument(this.terms.id, resource)) !== undefined;
   }
 
   loadDocument(kind: DocumentKind): Promise<void> {
@@ -115,7 +151,9 @@ export class LoadedRound {
       return this.loadDocument("claims");
     }
     await this.loadDocument("totals");
-    await this.loadDocument("openings").catch(() => undefined);
+    await this.loadDocument("openings").catch((error: unknown) => {
+      if (!(error instanceof UnpublishedDocumentError)) throw error;
+    });
   }
 
   /** Yields what `decode` makes of the copies of `resource`, each from another node. */
@@ -136,6 +174,8 @@ export class LoadedRound {
         await this.loadResource(`carriers/${identity.publicKey}`, (bytes) =>
           this.core.addRosterEntry(identity, bytes),
         );
+        this.#isEnrolled = true;
+        this.#storeDocuments();
         return identity.findCarrierId(this.core);
       } catch (error) {
         if (error instanceof AbsentDocumentError) return undefined;
@@ -147,10 +187,25 @@ export class LoadedRound {
   loadResource(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
     let download = this.#downloads.get(resource);
     if (!download) {
-      download = downloadDocument(this.network, this.terms.id, resource, addBytes);
+      download = this.#readOrDownload(resource, addBytes);
       this.#downloads.set(resource, download);
       download.catch(() => this.#downloads.delete(resource));
     }
     return download;
+  }
+
+  async #readOrDownload(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
+    const { id } = this.terms;
+    const decode = (bytes: Uint8Array) => (addBytes(bytes), bytes);
+    if (await decodeStoredDocument(this.store, id, resource, decode)) return;
+    this.#unstored.set(resource, await downloadDocument(this.network, id, resource, decode));
+    this.#storeDocuments();
+  }
+
+  #storeDocuments(): void {
+    if (!this.#isEnrolled) return;
+    for (const [resource, bytes] of this.#unstored)
+      this.store.writeDocument(this.terms.id, resource, bytes);
+    this.#unstored.clear();
   }
 }

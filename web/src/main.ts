@@ -3,6 +3,7 @@
 import initializeModule, { Network } from "tally-web";
 
 import { createCarrierView } from "./carrier/view";
+import { DocumentStore } from "./document-store";
 import { JobRunner } from "./jobs";
 import { Monitor } from "./monitor";
 import { createBanner } from "./round/banner";
@@ -72,7 +73,8 @@ async function startPage(): Promise<void> {
     );
   });
   await initializeModule({ module_or_path: module });
-  const monitor = new Monitor(new Network(committeeText, loadNodeSeed()));
+  const network = new Network(committeeText, loadNodeSeed());
+  const monitor = new Monitor(network, await DocumentStore.open(network.describe().fingerprint));
   const jobs = new JobRunner(module, committeeText);
   const roundGuard = createChangeGuard();
   monitor.subscribe(() => roundGuard([monitor.selectedRound], closeRoundDialogs));

@@ -9,8 +9,14 @@ import {
   Watch,
 } from "tally-web";
 
+import type { DocumentStore } from "./document-store";
 import { runOperation } from "./http";
-import { LoadedRound, RETRY_INTERVAL_MS, downloadEnding } from "./loaded-round";
+import {
+  LoadedRound,
+  RETRY_INTERVAL_MS,
+  UnpublishedDocumentError,
+  downloadEnding,
+} from "./loaded-round";
 import { Observable, Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
 
@@ -34,12 +40,19 @@ export class Monitor extends Observable {
   readonly #rounds = new Map<number | undefined, LoadedRound>();
   readonly #endings = new Map<number | undefined, EndingView>();
   readonly #requestedEndings = new Set<number>();
+  /** The cancelled rounds that have no terms, because their keys were never generated. */
+  readonly #roundsWithoutTerms = new Set<number>();
+  /** The round that is shown if no node has ever answered. */
+  #offlineRound: number | undefined;
   #closeTimer: number | undefined;
   readonly #watch: Watch;
   readonly #watchWakeup = new Wakeup();
   readonly #loadWakeup = new Wakeup();
 
-  constructor(readonly network: Network) {
+  constructor(
+    readonly network: Network,
+    private readonly store: DocumentStore,
+  ) {
     super();
     this.committee = network.describe();
     this.#watch = new Watch(network, performance.now(), Date.now());
@@ -49,7 +62,8 @@ export class Monitor extends Observable {
   /** The requested round, or else the latest one that the exchange has created. */
   get selectedRound(): number | undefined {
     const { progress } = this.overview;
-    if (this.requestedRound !== undefined || !progress) return this.requestedRound;
+    if (this.requestedRound !== undefined || !progress)
+      return this.requestedRound ?? this.#offlineRound;
     return progress.phase !== "awaiting_manifest"
       ? progress.round
       : Math.max(progress.round - 1, this.committee.firstRound);
@@ -82,6 +96,11 @@ export class Monitor extends Observable {
     return cancelledRounds.includes(round) ? "cancelled" : "completed";
   }
 
+  /** Whether bidding is open, or may be because no node has answered and no result is stored. */
+  get mayBeBidding(): boolean {
+    return this.phase ? this.phase === "bidding" : !this.round?.results;
+  }
+
   /** Returns the time to the end of bidding or claiming on the nodes' clocks. */
   getDeadline(): { time: number; remainingMs: number } | undefined {
     const { progress, clockOffsetMs } = this.overview;
@@ -98,7 +117,8 @@ export class Monitor extends Observable {
 
   /** Returns the rounds of this committee, the latest first. */
   listRounds(): number[] {
-    const latest = this.overview.progress?.round ?? -1;
+    const latest = this.overview.progress?.round;
+    if (latest === undefined) return this.store.rounds;
     const length = Math.max(0, latest - this.committee.firstRound + 1);
     return Array.from({ length }, (_, index) => latest - index);
   }
@@ -124,6 +144,7 @@ export class Monitor extends Observable {
 
   #update(): void {
     this.overview = this.#watch.getOverview(performance.now());
+    if (this.overview.availability === "unreachable") this.#offlineRound = this.store.rounds[0];
     // Bidding ends by the clock, also if no node says so.
     clearTimeout(this.#closeTimer);
     const deadline = this.getDeadline();
@@ -173,16 +194,24 @@ export class Monitor extends Observable {
   /** Loads what the phase of round `id` has published. */
   async #loadRound(id: number): Promise<void> {
     const { phase } = this;
-    if (!phase || phase === "awaiting_manifest" || phase === "key_generation") return;
+    if (phase === "awaiting_manifest" || phase === "key_generation") return;
+    if (phase ? this.#roundsWithoutTerms.has(id) : !this.store.rounds.includes(id)) return;
     let round = this.#rounds.get(id);
     if (!round) {
-      round = await LoadedRound.open(this.network, id, () => this.notify());
+      try {
+        round = await LoadedRound.open(this.network, this.store, id, () => this.notify());
+      } catch (error) {
+        if (phase !== "cancelled" || !(error instanceof UnpublishedDocumentError)) throw error;
+        this.#roundsWithoutTerms.add(id);
+        return;
+      }
       this.#rounds.set(id, round);
       this.#watch.addRound(performance.now(), round.core);
       this.#watchWakeup.set();
       this.notify();
     }
-    if (phase !== "claiming" && phase !== "concluding" && phase !== "completed") return;
+    const isPublished = phase === "claiming" || phase === "concluding" || phase === "completed";
+    if (phase ? !isPublished : !(await round.hasStoredResult())) return;
     const { hasPublicClaims } = round.terms;
     if (!hasPublicClaims) await round.loadDocument("overview");
     if (!hasPublicClaims && round.lanes.length > MAX_PRELOADED_CURVE_COUNT) return;

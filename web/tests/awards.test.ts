@@ -105,12 +105,13 @@ test("each lane shows its award, or why it was not won", async () => {
 });
 
 test("a signed notice that passes over the carrier gives evidence that anyone can check", async () => {
+  // This browser has stored the correct notice.
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
   await page.route(/\/notice/, async (route) => {
     const response = await route.fetch();
     await route.fulfill({ response, body: await denyFirstAward(await response.body()) });
   });
-  await page.reload();
-  await unlockKey(page);
+  await importKey(page, committee.readFile("carrier/secret.key"));
   await waitForText(
     getRow(getCard(page, "Your awards"), "WON"),
     "The exchange broke the award rule",

@@ -91,6 +91,31 @@ export async function uploadFile(
   });
 }
 
+/** Returns the ids of the lanes that the table with `label` shows for `query`. */
+export async function searchLanes(page: Page, label: string, query: string): Promise<string[]> {
+  await page.getByLabel(`Search ${label}`).evaluate((input: HTMLInputElement, value) => {
+    input.value = value;
+    input.dispatchEvent(new Event("input"));
+  }, query);
+  return page.getByRole("table", { name: label }).locator("td:first-child strong").allInnerTexts();
+}
+
+/** Types `price`, opens the review and presses its button `buttonName`. */
+export async function reviewPrice(
+  page: Page,
+  laneId: string,
+  price: string,
+  buttonName = "Encrypt and send",
+): Promise<void> {
+  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
+  await clickButton(page, "Review bids");
+  await clickButton(page, buttonName);
+}
+
+export async function waitForBid(page: Page, laneId: string, ...texts: string[]): Promise<void> {
+  for (const text of texts) await waitForText(getRow(getCard(page, "Your bids"), laneId), text);
+}
+
 export async function choosePassphrase(page: Page): Promise<void> {
   await page.getByLabel("New passphrase").fill(PASSPHRASE);
   await page.getByLabel("Repeat the passphrase").fill(PASSPHRASE);

@@ -111,12 +111,18 @@ export class Committee {
     await Promise.all(this.nodes.map((node) => this.startNode(node)));
   }
 
-  /** Enrols five carriers, the first in the directory `carrier`, and creates a round. */
+  /** Enrols six carriers, the first in the directory `carrier`, and creates a round. */
   async openRound(laneSheet: string, options = "--close +1h"): Promise<void> {
-    const ids = ["carrier", "B", "C", "D", "E"];
+    const ids = ["carrier", "B", "C", "D", "E", "F"];
     await Promise.all(ids.map((id) => this.run(`carrier init ${id} --directory ${id}`)));
     await this.run("exchange roster enrol", ...ids.map((id) => `${id}/enrolment.toml`));
     await this.run(`exchange create ${options} --lanes`, this.writeFile("lanes.csv", laneSheet));
+  }
+
+  /** Bids with the command, as the carrier in `directory`. `rows` are lines of lane and price. */
+  submitPrices(directory: string, rows: string): Promise<string> {
+    const path = this.writeFile(`${directory}.csv`, `lane_id,price\n${rows}`);
+    return this.run(`carrier submit --directory ${directory}`, path);
   }
 
   /**

@@ -14,8 +14,10 @@ import {
   importKey,
   launchBrowser,
   openPage,
+  reviewPrice,
   unlockKey,
   uploadFile,
+  waitForBid,
   waitForFigure,
   waitForText,
 } from "./browser";
@@ -27,20 +29,10 @@ const committee = new Committee();
 let browser: Browser;
 let page: Page;
 
-async function reviewPrice(laneId: string, price: string, buttonName: string): Promise<void> {
-  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
-  await clickButton(page, "Review bids");
-  await clickButton(page, buttonName);
-}
-
 async function reviewSheet(rows: string): Promise<void> {
   await uploadFile(page, "Upload a filled-in sheet", "prices.csv", `lane_id,price\n${rows}`);
   await waitForText(page, "prices.csv");
   await clickButton(page, "Review bids");
-}
-
-async function waitForBid(laneId: string, ...texts: string[]): Promise<void> {
-  for (const text of texts) await waitForText(getRow(getCard(page, "Your bids"), laneId), text);
 }
 
 before(async () => {
@@ -72,25 +64,44 @@ test("a lane that a new sheet leaves blank is not sent", async () => {
 });
 
 test("a price that changed after its encryption is reviewed again", async () => {
-  await reviewPrice("L3", "1200", "Encrypt, send later");
-  await waitForBid("L3", "Not sent");
+  await reviewPrice(page, "L3", "1200", "Encrypt, send later");
+  await waitForBid(page, "L3", "Not sent");
   await page.getByLabel("Price for lane L3").fill("1250");
   assert.deepEqual(await findLayoutFaults(page, "changed"), []);
-  await clickButton(page, /^Send/);
+  await clickButton(page, "Review and send");
   await waitForText(page.getByRole("dialog"), "1,250.00");
   await clickButton(page, "Encrypt and send");
-  await waitForBid("L3", "Accepted", "1,250.00");
+  await waitForBid(page, "L3", "Accepted", "1,250.00");
+});
+
+test("saved bids are reviewed before they are sent, also after a reload", async () => {
+  await reviewPrice(page, "L7", "1700", "Encrypt, send later");
+  await waitForBid(page, "L7", "Not sent");
+  await page.getByLabel("Price for lane L7").fill("");
+  assert.equal(await page.getByLabel("Price for lane L7").getAttribute("placeholder"), "No bid");
+  await page.getByLabel("Price for lane L7").fill("1750");
+  await clickButton(page, "Review bids");
+  await clickButton(page, "Close");
+  await page.reload();
+  await unlockKey(page);
+  await clickButton(page, "Review and send");
+  await waitForText(getRow(page.getByRole("dialog"), "L7"), "1,700.00");
+  await clickButton(page, "Close");
+  await waitForBid(page, "L7", "Not sent");
+  await clickButton(page, "Discard unsent bids");
+  await getRow(getCard(page, "Your bids"), "L7").waitFor({ state: "detached" });
+  assert.match(await committee.run("round status"), /\b3 accepted/);
 });
 
 test("loaded bids replace a duplicate, and keep the sent and unsent bids", async () => {
   await committee.run("carrier submit", committee.writeFile("L4.csv", "lane_id,price\nL4,1400"));
-  await reviewPrice("L4", "1450", "Encrypt and send");
-  await waitForBid("L4", "Refused: duplicate");
-  await reviewPrice("L5", "1500", "Encrypt, send later");
-  await waitForBid("L5", "Not sent");
+  await reviewPrice(page, "L4", "1450", "Encrypt and send");
+  await waitForBid(page, "L4", "Refused: duplicate");
+  await reviewPrice(page, "L5", "1500", "Encrypt, send later");
+  await waitForBid(page, "L5", "Not sent");
   const { name } = await downloadFile(page, "Download saved bids");
   await uploadFile(page, "Load saved bids", name, committee.readFile(`carrier/rounds/${name}`));
-  await waitForBid("L4", "Accepted", "1,400.00");
+  await waitForBid(page, "L4", "Accepted", "1,400.00");
   await waitForFigure(page, "Accepted", "4");
   await waitForFigure(page, "Not sent", "1");
   assert.deepEqual(await findLayoutFaults(page, "merged"), []);

@@ -15,6 +15,7 @@ import {
   importKey,
   launchBrowser,
   openPage,
+  searchLanes,
   uploadFile,
   waitForText,
 } from "./browser";
@@ -24,6 +25,8 @@ const LANES = `lane_id,origin,destination,min_price,price_step,demand,Equipment,
 007,"Montréal, QC","Dallas, TX",1000,10,2,Reefer,1750,Flat,"Hazmat class 3, team drivers"
 L3,"Dallas, TX","Montréal, QC",1000,10,1,Dry van,1750,Flat,
 L4,"Reno, NV","Boise, ID",1000,10,1,Flatbed,420,Flat,
+PL-1,Łódź,Bielsko-Biała,1000,10,1,Flatbed,150,Flat,
+DK-1,Ærøskøbing,Gießen,1000,10,1,Flatbed,400,Flat,
 `;
 const WORKBOOK = join(import.meta.dirname, "../../crates/tally-sheets/tests/data/libreoffice.xlsx");
 
@@ -48,18 +51,29 @@ test("the search finds routes, details and names without their accents", async (
   for (const [query, expected] of Object.entries({
     Montreal: ["007", "L3"],
     "Dallas to Montreal": ["L3"],
+    "Dallas-Montreal": ["L3"],
+    "Montreal - Dallas": ["007"],
+    "Montreal → Dallas": ["007"],
+    "from Dallas": ["L3"],
+    "to Dallas": ["007"],
+    "to Dallas from Montreal reefer": ["007"],
+    "Bielsko-Biala": ["PL-1"],
+    "lodz-bielsko-biala": ["PL-1"],
+    "pl-1": ["PL-1"],
+    "aeroskobing giessen": ["DK-1"],
     hazmat: ["007"],
-    "": ["007", "L3", "L4"],
-  })) {
-    await page.getByLabel("Search prices").evaluate((input: HTMLInputElement, value) => {
-      input.value = value;
-      input.dispatchEvent(new Event("input"));
-    }, query);
-    assert.deepEqual(
-      await getCard(page, "Prices").locator("tbody strong").allInnerTexts(),
-      expected,
-    );
-  }
+    "from Boise": [],
+    "": ["007", "L3", "L4", "PL-1", "DK-1"],
+  }))
+    assert.deepEqual(await searchLanes(page, "prices", query), expected, query);
+});
+
+test("the Round view shows each lane's currency and details", async () => {
+  const visitor = await openPage(browser, committee.pageUrl);
+  const row = getRow(getCard(visitor, "Lanes"), "007");
+  assert.match(await row.innerText(), /Reefer.*1,000\.00 USD\s+3,550\.00 USD/s);
+  assert.deepEqual(await findLayoutFaults(visitor, "lane-details"), []);
+  await visitor.context().close();
 });
 
 test("a sheet with another route, equipment or currency is refused", async () => {

@@ -16,8 +16,10 @@ import {
   importKey,
   launchBrowser,
   openPage,
+  reviewPrice,
   unlockKey,
   uploadFile,
+  waitForBid,
   waitForFigure,
   waitForText,
 } from "./browser";
@@ -39,21 +41,11 @@ let keyFile: Buffer;
 /** The old page's exports of rounds 1 and 2. */
 const oldExports: { book: Download; receipts: Download }[] = [];
 
-async function reviewPrice(laneId: string, price: string, buttonName: string): Promise<void> {
-  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
-  await clickButton(page, "Review bids");
-  await clickButton(page, buttonName);
-}
-
 async function exportBids(): Promise<void> {
   oldExports.push({
     book: await downloadFile(page, "Download saved bids"),
     receipts: await downloadFile(page, "Download receipts"),
   });
-}
-
-async function waitForBid(viewer: Page, laneId: string, ...texts: string[]): Promise<void> {
-  for (const text of texts) await waitForText(getRow(getCard(viewer, "Your bids"), laneId), text);
 }
 
 /** Asserts that the bids and receipts of `round` are those that the old page had. */
@@ -94,7 +86,7 @@ test("the old page wins a lane in one round, and has an unsent bid in the next",
   await committee.run("exchange roster enrol", committee.writeFile(request.name, request.content));
   await committee.openRound(LANES, "--close +30s --claim-period 20s");
   await page.getByLabel("Price for lane THIN").fill("200");
-  await reviewPrice("FULL", "110", "Encrypt and send");
+  await reviewPrice(page, "FULL", "110", "Encrypt and send");
   for (const [index, id] of RIVALS.entries())
     await committee.run(
       `carrier submit --directory ${id}`,
@@ -106,9 +98,9 @@ test("the old page wins a lane in one round, and has an unsent bid in the next",
   await exportBids();
 
   await committee.run("exchange create --lanes lanes.csv --close +1h");
-  await reviewPrice("FULL", "130", "Encrypt and send");
+  await reviewPrice(page, "FULL", "130", "Encrypt and send");
   await waitForBid(page, "FULL", "Accepted");
-  await reviewPrice("THIN", "200", "Encrypt, send later");
+  await reviewPrice(page, "THIN", "200", "Encrypt, send later");
   await waitForBid(page, "THIN", "Not sent");
   await exportBids();
   await page.goto("about:blank");
@@ -134,7 +126,8 @@ test("the new page opens what the old one stored, and sends its unsent bid", asy
   await assertRestored(page, 1);
   await page.getByLabel("Round", { exact: true }).selectOption("Round 2");
   await assertRestored(page, 2);
-  await clickButton(page, "Send 1 bid");
+  await clickButton(page, "Review and send");
+  await clickButton(page, "Encrypt and send");
   await waitForBid(page, "THIN", "Accepted", "200.00");
 });
 

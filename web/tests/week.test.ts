@@ -19,8 +19,10 @@ import {
   getRow,
   launchBrowser,
   openPage,
+  reviewPrice,
   unlockKey,
   uploadFile,
+  waitForBid,
   waitForFigure,
   waitForText,
 } from "./browser";
@@ -88,16 +90,6 @@ function testWhileBidding(name: string, run: () => Promise<void>): void {
   });
 }
 
-async function sendPrice(page: Page, laneId: string, price: string): Promise<void> {
-  await page.getByLabel(`Price for lane ${laneId}`).fill(price);
-  await clickButton(page, "Review bids");
-  await clickButton(page, "Encrypt and send");
-}
-
-function waitForBid(page: Page, laneId: string, text: string): Promise<void> {
-  return waitForText(getRow(getCard(page, "Your bids"), laneId), text);
-}
-
 /** Sends `signal` to the node that gets the next upload, just before the upload leaves. */
 async function signalEntryNode(signal: NodeJS.Signals, send: () => Promise<void>) {
   let entryNode: Committee["nodes"][number] | undefined;
@@ -138,7 +130,7 @@ test("a carrier creates a key, backs it up and enrols", async () => {
   await waitForText(carrier, "The exchange has not opened this round yet.");
   await checkLayout(carrier, "no-key");
   await uploadFile(carrier, "Import a key file", "notes.txt", "not a key");
-  await waitForText(carrier, "This is not a key file");
+  await waitForText(carrier, "This is not a key file. Choose the backup of your key");
   await clickButton(carrier, "Create a key");
   await choosePassphrase(carrier);
   await checkLayout(carrier, "new-key");
@@ -250,7 +242,7 @@ testWhileBidding(
 
 testWhileBidding("a bid is accepted although its entry node is paused", async () => {
   const entryNode = await signalEntryNode("SIGSTOP", async () => {
-    await sendPrice(carrier, "SEA-PDX", "500");
+    await reviewPrice(carrier, "SEA-PDX", "500");
     await waitForBid(carrier, "SEA-PDX", "Accepted");
   });
   entryNode.process?.kill("SIGCONT");
@@ -260,7 +252,7 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
   const pausedNodes = committee.nodes.slice(2);
   for (const node of pausedNodes) node.process?.kill("SIGSTOP");
   try {
-    await sendPrice(carrier, "007", "900");
+    await reviewPrice(carrier, "007", "900");
     await waitForBid(carrier, "007", "Not yet known");
     await waitUntil("the bid is uploaded", () => uploads.length > 0);
     await waitForText(visitor, "Receipts are delayed: 2 of 4 nodes answer, and 3 are needed.");
@@ -293,14 +285,15 @@ testWhileBidding(
     await clickButton(carrier, "Encrypt, send later");
     await waitForBid(carrier, "DEN-SLC", "Not sent");
     uploads.length = 0;
-    await sendPrice(otherTab, "DEN-SLC", "1100");
+    await reviewPrice(otherTab, "DEN-SLC", "1100");
     await waitForText(otherTab, "Nothing new was sent. Another tab has changed the saved data.");
     await otherTab.close();
     await carrier.reload();
     await unlockKey(carrier);
     await waitForBid(carrier, "DEN-SLC", "Not sent");
     assert.deepEqual(uploads, []);
-    await clickButton(carrier, "Send 1 bid");
+    await clickButton(carrier, "Review and send");
+    await clickButton(carrier, "Encrypt and send");
     await waitForBid(carrier, "DEN-SLC", "Accepted");
   },
 );
@@ -314,7 +307,7 @@ testWhileBidding(
       "carrier submit --directory laptop",
       committee.writeFile("laptop.csv", "lane_id,price\nNYC-BOS,600"),
     );
-    await sendPrice(carrier, "NYC-BOS", "650");
+    await reviewPrice(carrier, "NYC-BOS", "650");
     await waitForBid(carrier, "NYC-BOS", "Refused: duplicate");
     await waitForBid(carrier, "NYC-BOS", "the first one counts and is final");
     await checkLayout(carrier, "bids");

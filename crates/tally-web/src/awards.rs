@@ -29,8 +29,9 @@ define_views! {
 
 #[wasm_bindgen(typescript_custom_section)]
 const OUTCOME_CODES: &str = r#"
-export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "no_clearing_price"
-  | "above_clearing_price" | "not_claimed" | "claimed" | "can_claim" | "invalid_notice";
+export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "bid_unknown"
+  | "no_clearing_price" | "above_clearing_price" | "not_claimed" | "claimed" | "can_claim"
+  | "invalid_notice";
 "#;
 
 /// See [`CarrierAwards`].

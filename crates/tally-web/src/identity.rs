@@ -21,9 +21,10 @@ impl Identity {
 
     /// Reads a key file.
     pub fn decode(bytes: &[u8]) -> Result<Self, JsError> {
+        let message = "This is not a key file. Choose the backup of your key, which is named \
+                       key.backup or secret.key unless you have renamed it.";
         let key = decode_key(&String::from_utf8_lossy(bytes));
-        key.map(Self)
-            .map_err(|error| JsError::new(&format!("This is not a key file: {error}")))
+        key.map(Self).map_err(|_| JsError::new(message))
     }
 
     /// Returns whether `bytes` need [`Self::decrypt_backup`] in place of [`Self::decode`].

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tally_client::{DeliveryOptions, Document, Operation, RequestId};
+use tally_client::{DeliveryOptions, Document, Failure, Operation, RequestId};
+use tally_protocol::api::ErrorCode;
 use tally_protocol::{ItemKind, RoundId, Submission, Timestamp};
 use wasm_bindgen::prelude::*;
 
@@ -135,6 +136,14 @@ impl Download {
     #[wasm_bindgen(js_name = isAbsent)]
     pub fn is_absent(&self, network: &Network) -> bool {
         self.machine.is_absent(&network.committee)
+    }
+
+    /// Returns whether a weak quorum has answered that it does not have the document, or not yet.
+    #[wasm_bindgen(js_name = isUnpublished)]
+    pub fn is_unpublished(&self, network: &Network) -> bool {
+        let is_denial = |failure: &&Failure| matches!(failure, Failure::Api(error) if error.code == ErrorCode::NotAvailable);
+        self.machine.failures().values().filter(is_denial).count()
+            >= network.committee.weak_quorum()
     }
 
     /// Why one of the nodes failed.

@@ -16,7 +16,7 @@ import {
   createRow,
   setChildren,
 } from "../ui/dom";
-import { formatCount, formatPrice } from "../ui/format";
+import { formatAmount, formatCount } from "../ui/format";
 import { LaneTable, renderLane } from "../ui/table";
 import { formatBidPrice, renderItem } from "./items";
 import { type Session, isUndecided, isUnsent } from "./session";
@@ -33,6 +33,7 @@ const BADGES: Record<OutcomeCode, [Tone, string]> = {
   awarded: ["good", "Awarded"],
   lost_draw: ["neutral", "Lost the draw"],
   bid_not_counted: ["neutral", "Not counted"],
+  bid_unknown: ["warning", "Not yet known"],
   no_clearing_price: ["neutral", "No clearing price"],
   above_clearing_price: ["neutral", "Above the clearing price"],
   not_claimed: ["neutral", "Not claimed"],
@@ -82,18 +83,19 @@ function renderClaimStep(session: Session, actions: Actions): Child[] {
   ];
 }
 
+function describePendingAwards({ awards, awardsError }: Session): string {
+  if (awardsError) return `The page cannot tell whether the awards are posted. ${awardsError}`;
+  return awards.isAwaitingNotice
+    ? "The claim period is over. The exchange has not sent its notices yet."
+    : "The awards follow the claim period, and are not loaded yet.";
+}
+
 function renderEnding(session: Session, actions: Actions): Child[] {
   const countLanes = (code: OutcomeCode) =>
     session.outcomes.filter((outcome) => outcome.code === code).length;
   if (!session.awards.isFinal)
     return [
-      createElement(
-        "p",
-        {},
-        session.awards.isAwaitingNotice
-          ? "The claim period is over. The exchange has not sent its notices yet."
-          : "The claim period is over. The awards are not loaded yet.",
-      ),
+      createElement("p", {}, describePendingAwards(session)),
       createRow(actions.createButton("Check now", () => session.checkAwardsNow())),
     ];
   const saveDispute = () =>
@@ -122,12 +124,13 @@ export function createAwardsCard(session: Session, monitor: Monitor): HTMLElemen
       {
         title: "Your bid",
         className: "number",
-        render: (row) => formatBidPrice(row.outcome.price),
+        render: (row) => formatBidPrice(row.outcome.price, row.lane),
       },
       {
         title: "Clearing price",
         className: "number",
-        render: ({ outcome }) => outcome.clearingPrice && formatPrice(outcome.clearingPrice),
+        render: ({ outcome, lane }) =>
+          outcome.clearingPrice && formatAmount(outcome.clearingPrice, lane),
       },
       {
         title: "Outcome",

@@ -86,7 +86,11 @@ export function createBidsCard(session: Session): HTMLElement {
     ),
     columns: [
       { title: "Lane", className: "wide", render: (row) => renderLane(row.lane) },
-      { title: "Your bid", className: "number", render: (row) => formatBidPrice(row.saved.price) },
+      {
+        title: "Your bid",
+        className: "number",
+        render: (row) => formatBidPrice(row.saved.price, row.lane),
+      },
       { title: "Status", className: "double", render: (row) => renderItem(row.saved.bid) },
     ],
   });

@@ -3,7 +3,7 @@
 import type { ItemView, LaneView, SavedLaneView } from "tally-web";
 
 import { type Child, createBadge, createHint } from "../ui/dom";
-import { formatPrice } from "../ui/format";
+import { formatAmount } from "../ui/format";
 import type { Session } from "./session";
 
 export interface SavedRow {
@@ -18,8 +18,8 @@ export function listSavedRows({ lanes, round }: Session): SavedRow[] {
   });
 }
 
-export function formatBidPrice(price: string | undefined): string {
-  return price === undefined ? "decoy" : formatPrice(price);
+export function formatBidPrice(price: string | undefined, lane: LaneView): string {
+  return price === undefined ? "decoy" : formatAmount(price, lane);
 }
 
 export function renderItem({ isSent, status, refusal }: ItemView): Child[] {

@@ -195,7 +195,7 @@ export class KeyCard {
   #showKey(): void {
     const { identity } = this;
     if (!identity) return;
-    const { round } = this.monitor;
+    const { round, phase, selectedRound, committee } = this.monitor;
     this.#lookupGuard(
       [round],
       () =>
@@ -204,9 +204,13 @@ export class KeyCard {
           this.#showKey();
         }),
     );
-    const isLookupPending = round !== undefined && !this.#carrierIds.has(round);
-    this.#guard([round, isLookupPending, this.vault.isBackedUp], () => {
+    // Before the first round, there is no roster.
+    const isEnrolmentKnown = round
+      ? this.#carrierIds.has(round)
+      : phase === "awaiting_manifest" && selectedRound === committee.firstRound;
+    this.#guard([round, isEnrolmentKnown, this.vault.isBackedUp], () => {
       const carrierId = round && this.#carrierIds.get(round);
+      const needsEnrolment = isEnrolmentKnown && carrierId === undefined;
       const backupButton = this.#actions.createButton(
         "Back up the key",
         () => this.#openBackupDialog(identity),
@@ -220,6 +224,7 @@ export class KeyCard {
             this.#confirmRemoval(),
           ),
         ),
+        !isEnrolmentKnown && this.#createEnrolmentForm(identity),
       ];
       setChildren(
         this.#content,
@@ -229,17 +234,16 @@ export class KeyCard {
             "The only copy of this key is in this browser. Download a backup and keep it private: whoever has the file can bid as you.",
             createRow(backupButton),
           ),
-        isLookupPending
-          ? createHint("Checking the enrolment…")
-          : carrierId === undefined
-            ? this.#createEnrolmentForm(identity)
-            : createElement(
-                "p",
-                {},
-                createBadge("good", "Enrolled"),
-                " as ",
-                createElement("strong", {}, createUserText(carrierId)),
-              ),
+        !isEnrolmentKnown && createHint("Your enrolment is shown once the round has loaded."),
+        needsEnrolment && this.#createEnrolmentForm(identity),
+        carrierId !== undefined &&
+          createElement(
+            "p",
+            {},
+            createBadge("good", "Enrolled"),
+            " as ",
+            createElement("strong", {}, createUserText(carrierId)),
+          ),
         createElement("details", {}, createElement("summary", {}, "Manage the key"), ...details),
       );
     });
@@ -252,6 +256,7 @@ export class KeyCard {
       "div",
       {},
       round &&
+        this.#carrierIds.has(round) &&
         createElement(
           "p",
           {},

@@ -19,7 +19,7 @@ import {
   openRoundDialog,
   setChildren,
 } from "../ui/dom";
-import { formatCount, formatPrice } from "../ui/format";
+import { formatAmount, formatCount, formatPrice } from "../ui/format";
 import { LaneTable, renderLaneDetails } from "../ui/table";
 import { formatBidPrice } from "./items";
 import { type Session, isUnsent } from "./session";
@@ -49,8 +49,7 @@ function isRoundedUp(offer: OfferView): boolean {
 
 function renderOffer({ lane, offer }: OfferRow): Child[] {
   return [
-    createElement("strong", {}, formatBidPrice(offer.roundedPrice)),
-    ` ${lane.currency}`,
+    createElement("strong", {}, formatBidPrice(offer.roundedPrice, lane)),
     isRoundedUp(offer) && createHint("rounded up"),
     offer.isHidden && createElement("div", {}, createBadge("warning", "Hidden in the sheet")),
   ];
@@ -66,8 +65,6 @@ export class PricesCard extends Observable {
   readonly element: HTMLElement;
   readonly #entries = new Map<number, Entry>();
   #savedLanes = new Map<number, SavedLaneView>();
-  /** Whether a loaded file has added unsent bids since the last review. */
-  #hasUnreviewedBids = false;
   readonly #fileActions = new Actions();
   readonly #actions = new Actions();
   readonly #sheetReport = createElement("div", { role: "status" });
@@ -79,7 +76,7 @@ export class PricesCard extends Observable {
   readonly #summary = createElement("span", { className: "hint", role: "status" });
   readonly #reviewButton = this.#actions.createButton(
     "Review bids",
-    () => this.#openPreview(),
+    () => this.openReview(),
     "primary",
   );
   readonly #table = new LaneTable<LaneView>({
@@ -95,8 +92,7 @@ export class PricesCard extends Observable {
       {
         title: "Price range",
         className: "number double",
-        render: (lane) =>
-          `${formatPrice(lane.minPrice)} – ${formatPrice(lane.maxPrice)} ${lane.currency}`,
+        render: (lane) => `${formatPrice(lane.minPrice)} – ${formatAmount(lane.maxPrice, lane)}`,
       },
       { title: "Your lowest price", className: "wide", render: (lane) => this.#renderInput(lane) },
     ],
@@ -169,12 +165,6 @@ export class PricesCard extends Observable {
     );
   }
 
-  /** Sends the bids of the last review, or opens another if the prices have changed since. */
-  sendReviewedBids(): void {
-    if (this.hasUnsavedChanges || this.#hasUnreviewedBids) this.#openPreview();
-    else void this.#submitRows(this.#listRows(), true);
-  }
-
   #hasEntry(saved: SavedLaneView): boolean {
     const offer = this.#entries.get(saved.lane)?.offer;
     return offer !== undefined && offer.roundedPrice === saved.price;
@@ -193,7 +183,6 @@ export class PricesCard extends Observable {
         const text = price ?? "decoy";
         const offer = this.session.round.core.parseOffer(lane, text, "point");
         this.#entries.set(lane, { text, isTyped: false, offer });
-        this.#hasUnreviewedBids ||= this.session.mergeReport !== undefined;
       }
     }
   }
@@ -235,7 +224,7 @@ export class PricesCard extends Observable {
       return createElement(
         "div",
         { className: "entry" },
-        formatBidPrice(saved.price),
+        formatBidPrice(saved.price, lane),
         createBadge("neutral", "Sent"),
       );
     const feedback = createElement("span", { id: `feedback-${lane.index}` });
@@ -249,7 +238,6 @@ export class PricesCard extends Observable {
       value: this.#entries.get(lane.index)?.text ?? "",
     });
     input.setAttribute("aria-describedby", feedback.id);
-    if (saved && isUnsent(saved.bid)) input.placeholder = formatBidPrice(saved.price);
     const showFeedback = (shouldShowError: boolean) => {
       const { offer, error } = this.#entries.get(lane.index) ?? {};
       const shownError = shouldShowError ? error : undefined;
@@ -258,7 +246,7 @@ export class PricesCard extends Observable {
       feedback.textContent =
         shownError ??
         (offer
-          ? `${isRoundedUp(offer) ? "Rounds up to" : "Bids"} ${formatBidPrice(offer.roundedPrice)}`
+          ? `${isRoundedUp(offer) ? "Rounds up to" : "Bids"} ${formatBidPrice(offer.roundedPrice, lane)}`
           : "");
     };
     input.oninput = () => {
@@ -279,10 +267,11 @@ export class PricesCard extends Observable {
     const newOffers: OfferView[] = [];
     for (const offer of offers) {
       const saved = this.#savedLanes.get(offer.lane);
+      const lane = lanes[offer.lane];
       if (!saved?.isFinal) newOffers.push(offer);
-      else if (saved.price !== offer.roundedPrice)
+      else if (lane && saved.price !== offer.roundedPrice)
         errors.push(
-          `lane ${lanes[offer.lane]?.id ?? ""}: your bid of ${formatBidPrice(saved.price)} has been sent, and the first bid is final`,
+          `lane ${lane.id}: your bid of ${formatBidPrice(saved.price, lane)} has been sent, and the first bid is final`,
         );
     }
     if (errors.length > 0) {
@@ -329,7 +318,6 @@ export class PricesCard extends Observable {
     this.element.inert = true;
     const offers = rows.map((row) => row.offer);
     if (await this.session.submitOffers(offers, shouldSend)) {
-      this.#hasUnreviewedBids = false;
       this.#sheetReport.replaceChildren();
       this.#table.selectFilter("");
       this.#updateSummary();
@@ -337,7 +325,8 @@ export class PricesCard extends Observable {
     this.element.inert = false;
   }
 
-  #openPreview(): void {
+  /** Shows every entry. Only the buttons of this dialog encrypt or send a new bid. */
+  openReview(): void {
     const errorCount = this.#countErrors();
     if (errorCount > 0) {
       this.#table.selectFilter("With an error");
@@ -360,7 +349,7 @@ export class PricesCard extends Observable {
         {
           title: "You entered",
           className: "number",
-          render: (row) => formatBidPrice(row.offer.enteredPrice),
+          render: (row) => formatBidPrice(row.offer.enteredPrice, row.lane),
         },
         { title: "Your bid", className: "number", render: renderOffer },
       ],

@@ -16,6 +16,7 @@ import {
 
 import { runOperation } from "../http";
 import type { JobRunner } from "../jobs";
+import { UnpublishedDocumentError } from "../loaded-round";
 import type { LoadedRound, Monitor } from "../monitor";
 import { Observable, Wakeup } from "../signal";
 import { formatError } from "../ui/dom";
@@ -46,6 +47,8 @@ export class Session extends Observable {
   readonly awards = new Awards();
   /** Why the book could not be compared with the committee's record. */
   recoveryError: string | undefined;
+  /** Why it is not known whether the exchange has posted the awards. */
+  awardsError: string | undefined;
   readonly #startedSteps = new Set<string>();
   readonly #awardsWakeup = new Wakeup();
   readonly #idleWakeups = new Set<Wakeup>();
@@ -56,6 +59,7 @@ export class Session extends Observable {
   error: string | undefined;
   /** The outcome of loading saved bids, until the next task. */
   mergeReport: MergeView | undefined;
+  #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
   #book: Book;
   /** What the vault holds. */
@@ -106,7 +110,7 @@ export class Session extends Observable {
     if (round.results) void this.#runStep("recovery", () => this.#recoverItems(true));
     else if (monitor.phase === "bidding" && this.lanes.length === 0)
       void this.#runStep("early recovery", () => this.#recoverItems(false));
-    if (monitor.phase === "completed")
+    if (monitor.phase ? monitor.phase === "completed" : round.results)
       void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
   }
 
@@ -184,13 +188,22 @@ export class Session extends Observable {
   async #loadAwards(): Promise<void> {
     const { awards, identity, round } = this;
     const prefix = `carriers/${identity.publicKey}`;
-    await round.loadResource(`${prefix}/standing`, (bytes) =>
-      awards.addStanding(round.core, identity, bytes),
-    );
-    this.refresh();
-    if (!awards.isAwaitingNotice) return;
-    await round.loadResource(`${prefix}/notice`, (bytes) => awards.addNotice(round.core, bytes));
-    this.refresh();
+    try {
+      await round.loadResource(`${prefix}/standing`, (bytes) =>
+        awards.addStanding(round.core, identity, bytes),
+      );
+      this.refresh();
+      if (awards.isAwaitingNotice)
+        await round.loadResource(`${prefix}/notice`, (bytes) =>
+          awards.addNotice(round.core, bytes),
+        );
+      this.awardsError = undefined;
+    } catch (error) {
+      this.awardsError = error instanceof UnpublishedDocumentError ? undefined : formatError(error);
+      throw error;
+    } finally {
+      this.refresh();
+    }
   }
 
   /** Adds the accepted items that the book lacks. See `Recovery` for `isThorough`. */
@@ -229,9 +242,14 @@ export class Session extends Observable {
     }
   }
 
-  /** Runs `task` unless another one is running, and returns whether it succeeded. */
-  async #runTask(task: () => Promise<void>): Promise<boolean> {
-    if (this.task) return false;
+  /** Runs `task` after the earlier ones, and returns whether it succeeded. */
+  #runTask(task: () => Promise<void>): Promise<boolean> {
+    const result = this.#lastTask.then(() => this.#executeTask(task));
+    this.#lastTask = result;
+    return result;
+  }
+
+  async #executeTask(task: () => Promise<void>): Promise<boolean> {
     this.error = this.mergeReport = undefined;
     this.task = { label: "Working" };
     try {

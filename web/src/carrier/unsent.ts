@@ -38,13 +38,13 @@ export function createUnsentNotice(
 ): HTMLElement {
   const createReminder = (unsentCount: number, hasChanges: boolean) => {
     const actions = new Actions();
-    const label = hasChanges ? "Send the changed bids…" : `Send ${formatCount(unsentCount, "bid")}`;
     return createNotice(
       "warning",
+      createElement("strong", {}, `Not sent: ${formatCount(unsentCount, "bid")}. `),
       "Encrypted bids count only if you send them before the close.",
-      hasChanges && " You have changed prices since, so they need another review.",
+      hasChanges && " You have changed prices since, and the changes are not saved.",
       createRow(
-        actions.createButton(label, () => prices.sendReviewedBids(), "primary"),
+        actions.createButton("Review and send", () => prices.openReview(), "primary"),
         actions.createButton("Discard unsent bids", () => void session.submitOffers([], false)),
       ),
       actions.errors,
@@ -54,7 +54,7 @@ export function createUnsentNotice(
   const guard = createChangeGuard();
   const render = () => {
     if (session.task) return;
-    const isOpen = monitor.phase === "bidding" || monitor.phase === undefined;
+    const isOpen = monitor.mayBeBidding;
     const missedIds = isOpen ? [] : prices.listUnsentLanes().map((lane) => lane.id);
     const unsentCount = isOpen ? session.lanes.filter((saved) => isUnsent(saved.bid)).length : 0;
     const hasChanges = prices.hasUnsavedChanges;

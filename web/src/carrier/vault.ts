@@ -5,7 +5,7 @@
 
 import { Identity } from "tally-web";
 
-import { readRecord, writeRecord } from "./database";
+import { readRecord, writeRecord } from "../database";
 
 const PBKDF2_ITERATIONS = 600_000;
 const AES_KEY = { name: "AES-GCM", length: 256 };

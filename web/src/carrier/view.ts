@@ -4,6 +4,7 @@ import type { Identity } from "tally-web";
 
 import type { JobRunner } from "../jobs";
 import type { LoadedRound, Monitor } from "../monitor";
+import { createPreviousRoundLink } from "../round/previous";
 import {
   createChangeGuard,
   createElement,
@@ -40,7 +41,7 @@ async function createSessionCards(
   const prices = new PricesCard(session, jobs);
   const guard = createChangeGuard();
   monitor.subscribe(() => {
-    prices.element.hidden = monitor.phase !== "bidding";
+    prices.element.hidden = !monitor.mayBeBidding;
     guard([round.results], () => session.refresh());
     session.followRound();
   });
@@ -89,6 +90,10 @@ export function createCarrierView(monitor: Monitor, jobs: JobRunner): HTMLElemen
     };
     const keyCard = new KeyCard(await KeyVault.open(), monitor, showSession);
     monitor.subscribe(showSession);
-    return [keyCard.element, container];
+    return [
+      createPreviousRoundLink(monitor, "bid", "Your bids and awards"),
+      keyCard.element,
+      container,
+    ];
   });
 }

@@ -19,6 +19,7 @@ export function createExportButtons(
   const buttons = FORMATS.map((format) => {
     const button = actions.createButton(`↓ ${format}`, async () => {
       if (kind !== "lanes") await round.loadDocument("result");
+      if (kind === "awards") await round.loadAwardCounts();
       for (const output of await jobs.runJobs(round, [createExportJob(kind, format)])) {
         saveFile(`round-${round.terms.id}-${kind}.${format}`, output);
       }

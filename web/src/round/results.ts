@@ -21,8 +21,8 @@ import {
   openRoundDialog,
   setChildren,
 } from "../ui/dom";
-import { formatCount, formatPrice } from "../ui/format";
-import { type Column, LaneTable, type TableCard, renderLane } from "../ui/table";
+import { formatAmount, formatCount } from "../ui/format";
+import { type Column, LaneTable, type TableCard, createDetailList, renderLane } from "../ui/table";
 import { createExportButtons } from "./exports";
 import { type Curve, createPlot, createSparkline } from "./plot";
 
@@ -68,8 +68,9 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
   const explanation = explanations[status];
   const dialog = openRoundDialog(
     createElement("span", {}, ...renderLane(lane)),
+    createDetailList(lane),
     createFigures([
-      ["Clearing price", clearingPrice ? formatPrice(clearingPrice) : "None"],
+      ["Clearing price", clearingPrice ? formatAmount(clearingPrice, lane) : "None"],
       ["Demand", formatCount(lane.demand)],
       ["Bids", formatCount(row.bidCount)],
     ]),
@@ -100,6 +101,12 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
       ),
     );
   }
+}
+
+function formatWinnerCount({ winnerCount, undisclosed }: Row): string | undefined {
+  if (winnerCount === undefined) return undefined;
+  if (!undisclosed) return formatCount(winnerCount);
+  return winnerCount > 0 ? `At least ${formatCount(winnerCount)}` : "Undisclosed";
 }
 
 function sumValues(rows: Row[], getValue: (row: Row) => number | undefined): number {
@@ -133,18 +140,20 @@ export function createResultsCard(
     {
       title: "Lane",
       className: "wide",
-      render: (row) =>
+      render: (row) => [
         createElement(
           "button",
           { className: "link", onclick: () => openLaneDialog(round, row) },
           ...renderLane(row.lane),
         ),
+        createDetailList(row.lane),
+      ],
     },
     { title: "Status", render: (row) => createBadge(...STATUSES[row.status]) },
     {
       title: "Clearing price",
       className: "number",
-      render: (row) => row.clearingPrice && formatPrice(row.clearingPrice),
+      render: (row) => row.clearingPrice && formatAmount(row.clearingPrice, row.lane),
     },
     { title: "Bids", className: "number", render: (row) => formatCount(row.bidCount) },
     { title: "Demand", className: "number", render: (row) => formatCount(row.lane.demand) },
@@ -161,8 +170,7 @@ export function createResultsCard(
       {
         title: "Awarded",
         className: "number",
-        render: ({ winnerCount, undisclosed }) =>
-          undisclosed ? "Undisclosed" : winnerCount !== undefined && formatCount(winnerCount),
+        render: formatWinnerCount,
       },
       {
         title: "Unfilled",
@@ -226,7 +234,11 @@ export function createResultsCard(
   if (hasUndisclosed) figures.push(["Undisclosed", sumRows((row) => row.undisclosed)]);
   const actions = new Actions();
   const loadCounts = async () => {
-    await round.loadAwardCounts();
+    await round.loadAwardCounts().catch((cause: unknown) => {
+      throw new Error(`The page cannot tell whether the awards are posted. ${formatError(cause)}`, {
+        cause,
+      });
+    });
     if (!round.documents.openings) throw new Error("The exchange has not posted the awards yet.");
   };
   const element = createCard(

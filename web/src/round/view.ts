@@ -17,9 +17,10 @@ import {
   createUserText,
   setChildren,
 } from "../ui/dom";
-import { formatCount, formatPrice } from "../ui/format";
-import { LaneTable, type TableCard, renderLane } from "../ui/table";
+import { formatAmount, formatCount } from "../ui/format";
+import { LaneTable, type TableCard, renderLaneDetails } from "../ui/table";
 import { createExportButtons } from "./exports";
+import { createPreviousRoundLink } from "./previous";
 import { createResultsCard } from "./results";
 
 function createLanesCard(round: LoadedRound, jobs: JobRunner): TableCard {
@@ -27,10 +28,18 @@ function createLanesCard(round: LoadedRound, jobs: JobRunner): TableCard {
     label: "lanes",
     getLane: (lane) => lane,
     columns: [
-      { title: "Lane", className: "wide", render: renderLane },
+      { title: "Lane", className: "wide", render: renderLaneDetails },
       { title: "Demand", className: "number", render: (lane) => formatCount(lane.demand) },
-      { title: "Lowest price", className: "number", render: (lane) => formatPrice(lane.minPrice) },
-      { title: "Highest price", className: "number", render: (lane) => formatPrice(lane.maxPrice) },
+      {
+        title: "Lowest price",
+        className: "number",
+        render: (lane) => formatAmount(lane.minPrice, lane),
+      },
+      {
+        title: "Highest price",
+        className: "number",
+        render: (lane) => formatAmount(lane.maxPrice, lane),
+      },
     ],
   });
   table.setRows(round.lanes);
@@ -147,5 +156,13 @@ export function createRoundView(monitor: Monitor, jobs: JobRunner): HTMLElement 
   const hint = createHint(
     `A receipt or a result needs ${monitor.committee.threshold} nodes. The phase, the counts and this list are what the nodes report; they are not signed.`,
   );
-  return createElement("div", {}, activity, loading, lanes, createCard("Committee", hint, nodes));
+  return createElement(
+    "div",
+    {},
+    createPreviousRoundLink(monitor, "round", "The result and awards"),
+    activity,
+    loading,
+    lanes,
+    createCard("Committee", hint, nodes),
+  );
 }

@@ -21,6 +21,11 @@ export function formatPrice(price: string): string {
   return price.replace(/\B(?=(\d{3})+\.)/g, ",");
 }
 
+/** Returns `price` with the currency of its lane, if the exchange has named one. */
+export function formatAmount(price: string, { currency }: { currency: string }): string {
+  return `${formatPrice(price)} ${currency}`.trimEnd();
+}
+
 export function formatTime(unixMs: number): string {
   return Number.isNaN(new Date(unixMs).getTime()) ? "" : timeFormat.format(unixMs);
 }

@@ -4,6 +4,7 @@ import type { LaneView } from "tally-web";
 
 import { type Child, createElement, createUserText } from "./dom";
 import { formatCount } from "./format";
+import { createLaneMatcher } from "./search";
 
 export interface Column<Row> {
   title: string;
@@ -47,8 +48,7 @@ export function renderLane(lane: LaneView): Child[] {
   return [createElement("strong", {}, createUserText(lane.id)), route];
 }
 
-/** As `renderLane`, with the terms that a carrier needs to set a price. */
-export function renderLaneDetails(lane: LaneView): Child[] {
+export function createDetailList(lane: LaneView): Child {
   const details = lane.details.map(([name, text]) =>
     createElement(
       "li",
@@ -58,40 +58,12 @@ export function renderLaneDetails(lane: LaneView): Child[] {
       createElement("span", {}, createUserText(text)),
     ),
   );
-  return [
-    ...renderLane(lane),
-    details.length > 0 && createElement("ul", { className: "details" }, ...details),
-  ];
+  return details.length > 0 && createElement("ul", { className: "details" }, ...details);
 }
 
-/** Returns the words of `text` without case, accents and punctuation. */
-function splitWords(text: string): string[] {
-  return (
-    text
-      .normalize("NFKD")
-      .replace(/\p{M}/gu, "")
-      .toLowerCase()
-      .match(/[\p{L}\p{N}]+/gu) ?? []
-  );
-}
-
-const searchTexts = new WeakMap<LaneView, Record<"origin" | "destination" | "all", string>>();
-
-/** Returns whether `lane` has all `words`, or the route that they give as "A to B". */
-function isMatch(lane: LaneView, words: string[]): boolean {
-  const fold = (...texts: string[]) => splitWords(texts.join(" ")).join(" ");
-  const texts = searchTexts.get(lane) ?? {
-    origin: fold(lane.origin),
-    destination: fold(lane.destination),
-    all: fold(lane.id, lane.origin, lane.destination, ...lane.details.map(([, text]) => text)),
-  };
-  searchTexts.set(lane, texts);
-  const toIndex = words.indexOf("to");
-  const isOnRoute = (word: string, index: number) =>
-    index === toIndex ||
-    word === "from" ||
-    (index < toIndex ? texts.origin : texts.destination).includes(word);
-  return words.every(toIndex >= 0 ? isOnRoute : (word) => texts.all.includes(word));
+/** As `renderLane`, with the terms that a carrier needs to set a price. */
+export function renderLaneDetails(lane: LaneView): Child[] {
+  return [...renderLane(lane), createDetailList(lane)];
 }
 
 export class LaneTable<Row> {
@@ -181,13 +153,9 @@ export class LaneTable<Row> {
   }
 
   #findMatches(): Row[] {
-    const words = this.#search.value
-      .split(/\s+/)
-      .map((word) => splitWords(word).join(" "))
-      .filter(Boolean);
+    const isMatch = createLaneMatcher(this.#search.value);
     const rows = this.#rows.filter(this.options.filters?.[this.#filter.value] ?? (() => true));
-    if (words.length === 0) return rows;
-    return rows.filter((row) => isMatch(this.options.getLane(row), words));
+    return rows.filter((row) => isMatch(this.options.getLane(row)));
   }
 
   #showPage(pageIndex: number): void {

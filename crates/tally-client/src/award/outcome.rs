@@ -21,6 +21,8 @@ pub enum OutcomeKind {
     LostDraw,
     /// The bid was refused or never sent.
     BidNotCounted,
+    /// The bid would qualify, but has no verdict.
+    BidUnknown,
     /// The lane has no awards.
     NoClearingPrice,
     /// The bid says no at the clearing price.
@@ -42,6 +44,7 @@ impl OutcomeKind {
             Self::Awarded => "awarded",
             Self::LostDraw => "lost_draw",
             Self::BidNotCounted => "bid_not_counted",
+            Self::BidUnknown => "bid_unknown",
             Self::NoClearingPrice => "no_clearing_price",
             Self::AboveClearingPrice => "above_clearing_price",
             Self::NotClaimed => "not_claimed",
@@ -125,6 +128,7 @@ impl LaneOutcome {
                 "Your bid qualified, but bids drawn before yours fill the demand."
             }
             OutcomeKind::BidNotCounted => "Your bid was refused or never sent.",
+            OutcomeKind::BidUnknown => "It is not yet known whether your bid was counted.",
             OutcomeKind::NoClearingPrice if self.summary.status() == LaneStatus::Uncleared => {
                 "The bids do not meet the demand at any price, so nobody is awarded."
             }
@@ -289,6 +293,9 @@ impl CarrierAwards {
                 OutcomeKind::LostDraw
             }
             _ if !saved.may_be_counted() => OutcomeKind::BidNotCounted,
+            _ if !is_claimed && saved.bid().verdict() == &Verdict::Unknown => {
+                OutcomeKind::BidUnknown
+            }
             _ if self.has_ended() => OutcomeKind::NotClaimed,
             _ if is_claimed => OutcomeKind::Claimed,
             _ => OutcomeKind::CanClaim,

@@ -41,6 +41,16 @@ export async function readRecord<Value>(name: string): Promise<Stored<Value> | u
     Stored<Value> | undefined;
 }
 
+export async function listRecordNames(prefix: string): Promise<string[]> {
+  const range = IDBKeyRange.bound(prefix, `${prefix}\uffff`);
+  return (await waitForRequest((await openStore("readonly")).getAllKeys(range))) as string[];
+}
+
+/** Writes a record whose value is the same in every tab, and so needs no revision. */
+export async function putRecord(name: string, value: unknown): Promise<void> {
+  await waitForRequest((await openStore("readwrite")).put({ revision: 0, value }, name));
+}
+
 /** Replaces `revision` of a record, which is 0 if there is none, and returns the new revision. */
 export async function writeRecord(name: string, revision: number, value: unknown): Promise<number> {
   const store = await openStore("readwrite");

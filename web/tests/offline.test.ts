@@ -1,0 +1,152 @@
+// What a carrier sees without a connection, and after the next round has opened. The tests share a
+// browser profile and run in order.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  clickButton,
+  findLayoutFaults,
+  getCard,
+  getRow,
+  importKey,
+  launchBrowser,
+  openPage,
+  reviewPrice,
+  unlockKey,
+  waitForBid,
+  waitForText,
+} from "./browser";
+import { CURRENT_BUILD, Committee } from "./committee";
+
+const LANES = `lane_id,origin,destination,min_price,price_step,demand
+WON,Reno,Boise,1000,10,2
+LATER,Reno,Provo,1000,10,1
+`;
+const RIVALS = ["B", "C", "D", "E"];
+
+/** With this timeout, key generation waits for a stopped node. */
+const SETTINGS = { ...CURRENT_BUILD.settings, "limits.key_generation_timeout_ms": 3_600_000 };
+
+const committee = new Committee({ ...CURRENT_BUILD, settings: SETTINGS });
+let browser: Browser;
+let page: Page;
+/** A carrier whose only bid never reaches a node. */
+let lostBidder: Page;
+let stopExtending: (() => Promise<void>) | undefined;
+
+async function disconnect(viewer: Page): Promise<void> {
+  await viewer.route("**/v1/**", (route) => route.abort("internetdisconnected"));
+}
+
+async function reloadOffline(): Promise<void> {
+  await disconnect(page);
+  await page.reload();
+  await unlockKey(page);
+  await waitForText(page, "No node answers");
+}
+
+before(async () => {
+  await committee.start(4);
+  await committee.openRound(LANES, "--close +30s --claim-period 20s --currency EUR");
+  stopExtending = committee.keepRoundOpen();
+  browser = await launchBrowser();
+  page = await openPage(browser, `${committee.pageUrl}#bid`);
+  page.on("dialog", (dialog) => void dialog.accept());
+  await importKey(page, committee.readFile("carrier/secret.key"));
+  for (const [index, id] of RIVALS.entries())
+    await committee.submitPrices(id, `WON,${1200 + 100 * index}`);
+  lostBidder = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(lostBidder, committee.readFile("F/secret.key"));
+  await lostBidder.route(/v1\/submissions|outcomes/, (route) => route.abort());
+  await reviewPrice(lostBidder, "WON", "1000");
+});
+
+after(async () => {
+  await stopExtending?.();
+  committee.stop();
+  await browser.close();
+});
+
+test("a new browser that is offline does not ask the carrier to enrol", async () => {
+  const other = await openPage(browser, `${committee.pageUrl}#bid`, disconnect);
+  await importKey(other, committee.readFile("carrier/secret.key"));
+  await waitForText(other, "No node answers");
+  await waitForText(other, "Your enrolment is shown once the round has loaded.");
+  assert.equal(await other.getByLabel("Your carrier ID").isVisible(), false);
+  await other.context().close();
+});
+
+test("offline, the carrier sees its enrolment and bids, and saves another", async () => {
+  await reviewPrice(page, "WON", "1100");
+  await waitForBid(page, "WON", "Accepted");
+  await page.getByRole("progressbar").waitFor({ state: "hidden" });
+  await reloadOffline();
+  await waitForText(page, "Enrolled as carrier");
+  await waitForBid(page, "WON", "Accepted", "1,100.00 EUR");
+  await reviewPrice(page, "LATER", "1500", "Encrypt, send later");
+  await waitForBid(page, "LATER", "Not sent");
+  assert.deepEqual(await findLayoutFaults(page, "offline"), []);
+  await page.unrouteAll();
+  await clickButton(page, "Review and send");
+  await clickButton(page, "Encrypt and send");
+  await waitForBid(page, "LATER", "Accepted");
+});
+
+test("offline, the page does not say that the awards were not posted", async () => {
+  await stopExtending?.();
+  await clickButton(page, "Claim 1 lane");
+  await Promise.all(
+    RIVALS.slice(0, 3).map((id) => committee.run(`carrier claim --directory ${id}`)),
+  );
+  await waitForText(page, "The exchange has not sent its notices yet.");
+  await disconnect(page);
+  await clickButton(page, "Check now");
+  await waitForText(getCard(page, "Your awards"), "cannot tell whether the awards are posted");
+  await page.getByRole("link", { name: "Round", exact: true }).click();
+  await waitForText(getRow(getCard(page, "Results"), "WON"), "At least 1");
+  await clickButton(page, "Load the award counts");
+  await waitForText(getCard(page, "Results"), "cannot tell whether the awards are posted");
+  await page.unrouteAll();
+});
+
+test("a bid that never arrived is not said to have qualified", async () => {
+  const row = getRow(getCard(lostBidder, "Your awards"), "WON");
+  await waitForText(lostBidder, "You were awarded 0 lanes.");
+  await waitForText(row, "It is not yet known whether your bid was counted.");
+});
+
+test("once the next round is open, a link leads to the last one's awards", async () => {
+  await page.getByRole("link", { name: "My bids" }).click();
+  await committee.run("exchange create --lanes lanes.csv --close +1h");
+  await waitForText(page, "Bidding is open.");
+  await committee.run("exchange award --round 1");
+  assert.deepEqual(await findLayoutFaults(page, "next-round"), []);
+  await page.getByRole("link", { name: "Your bids and awards of round 1" }).click();
+  await waitForText(page, "You were awarded 1 lane.");
+});
+
+test("an award stays in the browser", async () => {
+  await reloadOffline();
+  await waitForText(getRow(getCard(page, "Your awards"), "WON"), "You haul this lane");
+  await page.unrouteAll();
+});
+
+test("the terms of a round that was cancelled before its keys are requested once", async () => {
+  await committee.run("exchange cancel --round 2 --reason storm");
+  await committee.stopNodes(committee.nodes.slice(3), "SIGKILL");
+  await assert.rejects(
+    committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10s"),
+    /has no keys yet/,
+  );
+  await committee.run("exchange cancel --round 3 --reason", "no keys");
+  let requestCount = 0;
+  const visitor = await openPage(browser, "about:blank", (page) => page.clock.install());
+  visitor.on("request", (request) => (requestCount += Number(request.url().includes("/terms"))));
+  await visitor.goto(`${committee.pageUrl}#round/3`);
+  await waitForText(visitor, "The exchange's reason: no keys");
+  for (let index = 0; index < 10; index++) await visitor.clock.runFor(3_000);
+  assert.ok(requestCount > 0 && requestCount <= committee.nodes.length, String(requestCount));
+});
