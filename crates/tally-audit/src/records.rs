@@ -55,7 +55,7 @@ pub(crate) fn check_records(
         return Err(reader.report_unexpected("a record"));
     };
     let round_id = round.map_or(first_record.statement.round, VerifiedRound::id);
-    let mut state = RecordState::new(committee, round_id);
+    let mut state = RecordState::new(committee.get_round_committee(round_id), round_id);
     while let Some(record) = next_record {
         state.apply_record(&record).map_err(|cause| {
             let cause = format!("its {} {cause}", describe_body(&record.statement.body));

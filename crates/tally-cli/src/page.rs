@@ -132,6 +132,7 @@ mod tests {
             peer_address: "127.0.0.1:1".to_owned(),
             api_url: api_url.to_owned(),
             api_certificate: None,
+            succession_key: None,
         };
         let members = [(1, "http://127.0.0.1:8001"), (2, api_url)]
             .map(create_member)

@@ -32,7 +32,7 @@ impl Document {
         // With the committee in it, a URL always has the same content, which browsers may cache.
         let path = format!(
             "/v1/rounds/{round}{separator}{resource}?committee={}",
-            committee.id()
+            committee.get_round_committee(round).id()
         );
         Self { path, subject }
     }

@@ -128,6 +128,7 @@ impl Verdict {
 
     /// Checks offline that the evidence proves this verdict on `subject`.
     pub fn verify(&self, committee: &Committee, subject: &Subject) -> Result<(), EvidenceError> {
+        let committee = committee.get_round_committee(subject.round);
         if let Some(receipt) = self.receipt() {
             if receipt.outcome.id != subject.id {
                 return Err(EvidenceError::Mismatch("item"));

@@ -19,6 +19,7 @@ pub fn create_committee(key_numbers: &[u8], first_round: u64) -> Committee {
         peer_address: "127.0.0.1:0".to_owned(),
         api_url: "http://127.0.0.1:0".to_owned(),
         api_certificate: None,
+        succession_key: None,
     };
     let file = CommitteeFile {
         version: CommitteeFile::VERSION,

@@ -3,16 +3,26 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::hash;
-use crate::{Committee, Digest, NodeId, Signature, SigningKey};
+use crate::{Committee, Digest, NodeId, RoundId, Signature, SigningKey};
 
 /// A value that can be signed.
 pub trait Statement: BorshSerialize {
     /// The BLAKE3 context string. No two statement types share one.
     const DOMAIN: &'static str;
 
+    /// The round whose committee signs this, if a reader may get it from an earlier committee.
+    fn round(&self) -> Option<RoundId> {
+        None
+    }
+
+    /// Returns the committee of `chain` that this statement is checked against.
+    fn select_committee<'a>(&self, chain: &'a Committee) -> &'a Committee {
+        (self.round()).map_or(chain, |round| chain.get_round_committee(round))
+    }
+
     /// Returns the digest that is signed: the hash of the committee's id and this value.
     fn get_digest(&self, committee: &Committee) -> Digest {
-        hash(Self::DOMAIN, &(committee.id(), self))
+        hash(Self::DOMAIN, &(self.select_committee(committee).id(), self))
     }
 }
 
@@ -59,7 +69,7 @@ impl<T: Statement> Signed<T> {
 
     /// Checks the signature.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
-        committee.verify(
+        self.statement.select_committee(committee).verify(
             self.signer,
             &self.statement.get_digest(committee),
             &self.signature,
@@ -83,6 +93,7 @@ impl<T: Statement> Certificate<T> {
         statement: T,
         candidates: impl IntoIterator<Item = (NodeId, Signature)>,
     ) -> Option<Self> {
+        let committee = statement.select_committee(committee);
         let digest = statement.get_digest(committee);
         let mut signers = crate::NodeSet::default();
         let mut signatures: Vec<_> = candidates
@@ -101,6 +112,7 @@ impl<T: Statement> Certificate<T> {
 
     /// Checks that `threshold` distinct nodes of `committee` signed the statement.
     pub fn verify(&self, committee: &Committee) -> Result<(), CertificateError> {
+        let committee = self.statement.select_committee(committee);
         let (actual, expected) = (self.signatures.len(), committee.threshold());
         if actual != expected {
             return Err(CertificateError::SignatureCount { actual, expected });

@@ -47,4 +47,8 @@ pub struct Checkpoint {
 
 impl Statement for Checkpoint {
     const DOMAIN: &'static str = "tally v1 checkpoint";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }

@@ -82,6 +82,7 @@ impl PublishedEnding {
         committee: &Committee,
         round: RoundId,
     ) -> Result<RoundEnding, EndingError> {
+        let committee = committee.get_round_committee(round);
         self.checkpoint.verify(committee)?;
         if self.checkpoint.statement.round != round {
             return Err(EndingError::Missing("checkpoint"));

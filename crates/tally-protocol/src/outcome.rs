@@ -127,6 +127,10 @@ pub struct OutcomeRoot {
 
 impl Statement for OutcomeRoot {
     const DOMAIN: &'static str = "tally v1 outcome root";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 /// Proof that `threshold` nodes stored an item and gave it this outcome.
@@ -190,6 +194,10 @@ pub struct Refusal {
 
 impl Statement for Refusal {
     const DOMAIN: &'static str = "tally v1 refusal";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 /// What a node knows about one item.

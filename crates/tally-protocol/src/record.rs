@@ -51,6 +51,10 @@ pub struct Proposal {
 
 impl Statement for Proposal {
     const DOMAIN: &'static str = "tally v1 proposal";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 /// A proposal with the exchange's signature.
@@ -78,7 +82,7 @@ impl SignedProposal {
     /// Returns the proposal's digest if the exchange signed it.
     pub fn verify(&self, committee: &Committee) -> Option<Digest> {
         let digest = self.proposal.get_digest(committee);
-        committee
+        (self.proposal.select_committee(committee))
             .file()
             .exchange_key
             .verify(&digest, &self.signature)
@@ -261,4 +265,8 @@ pub struct Record {
 
 impl Statement for Record {
     const DOMAIN: &'static str = "tally v1 record";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }

@@ -201,6 +201,10 @@ pub struct ResultSummary {
 
 impl Statement for ResultSummary {
     const DOMAIN: &'static str = "tally v1 result";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 /// A result as a node serves it.

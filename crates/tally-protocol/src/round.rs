@@ -40,6 +40,10 @@ pub struct RoundKeys {
 
 impl Statement for RoundKeys {
     const DOMAIN: &'static str = "tally v1 round keys";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 /// Returns the parameters of key generation for the manifest with digest `manifest`.
@@ -110,9 +114,10 @@ pub struct VerifiedRound {
 }
 
 impl VerifiedRound {
-    /// Checks `certified` against `committee`.
+    /// Checks `certified` against its own committee in the chain of `committee`.
     pub fn new(committee: &Committee, certified: CertifiedRound) -> Result<Self, RoundError> {
         let CertifiedRound { manifest, keys } = &certified;
+        let committee = keys.statement.select_committee(committee);
         keys.verify(committee)?;
         if manifest.get_digest() != keys.statement.manifest {
             return Err(RoundError::ManifestMismatch);

@@ -88,6 +88,10 @@ pub struct SubmissionHeader {
 
 impl Statement for SubmissionHeader {
     const DOMAIN: &'static str = "tally v1 submission";
+
+    fn round(&self) -> Option<RoundId> {
+        Some(self.round)
+    }
 }
 
 impl SubmissionHeader {

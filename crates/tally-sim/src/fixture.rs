@@ -75,6 +75,7 @@ pub(crate) fn create_committee(scenario: &Scenario) -> Committee {
         peer_address: String::new(),
         api_url: String::new(),
         api_certificate: None,
+        succession_key: None,
     });
     let file = CommitteeFile {
         version: CommitteeFile::VERSION,

@@ -107,6 +107,7 @@ impl Deployment {
                 public_key: key.public_key(),
                 peer_address: node.peer_address.clone(),
                 api_url: format!("{scheme}://{}", node.api_address),
+                succession_key: None,
                 api_certificate: certificates
                     .get(number - 1)
                     .map(|tls: &rcgen::CertifiedKey<_>| tls.cert.pem()),

@@ -56,6 +56,7 @@ pub fn create_committee() -> Committee {
         peer_address: format!("127.0.0.1:700{node}"),
         api_url: format!("http://127.0.0.1:800{node}"),
         api_certificate: None,
+        succession_key: None,
     };
     let file = CommitteeFile {
         version: CommitteeFile::VERSION,

@@ -81,6 +81,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         peer_address: arguments.peer_address,
         api_url: arguments.api_url,
         api_certificate: api_certificate.transpose()?,
+        succession_key: None,
     };
     check_member(&member)?;
     if is_new {

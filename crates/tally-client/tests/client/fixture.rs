@@ -32,6 +32,7 @@ pub fn create_committee(threshold: usize, api_urls: impl IntoIterator<Item = Str
         peer_address: String::new(),
         api_url,
         api_certificate: None,
+        succession_key: None,
     };
     let file = CommitteeFile {
         version: CommitteeFile::VERSION,

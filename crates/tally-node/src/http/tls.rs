@@ -155,6 +155,7 @@ mod tests {
         let member = Member {
             api_url: "https://node.example:7443".to_owned(),
             api_certificate: Some(write_pair(directory)),
+            succession_key: None,
             ..create_committee(&[1, 2, 3], 1).file().members[0].clone()
         };
         let certificate =

@@ -66,6 +66,7 @@ impl TestCommittee {
                 peer_address: config.peer_listen.to_string(),
                 api_url: format!("http://{}", config.api_listen),
                 api_certificate: None,
+                succession_key: None,
             });
             configs.push(config);
         }

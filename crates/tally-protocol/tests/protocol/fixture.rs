@@ -23,6 +23,7 @@ pub fn create_committee_file(node_count: u8, threshold: usize) -> CommitteeFile 
         peer_address: format!("node{node}.example:7000"),
         api_url: format!("https://node{node}.example"),
         api_certificate: None,
+        succession_key: None,
     };
     CommitteeFile {
         version: CommitteeFile::VERSION,

@@ -11,4 +11,5 @@ mod prices;
 mod results;
 mod signatures;
 mod submissions;
+mod succession;
 mod vectors;

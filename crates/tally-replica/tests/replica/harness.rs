@@ -50,6 +50,7 @@ impl Harness {
             peer_address: String::new(),
             api_url: String::new(),
             api_certificate: None,
+            succession_key: None,
         };
         let file = CommitteeFile {
             version: CommitteeFile::VERSION,

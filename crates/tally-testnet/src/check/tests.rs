@@ -45,6 +45,7 @@ fn create_committee() -> Committee {
         peer_address: String::new(),
         api_url: String::new(),
         api_certificate: None,
+        succession_key: None,
     };
     let members = (1..=4).map(create_member).collect();
     let file = CommitteeFile {

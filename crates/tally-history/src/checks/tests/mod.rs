@@ -53,6 +53,7 @@ fn create_committee() -> Committee {
         peer_address: "127.0.0.1:1".to_owned(),
         api_url: "http://127.0.0.1:2".to_owned(),
         api_certificate: None,
+        succession_key: None,
     });
     let exchange_key = get_key(100).public_key();
     let (version, members) = (CommitteeFile::VERSION, members.collect());

@@ -1,17 +1,23 @@
 //! The committee file: the one input that clients, nodes and auditors trust.
 
+mod chain;
+mod succession;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+pub use self::chain::ForkError;
+pub use self::succession::{Candidate, Endorsement, Succession, SuccessionError, SuccessionKey};
 use crate::encoding::hash;
 use crate::{
     CertificateError, Digest, NodeId, NodeSet, PublicKey, RoundId, Signature, SignatureCache,
 };
 
 /// One firm's entry in the committee file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     /// The firm's name, for display.
@@ -25,13 +31,15 @@ pub struct Member {
     /// A PEM certificate to trust for `api_url`, if no public authority issued the server's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_certificate: Option<String>,
+    /// The key with which the node signs this committee's successor.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succession_key: Option<SuccessionKey>,
 }
 
-/// The unchecked content of `committee.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// The unchecked description of one committee in `committee.toml`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct CommitteeFile {
-    /// The file format, [`CommitteeFile::VERSION`].
+    /// The file format, [`CommitteeFile::VERSION`] or [`CommitteeFile::EXTENDED_VERSION`].
     pub version: u32,
     /// The number of nodes that certify a statement or decrypt a total.
     pub threshold: usize,
@@ -45,8 +53,10 @@ pub struct CommitteeFile {
 }
 
 impl CommitteeFile {
-    /// The format that this build reads and writes.
+    /// The format of one committee without succession keys.
     pub const VERSION: u32 = 1;
+    /// The format that can also have succession keys and a chain.
+    pub const EXTENDED_VERSION: u32 = 3;
 }
 
 /// Why a committee file is invalid.
@@ -54,12 +64,14 @@ impl CommitteeFile {
 #[error("invalid committee file: {0}")]
 pub struct CommitteeError(String);
 
-/// A checked committee. Clones are cheap and share one [`SignatureCache`].
+/// A checked committee, and the chain of those before it. Clones are cheap and share one [`SignatureCache`].
 #[derive(Clone)]
 pub struct Committee {
     file: Arc<CommitteeFile>,
     id: Digest,
     cache: Arc<SignatureCache>,
+    predecessor: Option<Arc<Committee>>,
+    succession: Option<Arc<Succession>>,
 }
 
 impl Committee {
@@ -67,10 +79,11 @@ impl Committee {
     pub fn new(file: CommitteeFile) -> Result<Self, CommitteeError> {
         let fail = |message| Err(CommitteeError(message));
         let (node_count, threshold) = (file.members.len(), file.threshold);
-        if file.version != CommitteeFile::VERSION {
-            let (actual, expected) = (file.version, CommitteeFile::VERSION);
+        let versions = [CommitteeFile::VERSION, CommitteeFile::EXTENDED_VERSION];
+        if !versions.contains(&file.version) {
+            let (actual, [first, second]) = (file.version, versions);
             return fail(format!(
-                "version is {actual}, but this build reads version {expected}"
+                "version is {actual}, but this build reads versions {first} and {second}"
             ));
         }
         if !(2..=NodeSet::CAPACITY).contains(&node_count) {
@@ -104,31 +117,31 @@ impl Committee {
                 return fail(format!("public_key of node {node} appears twice"));
             }
         }
+        for (member, node) in file.members.iter().zip(1..) {
+            if (member.succession_key).is_some_and(|key| !key.is_valid(&member.public_key)) {
+                return fail(format!(
+                    "succession_key of node {node} is not signed by its public_key"
+                ));
+            }
+        }
         let identity = (threshold as u8, file.first_round, file.exchange_key, keys);
         let id = hash("tally v1 committee", &identity);
         Ok(Self {
             file: Arc::new(file),
             id,
             cache: Arc::default(),
+            predecessor: None,
+            succession: None,
         })
     }
 
-    /// Parses and checks the text of a committee file.
-    pub fn from_toml(text: &str) -> Result<Self, CommitteeError> {
-        Self::new(toml::from_str(text).map_err(|error| CommitteeError(error.to_string()))?)
-    }
-
-    /// Returns the text of the committee file.
-    pub fn to_toml(&self) -> String {
-        toml::to_string(&*self.file).expect("every field has a TOML representation")
-    }
-
-    /// The file's content.
+    /// This committee's part of the file.
     pub fn file(&self) -> &CommitteeFile {
         &self.file
     }
 
-    /// The fingerprint. It covers keys, threshold and first round, but no name or address.
+    /// The fingerprint. It covers keys, threshold and first round, but no name, address or
+    /// earlier committee.
     pub fn id(&self) -> &Digest {
         &self.id
     }
