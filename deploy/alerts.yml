@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: The node has not restored {{ $value }} archives from its peers; read its log.
 
+      - alert: TallyAwardsMissing
+        expr: tally_missing_awards > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: The node lacks the awards of {{ $value }} rounds. If no peer has them, the exchange must post them again.
+
       - alert: TallyKeyShareMarginLow
         expr: >
           tally_live_key_holders - tally_threshold < 3

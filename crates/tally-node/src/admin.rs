@@ -3,7 +3,7 @@
 //! | Request | Response |
 //! |---|---|
 //! | `GET /health` | 200 while the replica's thread responds |
-//! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares and archives |
+//! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares, archives and awards |
 //! | `GET /metrics` | OpenMetrics text |
 //! | `GET /status` | [`AdminStatus`] |
 //! | `GET /proposals/{digest}` | the binary [`SignedProposal`] |
@@ -134,8 +134,8 @@ async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static
         )
     } else if needs_share && !status.has_key_share {
         "the node has no key shares yet".to_owned()
-    } else if let Some(round) = admin.api.inventory.find_pending() {
-        format!("the node is restoring the archive of round {round}")
+    } else if let Some(subject) = admin.api.inventory.find_pending() {
+        format!("the node is restoring {subject}")
     } else {
         return Ok("ready\n");
     };

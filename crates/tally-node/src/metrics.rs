@@ -195,6 +195,11 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             status.missing_archives.len() as u64,
         ),
         (
+            "missing_awards",
+            "Ended rounds whose published awards the node lacks",
+            status.missing_awards.len() as u64,
+        ),
+        (
             "threshold",
             "The nodes that a quorum needs",
             threshold as u64,

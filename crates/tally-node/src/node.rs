@@ -36,7 +36,7 @@ const RESERVED_DESCRIPTORS: u64 = 2048;
 pub struct NodeSetup {
     /// The configuration.
     pub config: NodeConfig,
-    /// The committee.
+    /// The committee, with the earlier ones that its file or the key directory has.
     pub committee: Committee,
     /// This node's identity.
     pub identity: SigningKey,
@@ -51,6 +51,8 @@ impl NodeSetup {
     pub fn load(config: NodeConfig) -> Result<Self> {
         config.validate()?;
         let committee = config.load_committee()?;
+        let chain = Storage::read_chain(&config.key_directory, &committee)?;
+        let committee = committee.continue_chain(&chain);
         let identity = read_key_file(&config.identity_path())?;
         let public_key = identity.public_key();
         let node = committee.find_node(&public_key).with_context(|| {
@@ -227,7 +229,7 @@ impl Node {
         let (policy, limits) = (config.policy, config.limits);
         let host = Host {
             config: tally_replica::Config {
-                committee,
+                committee: committee.without_chain(),
                 identity,
                 policy,
                 limits,

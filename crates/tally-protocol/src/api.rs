@@ -245,6 +245,9 @@ define_json! {
         /// The ended rounds whose archive the node should serve, but does not have.
         #[serde(default)]
         pub missing_archives: Vec<RoundId>,
+        /// The ended rounds whose awards were published, but are not on the node.
+        #[serde(default)]
+        pub missing_awards: Vec<RoundId>,
     }
 
     /// The reply to a proposal that the node has passed to the log.

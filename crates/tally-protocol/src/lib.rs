@@ -38,7 +38,10 @@ pub use award::{
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
 pub use checkpoint::{Checkpoint, Conclusion};
-pub use committee::{Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member, Succession, SuccessionError, SuccessionKey};
+pub use committee::{
+    Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member,
+    Succession, SuccessionError, SuccessionKey,
+};
 pub use ending::{EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};

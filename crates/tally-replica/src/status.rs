@@ -76,6 +76,7 @@ impl Replica {
             key_share_alarm: self.share_monitor.get_alarm(context),
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
+            missing_awards: Vec::new(),
             alarms: Vec::from_iter(self.get_halt_alarm()),
             faulty_nodes: faulty_nodes.iter().collect(),
             peers: self.peers.get_statuses(context),

@@ -259,6 +259,13 @@ impl Survey {
             "bids or archives are not restored on",
             "the answering nodes have all bids and archives",
         ));
+        let without_awards = (self.statuses()).filter(|status| !status.missing_awards.is_empty());
+        checks.push(Check::warn_about(
+            "awards",
+            without_awards.map(|status| status.node),
+            "published awards are missing on",
+            "the answering nodes have all published awards",
+        ));
 
         let silent = self.nodes.iter().filter(|report| report.status.is_none());
         checks.push(Check::warn_about(

@@ -29,9 +29,11 @@ type StoreBody = fn(&Committee, &RoundAwards, &[u8]) -> HttpResult<Result<bool, 
 
 /// What a node has of an ended round's awards.
 pub(super) struct RoundAwards {
-    store: AwardStore,
+    store: Arc<AwardStore>,
     checkpoint: Certificate<Checkpoint>,
     checkpoint_digest: Digest,
+    /// The round's committee, which may be an earlier one.
+    committee: Committee,
 }
 
 impl RoundAwards {
@@ -79,8 +81,8 @@ impl Api {
         let load = async move {
             let round = api.get_round(id).await?.0.clone();
             let open_store = || {
-                let (storage, round) = (api.storage.clone(), round.clone());
-                run_blocking(move || storage.open_award_store(&round))
+                let storage = api.storage.clone();
+                run_blocking(move || storage.open_award_store(id))
             };
             let mut store = open_store().await?;
             if store.is_none() {
@@ -91,8 +93,9 @@ impl Api {
             }
             Ok(RoundAwards {
                 store: store.ok_or_else(unavailable)?,
-                checkpoint_digest: checkpoint.statement.get_digest(&api.committee),
+                checkpoint_digest: checkpoint.statement.get_digest(round.committee()),
                 checkpoint,
+                committee: round.committee().clone(),
             })
         };
         self.awards.get_or_load(id, load).await
@@ -111,7 +114,7 @@ impl Api {
         let (bytes, reservation) = connection.read_body(body, max_size).await?;
         let result = run_blocking(move || {
             let (start, _reservation) = (Instant::now(), reservation);
-            let result = store(&self.committee, &awards, &bytes);
+            let result = store(&awards.committee, &awards, &bytes);
             // Only the exchange can sign new notices, so its upload is not throttled.
             if !matches!(result, Ok(Ok(true))) {
                 connection.charge_work(start.elapsed());

@@ -114,7 +114,9 @@ impl FromRequestParts<Arc<Api>> for DocumentRequest {
             api: api.clone(),
             round,
             headers: std::mem::take(&mut parts.headers),
-            is_immutable: query.is_ok_and(|query| query.committee == Some(*api.committee.id())),
+            is_immutable: query.is_ok_and(|query| {
+                query.committee == Some(*api.storage.get_chain().get_round_committee(round).id())
+            }),
         })
     }
 }

@@ -48,7 +48,7 @@ impl Api {
                 let batches = batches.collect::<Option<Vec<_>>>()?;
                 let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
                 Some(PublishedEnding::new(
-                    &reader.committee,
+                    &reader.storage.get_chain(),
                     stored.checkpoint,
                     records,
                 ))

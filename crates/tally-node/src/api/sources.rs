@@ -111,7 +111,7 @@ impl Api {
             let round = if api.has_ended(id) {
                 let certified = api.read_plan(id).await?.and_then(|plan| plan.round);
                 run_blocking(move || {
-                    VerifiedRound::new(&api.committee, certified?)
+                    VerifiedRound::new(&api.storage.get_chain(), certified?)
                         .ok()
                         .map(Arc::new)
                 })

@@ -51,6 +51,7 @@ impl Api {
             .call(Priority::High, |current| current.replica.get_status());
         let mut status = call.await?;
         status.missing_archives = self.inventory.list_missing();
+        status.missing_awards = self.inventory.list_missing_awards();
         status.alarms.extend(self.metrics.alarms.list_active());
         let tag = status.get_state_tag();
         (self.status.state_tag)

@@ -18,9 +18,9 @@ use crate::clock::get_wall_time;
 use crate::workers::SYSTEM_RNG;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-const STATE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
-/// The pause after a pass that left an archive missing. It doubles up to the maximum.
+/// The pause after a pass. Once a quorum has answered, it doubles up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// No transfer runs within this time of a close that has no result yet.
@@ -47,9 +47,11 @@ impl Inventory {
             }
             state => state.is_some(),
         };
-        let Some(end_time) = self.storage.get_end_time(round).filter(|_| !is_current) else {
+        if is_current {
             return;
-        };
+        }
+        // A new firm's node has seen no round end.
+        let end_time = (self.storage.get_end_time(round)).unwrap_or_else(get_wall_time);
         let stored = self
             .storage
             .open_ended_round(round)
@@ -85,6 +87,8 @@ impl Client {
                 (next_pass, retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
             }
             if Instant::now() >= next_pass {
+                self.backfill_chain();
+                inventory.inspect_awards();
                 inventory
                     .list_rounds()
                     .for_each(|round| inventory.inspect_round(round));
@@ -102,8 +106,11 @@ impl Client {
                         self.backfill_round(round);
                     }
                 }
+                self.backfill_awards();
                 next_pass = Instant::now() + retry_delay;
-                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                if inventory.is_surveyed() {
+                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                }
             }
             if self.sleep(POLL_INTERVAL).is_err() {
                 return;
@@ -121,7 +128,11 @@ impl Client {
         Ok(())
     }
 
-    fn ask_peers(
+    pub fn is_stopping(&self) -> bool {
+        self.sleep(Duration::ZERO).is_err()
+    }
+
+    pub fn ask_peers(
         &self,
         peers: NodeSet,
         round: RoundId,
@@ -204,7 +215,7 @@ impl Client {
                         .get_state(round)
                         .unwrap_or(ArchiveState::Missing);
                 }
-                Err(_) if self.sleep(Duration::ZERO).is_err() => break,
+                Err(_) if self.is_stopping() => break,
                 Err(error) => {
                     tracing::warn!(%round, %peer, error = format!("{error:#}"), "cannot restore an archive")
                 }

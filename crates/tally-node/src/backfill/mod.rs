@@ -1,9 +1,11 @@
-//! Restores the archives of ended rounds from peers (`docs/spec/storage.md`, "Backfill").
+//! Restores the archives and awards of ended rounds from peers (`docs/spec/storage.md`, "Backfill").
 //!
 //! A node lacks an archive if it skipped to the round's checkpoint or lost its data directory, and
 //! a part of one if a read finds a damaged batch. It fetches only the batches that it does not have,
 //! and serves the archive only after a full audit.
 
+mod awards;
+mod chain;
 mod client;
 mod protocol;
 mod restore;
@@ -13,6 +15,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -22,6 +25,7 @@ use parking_lot::Mutex;
 use tally_protocol::{Committee, NodeId, NodeSet, RoundId, Timestamp};
 use tally_replica::Message;
 
+use self::awards::AwardStates;
 use self::client::Client;
 use self::protocol::{ArchiveState, MAX_REQUEST_SIZE};
 use crate::inbox::Inbox;
@@ -33,12 +37,15 @@ const NICENESS: i32 = 19;
 
 type SendMessage = Arc<dyn Fn(NodeSet, Message) + Send + Sync>;
 
-/// Which archives this node has.
+/// Which archives and awards this node has.
 pub(crate) struct Inventory {
     storage: Arc<Storage>,
     committee: Committee,
     retention_period: Duration,
     states: Mutex<BTreeMap<RoundId, ArchiveState>>,
+    awards: Mutex<AwardStates>,
+    /// Whether a quorum has reported the committees before the earliest one that this node knows.
+    is_chain_surveyed: AtomicBool,
     /// The current round's close, until it has a result.
     pub pending_close: Mutex<Option<Timestamp>>,
 }
@@ -50,13 +57,15 @@ impl Inventory {
             committee,
             retention_period,
             states: Mutex::default(),
+            awards: Mutex::default(),
+            is_chain_surveyed: AtomicBool::new(false),
             pending_close: Mutex::default(),
         }
     }
 
-    /// This committee's ended rounds, latest first.
+    /// The ended rounds of all known committees, latest first.
     fn list_rounds(&self) -> impl Iterator<Item = RoundId> + use<> {
-        (self.committee.file().first_round.0..self.storage.get_current_round().0)
+        (self.storage.get_chain().get_earliest_round().0..self.storage.get_current_round().0)
             .rev()
             .map(RoundId)
     }
@@ -74,10 +83,23 @@ impl Inventory {
         missing.map(|(round, _)| *round).collect()
     }
 
-    /// Returns a round that is not inspected yet, or that a peer may still supply.
-    pub fn find_pending(&self) -> Option<RoundId> {
-        self.list_rounds()
-            .find(|round| matches!(self.get_state(*round), None | Some(ArchiveState::Missing)))
+    /// Names something that is not inspected yet, or that a peer may still supply.
+    pub fn find_pending(&self) -> Option<String> {
+        let is_pending =
+            |round: &RoundId| matches!(self.get_state(*round), None | Some(ArchiveState::Missing));
+        if !self.is_chain_surveyed.load(Ordering::Relaxed) {
+            Some("the earlier committees".to_owned())
+        } else if let Some(round) = self.list_rounds().find(is_pending) {
+            Some(format!("the archive of round {round}"))
+        } else {
+            let round = self.find_pending_awards()?;
+            Some(format!("the awards of round {round}"))
+        }
+    }
+
+    /// Returns whether this node has heard from a quorum what there is to restore.
+    fn is_surveyed(&self) -> bool {
+        self.is_chain_surveyed.load(Ordering::Relaxed) && self.awards.lock().is_surveyed
     }
 }
 

@@ -23,12 +23,7 @@ impl Client {
         sources: &[NodeId],
         end_time: Timestamp,
     ) -> Result<u64> {
-        let (plan, checkpoint) = self.fetch_plan(round, sources[0])?;
-        checkpoint.verify(&self.inventory.committee)?;
-        ensure!(
-            checkpoint.statement.round == round && plan.is_final(&checkpoint.statement),
-            "the plan does not match the checkpoint of round {round}"
-        );
+        let (plan, checkpoint) = self.fetch_plan(round, sources[0], Query::Plan)?;
         let mut restoration = self.inventory.storage.start_restoration(round)?;
         let byte_count = self.fetch_batches(round, sources, &plan, &mut restoration)?;
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
@@ -49,21 +44,30 @@ impl Client {
         Ok(byte_count)
     }
 
-    fn fetch_plan(
+    /// Returns a plan that matches the certified checkpoint of `round`.
+    pub fn fetch_plan(
         &self,
         round: RoundId,
         peer: NodeId,
+        create_query: fn(u32) -> Query,
     ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
         let mut bytes = Vec::new();
         while bytes.len() < MAX_PLAN_SIZE {
             let Reply::Plan(part) =
-                self.fetch_part(peer, round, Query::Plan(bytes.len() as u32))?
+                self.fetch_part(peer, round, create_query(bytes.len() as u32))?
             else {
                 bail!("the peer no longer has the archive");
             };
             bytes.extend_from_slice(&part);
             if part.len() < REPLY_SIZE {
-                return borsh::from_slice(&bytes).context("the plan is malformed");
+                let (plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
+                    borsh::from_slice(&bytes).context("the plan is malformed")?;
+                checkpoint.verify(&self.inventory.storage.get_chain())?;
+                ensure!(
+                    checkpoint.statement.round == round && plan.is_final(&checkpoint.statement),
+                    "the plan does not match the checkpoint of round {round}"
+                );
+                return Ok((plan, checkpoint));
             }
         }
         bail!("the plan has more than {MAX_PLAN_SIZE} bytes")
@@ -131,6 +135,7 @@ impl Client {
         checkpoint: &Certificate<Checkpoint>,
         batches: &BatchIndex,
     ) -> Result<()> {
+        let chain = self.inventory.storage.get_chain();
         let (reader, mut writer) = io::pipe()?;
         std::thread::scope(|scope| {
             let thread = scope.spawn(move || {
@@ -141,8 +146,7 @@ impl Client {
                         anyhow::Ok(writer.write_all(&piece.encode(batches)?)?)
                     })
             });
-            let audit =
-                tally_audit::audit_archive(&self.inventory.committee, BufReader::new(reader), 1);
+            let audit = tally_audit::audit_archive(&chain, BufReader::new(reader), 1);
             // An archive that stops after its result also passes the audit.
             let written = thread.join().expect("encoding an archive does not panic");
             let report = audit.context("the archive fails the audit")?;
@@ -165,6 +169,7 @@ impl Client {
         restoration: &Restoration,
     ) -> Result<()> {
         restoration.delete_caches()?;
+        let chain = self.inventory.storage.get_chain();
         let (files, mut index, mut height) = (restoration.open_files()?, 0, 0);
         while let Reply::Outcomes(blocks) = self.fetch_part(peer, round, Query::Outcomes(index))?
             && !blocks.is_empty()
@@ -173,7 +178,7 @@ impl Client {
                 let previous_height =
                     std::mem::replace(&mut height, block.certificate.statement.height);
                 ensure!(
-                    height > previous_height && block.is_valid(&self.inventory.committee, round),
+                    height > previous_height && block.is_valid(&chain, round),
                     "the outcomes of block {height} are invalid"
                 );
                 block

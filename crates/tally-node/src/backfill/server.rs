@@ -1,16 +1,18 @@
-//! Answers the peers that restore an archive.
+//! Answers the peers that restore an archive or awards.
 
 use std::cell::OnceCell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
-use tally_protocol::NodeId;
 use tally_protocol::encoding::encode;
+use tally_protocol::{CarrierIndex, ExchangeSigned, NodeId, Notice, RoundId, Statement};
 use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
 
+use super::awards::select_documents;
 use super::protocol::{ArchiveState, Query, REPLY_SIZE, Reply, Request};
 use super::{Inventory, SendMessage};
-use crate::storage::EndedRound;
+use crate::storage::{AwardStore, EndedRound, Storage};
 
 /// An unused round is closed after this long, so that deleting its files frees their space.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,30 +48,85 @@ pub(super) fn run(
 #[derive(Default)]
 pub(super) struct Server {
     rounds: Vec<OpenRound>,
+    /// The encoded documents, and the store, of the round that was requested last.
+    documents: Option<(RoundId, Vec<u8>)>,
+    awards: Option<Arc<AwardStore>>,
+}
+
+fn slice_plan(encoded_plan: &[u8], offset: u32) -> Option<Reply> {
+    let rest = encoded_plan.get(offset as usize..)?;
+    Some(Reply::Plan(rest[..rest.len().min(REPLY_SIZE)].to_vec()))
 }
 
 impl Server {
     pub fn answer_request(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
-        let state = inventory.get_state(request.round)?;
-        let round = match (&request.query, state) {
-            (Query::State, _) => None,
-            (_, ArchiveState::Complete { .. }) => self.open_round(inventory, request),
-            _ => None,
+        let (storage, round) = (&*inventory.storage, request.round);
+        let reply = match request.query {
+            Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
+            Query::Awarded => {
+                let rounds = inventory.list_rounds();
+                let awarded = rounds.filter(|round| storage.has_awards(*round));
+                Some(Reply::Awarded(awarded.collect()))
+            }
+            Query::Documents(offset) => self.read_documents(storage, round, offset),
+            Query::Notices(start) => self.read_notices(storage, round, start),
+            Query::Openings => storage.read_openings(round).ok()?.map(Reply::Openings),
+            _ => self.read_archive_part(inventory, request),
         };
-        let Some(OpenRound {
+        reply.or_else(|| inventory.get_state(round).map(Reply::State))
+    }
+
+    fn read_documents(&mut self, storage: &Storage, round: RoundId, offset: u32) -> Option<Reply> {
+        if (self.documents.as_ref()).is_none_or(|(cached, _)| *cached != round) {
+            let (plan, checkpoint) = storage.read_final_plan(round).ok()??;
+            self.documents = Some((round, encode(&(select_documents(plan), checkpoint))));
+        }
+        slice_plan(&self.documents.as_ref()?.1, offset)
+    }
+
+    fn read_notices(
+        &mut self,
+        storage: &Storage,
+        round: RoundId,
+        start: CarrierIndex,
+    ) -> Option<Reply> {
+        let checkpoint = storage.get_checkpoint(round)?.statement;
+        let checkpoint = checkpoint.get_digest(&storage.get_chain());
+        let store = self.awards.insert(storage.open_award_store(round).ok()??);
+        let (mut notices, mut size) = (Vec::new(), 0);
+        for carrier in (start.0..store.carrier_count).map(CarrierIndex) {
+            if let Some((sealed, signature)) = store.read_notice(carrier).ok()? {
+                let notice = ExchangeSigned {
+                    statement: Notice {
+                        checkpoint,
+                        carrier,
+                        sealed,
+                    },
+                    signature,
+                };
+                size += borsh::object_length(&notice).ok()?;
+                notices.push(notice);
+            }
+            if size >= REPLY_SIZE {
+                break;
+            }
+        }
+        Some(Reply::Notices(notices))
+    }
+
+    fn read_archive_part(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
+        let state = inventory.get_state(request.round)?;
+        if matches!(request.query, Query::State) || !matches!(state, ArchiveState::Complete { .. })
+        {
+            return None;
+        }
+        let OpenRound {
             stored,
             encoded_plan,
             outcomes,
-        }) = round
-        else {
-            return Some(Reply::State(state));
-        };
+        } = self.open_round(inventory, request)?;
         Some(match &request.query {
-            Query::State => Reply::State(state),
-            Query::Plan(offset) => {
-                let rest = encoded_plan.get(*offset as usize..)?;
-                Reply::Plan(rest[..rest.len().min(REPLY_SIZE)].to_vec())
-            }
+            Query::Plan(offset) => slice_plan(encoded_plan, *offset)?,
             Query::Batches(ids) => {
                 let (mut encodings, mut size) = (Vec::new(), 0);
                 for batch in ids.iter().filter_map(|id| stored.files.read_batch(id)) {
@@ -93,6 +150,7 @@ impl Server {
                         .collect(),
                 )
             }
+            _ => return None,
         })
     }
 

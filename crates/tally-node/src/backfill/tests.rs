@@ -122,7 +122,9 @@ fn archive_that_no_peer_has_is_lost_or_expired() {
         (ArchiveState::Expired, ArchiveState::Expired),
     ] {
         assert_eq!(
-            run_backfill(move |reply| *reply = Reply::State(peer_state)),
+            run_backfill(move |reply| if let Reply::State(state) = reply {
+                *state = peer_state
+            }),
             (expected, false)
         );
     }

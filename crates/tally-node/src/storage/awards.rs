@@ -9,6 +9,7 @@ use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 
 use anyhow::Result;
 use parking_lot::RwLock;
@@ -18,10 +19,14 @@ use tally_protocol::{
 };
 
 use super::Storage;
-use super::files::{PathContext, allow_missing, open_or_create, replace_file, sync_parent};
+use super::files::{PathContext, Series, allow_missing, open_or_create, replace_file, sync_parent};
 
-pub(super) const STANDINGS_FILE_NAME: &str = "standings";
+const STANDINGS_FILE_NAME: &str = "standings";
 const OPENINGS_FILE_NAME: &str = "lane-openings";
+/// The openings while the notices that they vouch for are missing.
+const DETACHED_OPENINGS_FILE_NAME: &str = "detached-lane-openings";
+/// An empty file in the key directory, which says that a round's awards were published.
+const MARKER_PREFIX: &str = "awarded";
 const OFFSET_SIZE: usize = size_of::<u64>();
 const SIGNATURE_SIZE: usize = size_of::<Signature>();
 
@@ -36,11 +41,12 @@ pub(crate) enum PostError {
     Conflict,
 }
 
-/// The award files of one round. A process must have at most one for a round.
+/// The award files of one round.
 pub(crate) struct AwardStore {
     file: File,
     path: PathBuf,
-    carrier_count: u32,
+    marker_path: PathBuf,
+    pub carrier_count: u32,
     /// The size in bytes of the largest signed notice.
     pub max_notice_size: usize,
     /// Whether the openings are stored. From then on the notices are served, and never change.
@@ -48,20 +54,51 @@ pub(crate) struct AwardStore {
 }
 
 impl Storage {
-    /// Opens the store of `round`, if [`Self::write_standings`] has made it.
-    pub(crate) fn open_award_store(&self, round: &VerifiedRound) -> Result<Option<AwardStore>> {
-        let path = self
-            .data_rounds
-            .get_path(round.id().0)
-            .join(STANDINGS_FILE_NAME);
+    fn get_award_path(&self, round: RoundId, name: &str) -> PathBuf {
+        self.data_rounds.get_path(round.0).join(name)
+    }
+
+    fn get_award_marker_path(&self, round: RoundId) -> PathBuf {
+        Series::new(&self.key_rounds.directory, MARKER_PREFIX).get_path(round.0)
+    }
+
+    /// Returns whether the notices and openings of `round` are published on this node.
+    pub(crate) fn has_awards(&self, round: RoundId) -> bool {
+        // In this order, since new standings appear only after the openings are detached.
+        [STANDINGS_FILE_NAME, OPENINGS_FILE_NAME]
+            .iter()
+            .all(|name| self.get_award_path(round, name).exists())
+    }
+
+    /// Returns whether this node has ever had the awards of `round`, and makes the key directory
+    /// remember that.
+    pub(crate) fn reconcile_award_marker(&self, round: RoundId) -> Result<bool> {
+        let path = self.get_award_marker_path(round);
+        if !path.exists() && self.read_openings(round)?.is_some() {
+            replace_file(&path, &[])?;
+        }
+        Ok(path.exists())
+    }
+
+    /// Opens the store of `round`, if [`Self::write_standings`] has made it. All callers share it.
+    pub(crate) fn open_award_store(&self, round: RoundId) -> Result<Option<Arc<AwardStore>>> {
+        let mut stores = self.award_stores.lock();
+        let path = self.get_award_path(round, STANDINGS_FILE_NAME);
         if !path.exists() {
+            stores.remove(&round);
             return Ok(None);
         }
+        if let Some(store) = stores.get(&round).and_then(Weak::upgrade) {
+            return Ok(Some(store));
+        }
+        let (file, mut table_size) = (open_or_create(&path)?, [0; OFFSET_SIZE]);
+        (file.read_exact_at(&mut table_size, 0)).with_path("read", &path)?;
         let mut store = AwardStore {
-            file: open_or_create(&path)?,
+            file,
+            marker_path: self.get_award_marker_path(round),
             max_notice_size: 0,
-            carrier_count: round.manifest().carriers.len() as u32,
-            is_published: RwLock::new(path.with_file_name(OPENINGS_FILE_NAME).exists()),
+            carrier_count: (u64::from_le_bytes(table_size) / (2 * OFFSET_SIZE as u64)) as u32,
+            is_published: RwLock::new(self.has_awards(round)),
             path,
         };
         for carrier in (0..store.carrier_count).map(CarrierIndex) {
@@ -70,25 +107,29 @@ impl Storage {
                 .max_notice_size
                 .max((range.end - range.start) as usize);
         }
+        let store = Arc::new(store);
+        stores.insert(round, Arc::downgrade(&store));
         Ok(Some(store))
     }
 
-    /// Writes every carrier's standing, with no notices, unless the round's bids have expired.
+    /// Writes every carrier's standing, with no notices, unless the standings exist.
     pub(crate) fn write_standings(
         &self,
         round: &VerifiedRound,
         declarations: &Declarations,
     ) -> Result<()> {
-        if !self.has_batches(round.id()) {
+        let mut stores = self.award_stores.lock();
+        let path = self.get_award_path(round.id(), STANDINGS_FILE_NAME);
+        if path.exists() {
             return Ok(());
         }
-        let path = self
-            .data_rounds
-            .get_path(round.id().0)
-            .join(STANDINGS_FILE_NAME);
+        stores.remove(&round.id());
         // Openings vouch for notices that went with an earlier file.
         let openings_path = path.with_file_name(OPENINGS_FILE_NAME);
-        allow_missing(fs::remove_file(&openings_path)).with_path("delete", &openings_path)?;
+        let detached_path = path.with_file_name(DETACHED_OPENINGS_FILE_NAME);
+        allow_missing(fs::rename(&openings_path, detached_path))
+            .with_path("rename", &openings_path)?;
+        sync_parent(&path)?;
         let temporary_path = path.with_extension("tmp");
         write_sections(&open_or_create(&temporary_path)?, round, declarations)
             .with_path("write", &temporary_path)?;
@@ -98,8 +139,14 @@ impl Storage {
 
     /// Returns the body that [`AwardStore::publish_openings`] has stored for `round`.
     pub(crate) fn read_openings(&self, round: RoundId) -> Result<Option<Vec<u8>>> {
-        let path = self.data_rounds.get_path(round.0).join(OPENINGS_FILE_NAME);
-        allow_missing(fs::read(&path)).with_path("read", &path)
+        let read_file = |name| {
+            let path = self.get_award_path(round, name);
+            allow_missing(fs::read(&path)).with_path("read", &path)
+        };
+        match read_file(OPENINGS_FILE_NAME)? {
+            None => read_file(DETACHED_OPENINGS_FILE_NAME),
+            body => Ok(body),
+        }
     }
 }
 
@@ -151,7 +198,7 @@ impl AwardStore {
         let [start, middle, end] = offsets.map(u64::from_le_bytes);
         anyhow::ensure!(
             [start, middle, end, metadata.len()].is_sorted(),
-            "{} is corrupt: delete it, and ask the exchange to post the awards again",
+            "{} is corrupt: delete it and restart the node, which then restores it from its peers",
             self.path.display()
         );
         Ok([start..middle, middle..end])
@@ -229,6 +276,7 @@ impl AwardStore {
             }
         }
         self.file.sync_data().with_path("sync", &self.path)?;
+        replace_file(&self.marker_path, &[])?;
         replace_file(&path, &[body])?;
         is_published.with_upgraded(|is_published| *is_published = true);
         Ok(Ok(()))

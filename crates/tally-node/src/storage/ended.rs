@@ -71,13 +71,27 @@ impl Storage {
             .zip(Some(checkpoint)))
     }
 
+    /// Durably stores the verified `plan` of the round that `checkpoint` ended at `end_time`.
+    pub fn store_final_plan(
+        &self,
+        plan: &ArchivePlan,
+        checkpoint: Certificate<Checkpoint>,
+        end_time: Timestamp,
+    ) -> Result<()> {
+        let round = checkpoint.statement.round;
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        (self.codec).replace_single_record(&self.get_plan_path(round), &encode_versioned(plan))?;
+        self.end_round(checkpoint, end_time)
+    }
+
     /// Returns `None` if a part of the round's archive is missing.
     pub fn open_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
         let Some((plan, checkpoint)) = self.read_final_plan(round)? else {
             return Ok(None);
         };
         let batches = Arc::new(self.load_batches(round)?);
-        if !plan.list_batches().iter().all(|id| batches.contains(id)) {
+        // A plan without records has only the round's documents.
+        if plan.records.is_empty() || !plan.list_batches().iter().all(|id| batches.contains(id)) {
             return Ok(None);
         }
         let files = Arc::new(self.open_files(round, batches)?);
@@ -106,7 +120,7 @@ impl Storage {
         Cache::open(
             &self.data_rounds.get_path(round.0),
             self.codec,
-            &self.committee,
+            self.get_chain().get_round_committee(round),
         )
     }
 
@@ -157,12 +171,9 @@ impl Restoration<'_> {
         end_time: Timestamp,
     ) -> Result<()> {
         self.earlier_segments = None;
-        let storage = self.storage;
-        storage
-            .codec
-            .replace_single_record(&storage.get_plan_path(self.round), &encode_versioned(plan))?;
-        storage.damaged_rounds.lock().remove(&self.round);
-        storage.end_round(checkpoint, end_time)
+        self.storage.store_final_plan(plan, checkpoint, end_time)?;
+        self.storage.damaged_rounds.lock().remove(&self.round);
+        Ok(())
     }
 }
 

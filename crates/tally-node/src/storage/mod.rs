@@ -4,6 +4,7 @@ mod appender;
 mod awards;
 mod batches;
 mod cache;
+mod chain;
 mod commits;
 mod ended;
 mod files;
@@ -17,10 +18,10 @@ mod retention;
 mod tests;
 mod writer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::{Mutex, RwLock};
@@ -73,6 +74,9 @@ pub(crate) struct OpenRound {
 /// Both directories of one node, locked against other processes.
 pub(crate) struct Storage {
     committee: Committee,
+    chain: RwLock<Committee>,
+    /// Locked while a file of standings is written or opened.
+    award_stores: Mutex<BTreeMap<RoundId, Weak<AwardStore>>>,
     codec: RecordCodec,
     key_rounds: Series,
     data_rounds: Series,
@@ -112,6 +116,8 @@ impl Storage {
         endings.sort_by_key(Ending::round);
         let storage = Self {
             committee: committee.clone(),
+            chain: RwLock::new(Self::read_chain(key_directory, committee)?),
+            award_stores: Mutex::default(),
             codec,
             key_rounds,
             data_rounds,
@@ -121,6 +127,7 @@ impl Storage {
             _locks: locks,
         };
         storage.reconcile_endings()?;
+        storage.update_chain(Committee::clone)?;
         Ok(storage)
     }
 

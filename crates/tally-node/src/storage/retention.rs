@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::{RoundId, Timestamp};
 
 use super::Storage;
-use super::awards::STANDINGS_FILE_NAME;
 use super::batches::{INDEX_PREFIX, SEGMENT_PREFIX};
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
 
@@ -78,8 +77,8 @@ impl Storage {
         )
     }
 
-    /// Deletes the batches, blocks and standings of the exported rounds that ended more than `period` before
-    /// `now`. The archive plan stays, so the manifest, result and claims are still served.
+    /// Deletes the batches and blocks of the exported rounds that ended more than `period` before
+    /// `now`. The archive plan and the awards stay, so the round's documents are still served.
     /// It returns whether anything was deleted.
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
         let mut has_deleted = false;
@@ -88,7 +87,7 @@ impl Storage {
                 continue;
             }
             let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["omissions", STANDINGS_FILE_NAME]
+            let names = ["omissions"]
                 .into_iter()
                 .chain(super::commits::FILE_NAMES)
                 .chain(super::cache::FILE_NAMES);

@@ -1,3 +1,5 @@
+#![allow(clippy::unwrap_used, reason = "helper functions of tests")]
+
 use tally_protocol::*;
 
 use crate::fixture::*;
