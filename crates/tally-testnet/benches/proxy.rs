@@ -91,6 +91,7 @@ fn main() -> Result<()> {
             min_ms: RTT_MS,
             max_ms: RTT_MS,
         },
+        None,
         1,
     )?;
     measure_delay(&network)?;

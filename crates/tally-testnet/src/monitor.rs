@@ -24,6 +24,8 @@ struct Observations {
     statuses: BTreeMap<NodeId, NodeStatus>,
     /// When each phase was first reported, in milliseconds since the Unix epoch.
     phase_times: BTreeMap<(RoundId, Phase), f64>,
+    /// The nodes that have reported an outage hold of each round.
+    hold_reporters: BTreeMap<RoundId, NodeSet>,
 }
 
 impl Observations {
@@ -98,6 +100,13 @@ impl Monitor {
         self.observations.borrow().find_phase_time(round, phase)
     }
 
+    /// Returns whether a weak quorum, and so an honest node, has reported a hold of `round`.
+    pub(crate) fn was_held(&self, round: RoundId) -> bool {
+        let reporters = &self.observations.borrow().hold_reporters;
+        let count = reporters.get(&round).map_or(0, |nodes| nodes.len());
+        count >= self.client.committee().weak_quorum()
+    }
+
     /// Waits until [`Self::find_phase_time`] has a value.
     pub async fn wait_for_phase(&self, round: RoundId, phase: Phase) -> f64 {
         let mut receiver = self.observations.subscribe();
@@ -155,6 +164,10 @@ async fn poll_node(
                     state.phase = Some(status.phase);
                     state.delay_reason.clone_from(&status.delay_reason);
                 });
+            }
+            if status.hold.is_some() {
+                let reporters = observations.hold_reporters.entry(status.round);
+                reporters.or_default().insert(node);
             }
             observations.statuses.insert(node, status);
         });

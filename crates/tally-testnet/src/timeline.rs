@@ -46,7 +46,7 @@ impl Timeline {
     }
 
     /// Returns every state that was in force at some time from `start_ms` to `end_ms`, in order.
-    fn list_conditions(&self, start_ms: f64, end_ms: f64) -> Vec<&Conditions> {
+    pub(crate) fn list_conditions(&self, start_ms: f64, end_ms: f64) -> Vec<&Conditions> {
         let index = self
             .changes
             .partition_point(|(time_ms, _)| *time_ms <= start_ms);

@@ -22,10 +22,11 @@ fn start_echo_server() -> Result<SocketAddr> {
     Ok(address)
 }
 
-fn create_network() -> Result<Network> {
+fn create_network(node_mbit: Option<u32>) -> Result<Network> {
     Ok(Network::new(
         2,
         "4-10".parse().map_err(anyhow::Error::msg)?,
+        node_mbit,
         1,
     )?)
 }
@@ -37,7 +38,7 @@ fn read_byte(mut stream: &TcpStream) -> std::io::Result<u8> {
 
 #[test]
 fn stream_longer_than_the_window_arrives_intact_with_its_end() -> Result {
-    let network = create_network()?;
+    let network = create_network(None)?;
     let stream = TcpStream::connect(network.add_proxy(
         Endpoint::Clients,
         NodeId(1),
@@ -62,9 +63,36 @@ fn stream_longer_than_the_window_arrives_intact_with_its_end() -> Result {
     Ok(())
 }
 
+/// The bound is a lower one, so a slow machine cannot fail it.
+#[test]
+fn peers_and_clients_share_the_capacity_of_a_node() -> Result {
+    let (network, server) = (create_network(Some(40))?, start_echo_server()?);
+    let (expected, start) = (vec![7; 1_000_000], std::time::Instant::now());
+    let mut streams = Vec::new();
+    for source in [Endpoint::Clients, Endpoint::Node(NodeId(1))] {
+        streams.push(TcpStream::connect(network.add_proxy(
+            source,
+            NodeId(2),
+            server,
+        )?)?);
+    }
+    thread::scope(|scope| {
+        for mut stream in &streams {
+            let expected = &expected;
+            scope.spawn(move || stream.write_all(expected));
+            scope.spawn(move || {
+                let mut actual = vec![0; expected.len()];
+                assert!(stream.read_exact(&mut actual).is_ok() && actual == *expected);
+            });
+        }
+    });
+    assert!(start.elapsed() >= Duration::from_millis(400));
+    Ok(())
+}
+
 #[test]
 fn partition_holds_peer_traffic_until_it_heals_and_spares_clients() -> Result {
-    let (network, server) = (create_network()?, start_echo_server()?);
+    let (network, server) = (create_network(None)?, start_echo_server()?);
     let peer_address = network.add_proxy(Endpoint::Node(NodeId(1)), NodeId(2), server)?;
     let old_peer = TcpStream::connect(peer_address)?;
     (&old_peer).write_all(&[1])?;

@@ -48,12 +48,13 @@ enum Command {
     },
 }
 
-/// Write a seeded workload: lanes.csv and bids.csv. The default is Thursday's round.
+/// Write a seeded workload: lanes.csv, bids.csv and optionally faults.csv. The default is Thursday's round.
 #[derive(Args)]
 #[command(after_help = "Examples:
   tally testnet generate thursday
   tally testnet generate small --bids 50000 --min-lane-bids 5 --duration-ms 20000 --lead-ms 10000
   tally testnet generate steady --bids 300000 --shape constant --duration-ms 30000
+  tally testnet generate overload --seed 7 --shape bursts --fault-groups 3
   tally testnet generate flood --invalid-fraction 0.1 --flood-carriers 3")]
 struct GenerateArguments {
     /// The directory to write.

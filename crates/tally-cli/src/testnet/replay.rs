@@ -186,7 +186,12 @@ fn format_summary(summary: &Summary) -> Vec<String> {
         ),
         match summary.close_to_result_ms {
             Some(time_ms) => format!(
-                "Result    {time_ms} ms after the close{}",
+                "Result    {time_ms} ms after the close{}{}",
+                if summary.was_held {
+                    ", after an outage hold"
+                } else {
+                    ""
+                },
                 format_counts(&summary.lane_counts)
             ),
             None => format!(
@@ -209,11 +214,21 @@ fn format_summary(summary: &Summary) -> Vec<String> {
                 })
         ),
     ];
+    if let Some(rate) = summary.backlog.receipts_per_second {
+        lines.push(format!(
+            "Backlog   {} s, of up to {} rows, with {rate:.0} accepted/s",
+            summary.backlog.second_count, summary.backlog.max_overdue_count,
+        ));
+    }
     if let Some(crowd) = &summary.crowd {
         lines.push(format!(
             "Uploads   worst 10 s p99 {} ms beyond the upload time, {} uncounted that had time to arrive",
             format_value(crowd.beyond_upload_worst_window_p99_ms),
             crowd.uploadable_uncounted,
+        ));
+        lines.push(format!(
+            "Clients   {} timely bids uncounted, {} times the payload sent, {} connections a page",
+            crowd.timely_uncounted, crowd.sent_to_payload_ratio, crowd.connections_per_page,
         ));
         lines.push(format!(
             "Pages     {} of {} verified the result, all within {} ms; the median carrier received {} bytes",

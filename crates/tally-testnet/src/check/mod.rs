@@ -7,6 +7,7 @@
 mod promises;
 #[cfg(test)]
 mod tests;
+mod timely;
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use tally_audit::{Finding, Report};
 pub use tally_history::{Promise, Violation};
 
 use self::promises::{CountedSet, Findings, Observations};
+pub(crate) use self::timely::UploadSchedule;
 use crate::run::Run;
 use crate::workload::Workload;
 
@@ -30,6 +32,7 @@ pub(crate) struct Audit {
 pub(crate) fn check_run(
     workload: &Workload,
     run: &Run,
+    uploads: &UploadSchedule,
     audit: Option<&Audit>,
 ) -> (Findings, Option<bool>) {
     let report = audit.and_then(|audit| audit.report.as_ref().ok());
@@ -50,6 +53,8 @@ pub(crate) fn check_run(
         outcomes: &run.outcomes,
         result: run.result.as_deref(),
         counted_set: counted_set.as_ref(),
+        uploads,
+        was_held: report.map_or(run.record.was_held, |report| !report.holds.is_empty()),
     };
     let mut findings = observations.check_promises();
     let message = match audit.map(|audit| &audit.report) {

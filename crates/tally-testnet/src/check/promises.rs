@@ -7,10 +7,10 @@ use tally_client::Verdict;
 use tally_history::{CheckOptions, History, LaneBounds, Promise, Violation, check_verdicts};
 use tally_protocol::api::ItemStatus;
 use tally_protocol::{
-    CarrierIndex, Committee, ItemId, LaneIndex, Manifest, PublishedResult, RoundId,
+    CarrierIndex, Committee, ItemId, LaneIndex, Manifest, PublishedResult, Reason, RoundId,
 };
 
-use super::MAX_LISTED_VIOLATIONS;
+use super::{MAX_LISTED_VIOLATIONS, UploadSchedule};
 use crate::history::{convert_timeline, create_send};
 use crate::run::{RowOutcome, RunRecord};
 use crate::timeline::Liveness;
@@ -28,6 +28,9 @@ pub(super) struct Observations<'a> {
     pub(super) outcomes: &'a [Option<RowOutcome>],
     pub(super) result: Option<&'a PublishedResult>,
     pub(super) counted_set: Option<&'a CountedSet>,
+    pub(super) uploads: &'a UploadSchedule,
+    /// Whether an outage held the result, according to the archive if there is one.
+    pub(super) was_held: bool,
 }
 
 #[derive(Default)]
@@ -37,6 +40,9 @@ pub(crate) struct Findings {
     pub(crate) unlisted_violation_count: usize,
     /// The carrier and lane pairs with a valid on-time row and no counted bid.
     pub(crate) on_time_uncounted: usize,
+    /// The valid rows whose upload was timely, and whose carrier has no counted bid on the lane.
+    pub(crate) timely_uncounted: usize,
+    pub(crate) was_held: bool,
     /// The lanes whose result equals the one possible result.
     pub(crate) exact_lane_count: usize,
     /// The lanes whose result is what it is if every generator's first on-time valid rows count.
@@ -51,7 +57,10 @@ impl Findings {
 
 impl Observations<'_> {
     pub(super) fn check_promises(&self) -> Findings {
-        let mut findings = Findings::default();
+        let mut findings = Findings {
+            was_held: self.was_held,
+            ..Findings::default()
+        };
         self.check_rows(&mut findings);
         let rows = &self.workload.rows;
         let get_pair = |index: &usize| (rows[*index].carrier, rows[*index].lane);
@@ -101,10 +110,45 @@ impl Observations<'_> {
             let is_sent = self.outcomes[group[0]].is_some();
             findings.on_time_uncounted +=
                 usize::from(is_sent && on_time_index.is_some() && counted_index.is_none());
+            if is_sent && counted_index.is_none() {
+                findings.timely_uncounted += self.count_timely_rows(group);
+            }
         }
+        self.check_timely_rows(&mut findings);
         self.check_lanes(&bounds, &predictions, &mut findings);
         self.check_liveness(&mut findings);
         findings
+    }
+
+    /// Counts the valid and timely rows among `indices`, which have one carrier and lane. A refusal
+    /// as a duplicate shows that the carrier has a counted bid, so then there are none.
+    fn count_timely_rows(&self, indices: &[usize]) -> usize {
+        let get_reason = |index: &usize| self.outcomes[*index]?.reason();
+        if indices
+            .iter()
+            .any(|index| get_reason(index) == Some(Reason::Duplicate))
+        {
+            return 0;
+        }
+        let rows = indices.iter().map(|index| &self.workload.rows[*index]);
+        rows.filter(|row| row.kind == BidKind::Valid && self.uploads.get_upload(row).is_timely())
+            .count()
+    }
+
+    /// No queue and no fault excuses a result without a separate client's timely bid. A hold does,
+    /// since it lets the exchange extend the round.
+    fn check_timely_rows(&self, findings: &mut Findings) {
+        let count = findings.timely_uncounted;
+        if count > 0 && self.record.crowd.is_some() && self.result.is_some() && !self.was_held {
+            let message = format!(
+                "the result was not held, and lacks {count} valid bids whose upload could end 1 s \
+                 before the close"
+            );
+            let promise = Promise::P7;
+            findings
+                .violations
+                .insert(0, Violation { promise, message });
+        }
     }
 
     fn check_lanes(

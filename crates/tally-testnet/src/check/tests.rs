@@ -7,7 +7,7 @@ use tally_protocol::{
 
 use super::*;
 use crate::conditions::Conditions;
-use crate::replay::{RoundOptions, Shard};
+use crate::replay::{CrowdRecord, RoundOptions, Shard};
 use crate::run::{RowAnswer, RowOutcome, RunRecord};
 use crate::timeline::{Liveness, Timeline};
 use crate::workload::tests::read_bids;
@@ -96,6 +96,7 @@ impl Fixture {
                 close_to_closed_set_ms: Some(4_200.0),
                 close_to_certified_ms: Some(5_000.0),
                 close_to_result_ms: Some(5_100.0),
+                was_held: false,
                 liveness: Liveness::Required,
                 delay_reason: None,
                 timeline: Some(Timeline::new(Conditions::new(4))),
@@ -163,6 +164,7 @@ impl Fixture {
                 signatures: Vec::new(),
             },
         });
+        let uplink = self.record.crowd.as_ref().and_then(|crowd| crowd.uplink);
         let observations = Observations {
             workload: &self.workload,
             committee: &self.committee,
@@ -172,6 +174,8 @@ impl Fixture {
             outcomes: &self.outcomes,
             result: result.as_ref(),
             counted_set: self.counted_set.as_ref(),
+            uploads: &UploadSchedule::new(&self.workload.rows, 1_000, uplink),
+            was_held: self.record.was_held,
         };
         observations.check_promises()
     }
@@ -296,6 +300,45 @@ fn bid_may_be_lost_with_its_entry_node() {
         (findings.violations, findings.on_time_uncounted),
         (Vec::new(), 1)
     );
+}
+
+/// Returns a run of separate clients on other machines, in which the bid on lane `B` is sent at
+/// `send_at_ms`, takes 500 ms to upload and is refused as late.
+fn create_run_with_late_bid(send_at_ms: i64) -> Fixture {
+    let mut run = Fixture::new();
+    run.lose_bid();
+    run.set_refusal(5, Some(Reason::Late));
+    run.workload.rows[5].send_at_ms = send_at_ms;
+    run.record.timeline = None;
+    run.record.crowd = Some(CrowdRecord {
+        uplink: "16".parse().ok(),
+        pages: Vec::new(),
+    });
+    run
+}
+
+#[test]
+fn uncounted_timely_bid_is_a_violation_unless_the_result_was_held() {
+    let check_run = |run: &Fixture| {
+        let findings = run.check_promises();
+        let promises = findings.violations.iter().map(|found| found.promise);
+        (findings.timely_uncounted, Vec::from_iter(promises))
+    };
+    assert_eq!(check_run(&create_run_with_late_bid(-1_499)), (0, vec![]));
+    let mut run = create_run_with_late_bid(-1_500);
+    assert_eq!(check_run(&run), (1, vec![Promise::P7]));
+    run.record.was_held = true;
+    assert_eq!(check_run(&run), (1, vec![]));
+}
+
+#[test]
+fn row_without_a_verdict_is_a_violation_on_other_machines_and_after_a_hold() {
+    let mut run = create_run_with_late_bid(-600);
+    run.record.was_held = true;
+    run.outcomes[5].as_mut().unwrap().answer = None;
+    let violations = run.check_promises().violations;
+    assert_eq!(violations.len(), 1);
+    assert!(violations[0].message.contains("no verdict"));
 }
 
 #[test]

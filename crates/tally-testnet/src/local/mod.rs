@@ -36,6 +36,9 @@ pub struct LocalOptions {
     /// The round trip time of each link between two nodes or from clients to a node.
     #[arg(long = "rtt-ms", default_value = "30-80", value_name = "MIN-MAX")]
     pub rtt: RttRange,
+    /// Each node's link capacity in each direction, for peers and clients [default: unlimited].
+    #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub node_mbit: Option<u32>,
     /// Serve the API over TLS, with certificates that the committee file pins.
     #[arg(long = "tls")]
     pub uses_tls: bool,
@@ -94,13 +97,21 @@ impl LocalCommittee {
         raise_open_file_limit();
 
         let needs_network = options.rtt.max_ms > 0
+            || options.node_mbit.is_some()
             || faults.iter().any(|fault| {
                 matches!(
                     fault.action,
                     Action::Partition(_) | Action::Nodes(NodeAction::Slow(_), _)
                 )
             });
-        let create_network = || Network::new(options.node_count, options.rtt, options.network_seed);
+        let create_network = || {
+            Network::new(
+                options.node_count,
+                options.rtt,
+                options.node_mbit,
+                options.network_seed,
+            )
+        };
         let network = needs_network.then(create_network).transpose()?;
         let ports = reserve_ports(3 * usize::from(options.node_count))?;
         let addresses = create_addresses(&ports, network.as_ref())

@@ -1,5 +1,6 @@
 //! A simulated wide-area network on loopback: one TCP proxy per directed link.
 
+mod capacity;
 mod proxy;
 mod relay;
 
@@ -7,15 +8,18 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::str::FromStr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tally_protocol::NodeId;
+use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 
 use crate::conditions::Conditions;
+use capacity::Bottleneck;
 use relay::Relay;
 
 /// How long a target has to accept a connection, and to close one that its dialler has closed. A
@@ -30,6 +34,28 @@ struct LinkState {
 }
 
 type LinkReceiver = watch::Receiver<LinkState>;
+
+/// The receive buffer of a proxy's socket on a limited link. Loopback's default of megabytes would
+/// hide the link's queue from the sender.
+const LIMITED_BUFFER_SIZE: u32 = 64 << 10;
+
+/// What the connections of one proxy pass through.
+#[derive(Clone)]
+struct Route {
+    link: LinkReceiver,
+    /// The bottlenecks of the dialler's bytes, then those of the target's.
+    bottlenecks: [Arc<[Arc<Bottleneck>]>; 2],
+}
+
+impl Route {
+    fn create_socket(&self) -> io::Result<TcpSocket> {
+        let socket = TcpSocket::new_v4()?;
+        if !self.bottlenecks[0].is_empty() {
+            socket.set_recv_buffer_size(LIMITED_BUFFER_SIZE)?;
+        }
+        Ok(socket)
+    }
+}
 
 /// The range from which each link's round trip time is drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,14 +95,22 @@ struct Link {
 pub struct Network {
     /// Keyed by the lower endpoint, then the higher one.
     links: BTreeMap<(Endpoint, Endpoint), Link>,
+    /// The outbound and the inbound bottleneck of each node whose link is limited.
+    bottlenecks: BTreeMap<Endpoint, [Arc<Bottleneck>; 2]>,
     /// Opens connections on its own thread, so that the load generator's work cannot delay them.
     runtime: Option<Runtime>,
     relays: Vec<Relay>,
 }
 
 impl Network {
-    /// Draws a round trip time for every link between `node_count` nodes and the clients.
-    pub fn new(node_count: u8, rtt: RttRange, seed: u64) -> io::Result<Self> {
+    /// Draws a round trip time for every link between `node_count` nodes and the clients. Each
+    /// node sends at most `node_mbit` Mbit/s, and receives at most as much.
+    pub fn new(
+        node_count: u8,
+        rtt: RttRange,
+        node_mbit: Option<u32>,
+        seed: u64,
+    ) -> io::Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let nodes = (1..=node_count).map(|number| Endpoint::Node(NodeId(number)));
         let endpoints: Vec<_> = [Endpoint::Clients].into_iter().chain(nodes).collect();
@@ -99,8 +133,16 @@ impl Network {
             .build()?;
         let relay_count = crate::get_core_count().div_ceil(4).min(node_count.into());
         let relays = (0..relay_count).map(|_| Relay::start());
+        let create_bottlenecks = |node: &Endpoint| {
+            let mbit = node_mbit?;
+            Some((*node, [(); 2].map(|()| Arc::new(Bottleneck::new(mbit)))))
+        };
         Ok(Self {
             links,
+            bottlenecks: endpoints[1..]
+                .iter()
+                .filter_map(create_bottlenecks)
+                .collect(),
             relays: relays.collect::<io::Result<_>>()?,
             runtime: Some(runtime),
         })
@@ -125,16 +167,20 @@ impl Network {
             )));
         };
         let _context = runtime.enter();
-        let socket = tokio::net::TcpSocket::new_v4()?;
+        let list_bottlenecks = |ends: [Endpoint; 2]| {
+            let ends = ends.iter().enumerate();
+            ends.filter_map(|(side, end)| Some(self.bottlenecks.get(end)?[side].clone()))
+                .collect()
+        };
+        let route = Route {
+            link: link.state.subscribe(),
+            bottlenecks: [[source, destination], [destination, source]].map(list_bottlenecks),
+        };
+        let socket = route.create_socket()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(4_096)?;
         let address = listener.local_addr()?;
-        runtime.spawn(proxy::accept_connections(
-            listener,
-            target,
-            link.state.subscribe(),
-            relay,
-        ));
+        runtime.spawn(proxy::accept_connections(listener, target, route, relay));
         Ok(address)
     }
 

@@ -12,12 +12,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 
 use super::relay::Relay;
-use super::{LinkReceiver, TARGET_TIMEOUT};
+use super::{Route, TARGET_TIMEOUT};
 
 pub(super) async fn accept_connections(
     listener: TcpListener,
     target: SocketAddr,
-    link: LinkReceiver,
+    route: Route,
     relay: Relay,
 ) {
     loop {
@@ -25,7 +25,7 @@ pub(super) async fn accept_connections(
             Ok((inbound, _)) => drop(tokio::spawn(open_connection(
                 inbound,
                 target,
-                link.clone(),
+                route.clone(),
                 relay.clone(),
             ))),
             // Out of file descriptors: the connection waits in the listener's backlog.
@@ -37,9 +37,10 @@ pub(super) async fn accept_connections(
 async fn open_connection(
     inbound: TcpStream,
     target: SocketAddr,
-    mut link: LinkReceiver,
+    mut route: Route,
     relay: Relay,
 ) -> io::Result<()> {
+    let link = &mut route.link;
     while link.borrow_and_update().is_blocked {
         let _ = timeout(Duration::from_millis(500), link.changed()).await;
         let readiness = timeout(Duration::ZERO, inbound.ready(Interest::READABLE)).await;
@@ -50,9 +51,9 @@ async fn open_connection(
     // The TCP handshake takes one round trip.
     let round_trip = 2 * link.borrow().delay;
     sleep(round_trip).await;
-    let outbound = timeout(TARGET_TIMEOUT, TcpStream::connect(target)).await??;
+    let outbound = timeout(TARGET_TIMEOUT, route.create_socket()?.connect(target)).await??;
     inbound.set_nodelay(true)?;
     outbound.set_nodelay(true)?;
-    relay.add_connection([inbound.into_std()?, outbound.into_std()?], link);
+    relay.add_connection([inbound.into_std()?, outbound.into_std()?], route);
     Ok(())
 }

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::Shutdown;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -14,13 +15,18 @@ use bytes::{Buf, Bytes};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 
-use super::{LinkReceiver, LinkState, TARGET_TIMEOUT};
+use super::{Bottleneck, LinkState, Route, TARGET_TIMEOUT};
 
 /// The resolution of delays. `journal/testnet.md` compares values.
 const TICK: Duration = Duration::from_millis(1);
 /// The bytes in flight per direction, like a TCP window: 100 MB/s at a delay of 40 ms.
 const WINDOW_SIZE: usize = 4 << 20;
 const READ_SIZE: usize = 96 << 10;
+/// What a connection queues at a bottleneck at once. It queues more when that has almost left, so
+/// the connections with a backlog take turns, and a new one waits for one turn of each.
+const QUANTUM_SIZE: usize = 16 << 10;
+/// How long before its queued bytes have left a connection queues more, so that a link never idles.
+const READ_AHEAD: Duration = Duration::from_millis(3);
 const MAX_SLICES_PER_WRITE: usize = 32;
 const MAX_EVENTS_PER_TICK: usize = 4_096;
 /// How often a connection with due bytes checks whether its partition has healed.
@@ -45,11 +51,11 @@ impl Relay {
     }
 
     /// Takes the non-blocking streams from the dialler and to the target.
-    pub(super) fn add_connection(&self, streams: [std::net::TcpStream; 2], link: LinkReceiver) {
+    pub(super) fn add_connection(&self, streams: [std::net::TcpStream; 2], route: Route) {
         let _ = self.0.send(Connection {
             streams: streams.map(TcpStream::from_std),
             directions: Default::default(),
-            link,
+            route,
             deadline: None,
         });
     }
@@ -124,7 +130,7 @@ struct Connection {
     streams: [TcpStream; 2],
     /// The bytes read from each of `streams`.
     directions: [Direction; 2],
-    link: LinkReceiver,
+    route: Route,
     /// When to stop waiting for the target, once the dialler's direction has ended.
     deadline: Option<Instant>,
 }
@@ -132,12 +138,13 @@ struct Connection {
 impl Connection {
     /// Does all reads and writes that are due, and returns when to run again without an event.
     fn forward_bytes(&mut self, now: Instant, buffer: &mut [u8]) -> Option<Instant> {
-        let LinkState { delay, is_blocked } = *self.link.borrow();
+        let LinkState { delay, is_blocked } = *self.route.link.borrow();
         // Bytes wait half a tick on average to be read, and another half to be written.
-        let due_time = now + delay.saturating_sub(TICK);
+        let transit_time = delay.saturating_sub(TICK);
         let wakeups = [0, 1].map(|side| {
             let direction = &mut self.directions[side];
-            direction.read_chunks(&self.streams[side], due_time, buffer);
+            let (source, bottlenecks) = (&self.streams[side], &self.route.bottlenecks[side]);
+            direction.read_chunks(source, bottlenecks, now, transit_time, buffer);
             if is_blocked {
                 return (!direction.chunks.is_empty()).then_some(now + BLOCKED_POLL_INTERVAL);
             }
@@ -162,6 +169,8 @@ struct Direction {
     /// The chunks with their delivery times. An empty chunk is the end of the stream.
     chunks: VecDeque<(Instant, Bytes)>,
     size: usize,
+    /// When the bottlenecks allow the next read.
+    next_read_time: Option<Instant>,
     /// Whether the source may have unread bytes. Events are edge-triggered.
     is_readable: bool,
     /// Whether the source has reported its end, which then gives no further event.
@@ -176,8 +185,18 @@ impl Direction {
         self.is_readable && self.size < WINDOW_SIZE && !self.has_read_end && !self.is_finished
     }
 
-    fn read_chunks(&mut self, mut source: &TcpStream, due_time: Instant, buffer: &mut [u8]) {
-        while self.can_read() {
+    fn read_chunks(
+        &mut self,
+        mut source: &TcpStream,
+        bottlenecks: &[Arc<Bottleneck>],
+        now: Instant,
+        transit_time: Duration,
+        mut buffer: &mut [u8],
+    ) {
+        if !bottlenecks.is_empty() {
+            buffer = &mut buffer[..QUANTUM_SIZE];
+        }
+        while self.can_read() && self.next_read_time <= Some(now) {
             let size = match source.read(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
                     self.is_readable = false;
@@ -186,8 +205,15 @@ impl Direction {
                 // A reset arrives as the end of the stream, after the bytes that preceded it.
                 result => result.unwrap_or(0),
             };
-            self.chunks
-                .push_back((due_time, Bytes::copy_from_slice(&buffer[..size])));
+            let departures = bottlenecks
+                .iter()
+                .map(|queue| queue.enqueue_bytes(size, now));
+            let departure = departures.max().unwrap_or(now);
+            self.next_read_time = departure.checked_sub(READ_AHEAD);
+            self.chunks.push_back((
+                departure + transit_time,
+                Bytes::copy_from_slice(&buffer[..size]),
+            ));
             self.size += size;
             self.has_read_end = size == 0;
             self.is_readable = size == buffer.len() || self.is_source_closed;
@@ -219,7 +245,8 @@ impl Direction {
             }
         }
         // The writes may have reopened the window.
-        self.can_read().then_some(now).or(next_due_time)
+        let read_time = self.can_read().then(|| self.next_read_time.unwrap_or(now));
+        read_time.into_iter().chain(next_due_time).min()
     }
 
     fn remove_bytes(&mut self, mut count: usize) {

@@ -96,6 +96,7 @@ fn add_run(merged: &mut Run, run: Run) -> Result<()> {
             "generator {number} had other --clients or --uplink-kbit than generator 1"
         ),
     }
+    record.was_held |= other.was_held;
     record.encryption_ms = record.encryption_ms.max(other.encryption_ms);
     let times = [record.close_to_result_ms, other.close_to_result_ms];
     record.close_to_result_ms = times.into_iter().flatten().reduce(f64::max);

@@ -377,6 +377,7 @@ impl Replay<'_> {
             close_to_closed_set_ms: find_phase_time(Phase::Decrypting),
             close_to_certified_ms: find_phase_time(Phase::Claiming),
             close_to_result_ms,
+            was_held: monitor.was_held(round.id()),
             liveness: self.get_liveness(),
             delay_reason: self
                 .progress

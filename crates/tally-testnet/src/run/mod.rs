@@ -34,6 +34,9 @@ pub struct RunRecord {
     pub close_to_certified_ms: Option<f64>,
     /// Until the client had downloaded and verified the result.
     pub close_to_result_ms: Option<f64>,
+    /// Whether a weak quorum reported that an outage holds the result.
+    #[serde(default)]
+    pub was_held: bool,
     /// What the promises say about a result under the final faults.
     pub liveness: Liveness,
     /// What a node last said that the round is waiting for.
@@ -59,4 +62,15 @@ pub struct Run {
     pub outcomes: Vec<Option<RowOutcome>>,
     /// The verified result, if one was published.
     pub result: Option<Arc<PublishedResult>>,
+}
+
+impl Run {
+    /// Returns whether a quorum ran and was connected throughout second `at_s`, as far as is known.
+    pub(crate) fn has_quorum(&self, at_s: i64) -> bool {
+        let start_ms = self.record.close_time.0 as f64 + at_s as f64 * 1e3;
+        let threshold = self.round.committee().threshold();
+        (self.record.timeline.iter())
+            .flat_map(|timeline| timeline.list_conditions(start_ms, start_ms + 1e3))
+            .all(|conditions| conditions.find_quorum(threshold).is_some())
+    }
 }

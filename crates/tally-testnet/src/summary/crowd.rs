@@ -3,9 +3,8 @@
 use serde::Serialize;
 use tally_protocol::Reason;
 
-use super::{
-    Second, SentRow, compute_percentiles, count_group_rows, find_worst_window, get_latency,
-};
+use super::{Second, SentRow, compute_percentiles, find_worst_window, get_latency};
+use crate::check::UploadSchedule;
 use crate::replay::{CrowdRecord, PageRecord};
 use crate::run::Run;
 use crate::workload::{BidKind, BidRow};
@@ -23,6 +22,7 @@ pub struct CrowdSummary {
     pub beyond_upload_p99_ms: Option<f64>,
     pub beyond_upload_worst_window_p99_ms: Option<f64>,
     pub uploadable_uncounted: usize,
+    pub timely_uncounted: usize,
     pub result_to_verified_p50_ms: Option<f64>,
     pub result_to_verified_p99_ms: Option<f64>,
     pub result_to_all_verified_ms: Option<f64>,
@@ -39,17 +39,11 @@ pub(super) fn summarize_crowd(
     rows: &[SentRow<'_>],
     on_time: &[SentRow<'_>],
     seconds: &[Second],
+    uploads: &UploadSchedule,
+    timely_uncounted: usize,
 ) -> CrowdSummary {
-    let (bid_size, row_counts) = (run.round.layout().bid_size(), count_group_rows(on_time));
-    let get_upload_ms = |(group, row_count): ((_, _), usize)| {
-        let rate = crowd
-            .uplink
-            .map_or(f64::INFINITY, |range| range.get_bytes_per_second(group.1));
-        (group, 1e3 * (row_count * bid_size) as f64 / rate)
-    };
-    let upload_times: std::collections::HashMap<_, _> =
-        row_counts.into_iter().map(get_upload_ms).collect();
-    let get_upload_ms = |row: &BidRow| upload_times[&(row.send_at_ms, row.carrier)];
+    let bid_size = run.round.layout().bid_size();
+    let get_upload_ms = |row: &BidRow| uploads.get_upload(row).duration_ms;
     let is_uploadable =
         |row: &BidRow| row.send_at_ms as f64 + get_upload_ms(row) <= -ARRIVAL_MARGIN_MS;
     // The answer to a late row waits for the closed set, and is no receipt.
@@ -94,6 +88,7 @@ pub(super) fn summarize_crowd(
         beyond_upload_p99_ms,
         beyond_upload_worst_window_p99_ms: find_worst_window(on_time, seconds, get_excess),
         uploadable_uncounted: on_time.iter().filter(is_uncounted).count(),
+        timely_uncounted,
         result_to_verified_p50_ms,
         result_to_verified_p99_ms,
         result_to_all_verified_ms: max_delay_ms.filter(|_| pages_without_result == 0),

@@ -1,5 +1,6 @@
 //! `summary.json`: latencies, rates, resource use and broken promises.
 
+mod backlog;
 mod crowd;
 
 use std::collections::{BTreeMap, HashMap};
@@ -8,9 +9,11 @@ use serde::Serialize;
 use tally_protocol::api::ItemStatus;
 use tally_protocol::{CarrierIndex, RoundId};
 
+pub use self::backlog::BacklogSummary;
+use self::backlog::{count_overdue_rows, summarize_backlog};
 pub use self::crowd::CrowdSummary;
 use self::crowd::summarize_crowd;
-use crate::check::{Audit, MAX_LISTED_VIOLATIONS, Violation, check_run};
+use crate::check::{Audit, MAX_LISTED_VIOLATIONS, UploadSchedule, Violation, check_run};
 use crate::local::NodeUsage;
 use crate::run::{RowOutcome, Run};
 use crate::timeline::Liveness;
@@ -29,6 +32,10 @@ pub struct Second {
     pub sent_count: usize,
     /// The number of on-time rows, of any second, whose verdict arrived in this second.
     pub answered_count: usize,
+    /// Those of them that were accepted.
+    pub accepted_count: usize,
+    /// The number of on-time rows that waited for a verdict throughout this second.
+    pub overdue_count: usize,
     /// The median latency of the scheduled rows.
     pub receipt_p50_ms: Option<f64>,
     /// Their 99th percentile.
@@ -65,6 +72,7 @@ pub struct Summary {
     pub close_to_closed_set_ms: Option<f64>,
     pub close_to_certified_ms: Option<f64>,
     pub close_to_result_ms: Option<f64>,
+    pub was_held: bool,
     pub liveness: Liveness,
     pub lane_counts: BTreeMap<&'static str, usize>,
     pub exact_lane_count: usize,
@@ -76,6 +84,7 @@ pub struct Summary {
     pub node_peak_rss_bytes_max: Option<u64>,
     pub violation_count: usize,
     pub violations: Vec<Violation>,
+    pub backlog: BacklogSummary,
     pub crowd: Option<CrowdSummary>,
     pub nodes: Vec<NodeUsage>,
     pub seconds: Vec<Second>,
@@ -137,20 +146,23 @@ fn select_seconds<'a, 'b>(rows: &'a [SentRow<'b>], start: i64, length: i64) -> &
     &rows[find_index(start)..find_index(start + length)]
 }
 
-/// Lists the seconds in which an on-time row was scheduled or answered.
-fn list_seconds(rows: &[SentRow<'_>]) -> Vec<Second> {
-    let mut answered_counts = BTreeMap::new();
+/// Lists the seconds in which an on-time row was scheduled, overdue or answered.
+fn list_seconds(rows: &[SentRow<'_>], uploads: &UploadSchedule) -> Vec<Second> {
+    let overdue_counts = count_overdue_rows(rows, uploads);
+    let mut answered_counts: BTreeMap<_, _> =
+        overdue_counts.keys().map(|at_s| (*at_s, (0, 0))).collect();
     for (row, outcome) in rows {
         answered_counts
             .entry(row.send_at_ms.div_euclid(1_000))
-            .or_insert(0);
+            .or_default();
         if let Some(answer) = outcome.answer {
-            *answered_counts
-                .entry((answer.at_ms / 1e3).floor() as i64)
-                .or_insert(0) += 1;
+            let at_s = (answer.at_ms / 1e3).floor() as i64;
+            let (answered_count, accepted_count) = answered_counts.entry(at_s).or_default();
+            *answered_count += 1;
+            *accepted_count += usize::from(answer.refusal.is_none());
         }
     }
-    let create_second = |(at_s, answered_count)| {
+    let create_second = |(at_s, (answered_count, accepted_count))| {
         let rows = select_seconds(rows, at_s, 1);
         let [receipt_p50_ms, receipt_p99_ms] =
             compute_percentiles(rows.iter().filter_map(get_latency), [0.5, 0.99]);
@@ -158,6 +170,8 @@ fn list_seconds(rows: &[SentRow<'_>]) -> Vec<Second> {
             at_s,
             sent_count: rows.len(),
             answered_count,
+            accepted_count,
+            overdue_count: overdue_counts.get(&at_s).copied().unwrap_or(0),
             receipt_p50_ms,
             receipt_p99_ms,
         }
@@ -199,7 +213,9 @@ fn compute_rate(start_ms: Option<f64>, times_ms: impl Iterator<Item = f64>) -> O
 
 pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit>) -> Summary {
     let (record, committee) = (&run.record, run.round.committee());
-    let (findings, audit_passed) = check_run(workload, run, audit);
+    let uplink = record.crowd.as_ref().and_then(|crowd| crowd.uplink);
+    let uploads = UploadSchedule::new(&workload.rows, run.round.layout().bid_size(), uplink);
+    let (findings, audit_passed) = check_run(workload, run, &uploads, audit);
     let lanes = run.result.iter().flat_map(|result| &result.lanes);
     let rows = workload.rows.iter().zip(&run.outcomes);
     let rows: Vec<SentRow<'_>> = rows
@@ -230,7 +246,8 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
     let acceptance_times = answers
         .filter(|answer| answer.refusal.is_none())
         .map(|answer| answer.at_ms);
-    let seconds = list_seconds(on_time);
+    let seconds = list_seconds(on_time, &uploads);
+    let offered_rate = compute_rate(start_ms, send_times);
     let usage = record.node_usage.iter();
     Summary {
         round: run.round.id(),
@@ -250,7 +267,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
         honest_receipt_p99_ms,
         honest_receipt_max_ms,
         small_receipt_p99_ms: compute_small_p99(on_time),
-        offered_bids_per_second: compute_rate(start_ms, send_times),
+        offered_bids_per_second: offered_rate,
         achieved_bids_per_second: compute_rate(start_ms, acceptance_times),
         generator_lag_p99_ms,
         generator_lag_max_ms,
@@ -259,6 +276,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
         close_to_closed_set_ms: record.close_to_closed_set_ms.map(f64::round),
         close_to_certified_ms: record.close_to_certified_ms.map(f64::round),
         close_to_result_ms: record.close_to_result_ms.map(f64::round),
+        was_held: findings.was_held,
         liveness: record.liveness,
         lane_counts: count_values(lanes.map(|lane| lane.status().code())),
         exact_lane_count: findings.exact_lane_count,
@@ -277,8 +295,20 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
             .into_iter()
             .take(MAX_LISTED_VIOLATIONS)
             .collect(),
-        crowd: (record.crowd.as_ref())
-            .map(|crowd| summarize_crowd(run, crowd, &rows, on_time, &seconds)),
+        backlog: summarize_backlog(&seconds, offered_rate.unwrap_or(1.0), |at_s| {
+            run.has_quorum(at_s)
+        }),
+        crowd: (record.crowd.as_ref()).map(|crowd| {
+            summarize_crowd(
+                run,
+                crowd,
+                &rows,
+                on_time,
+                &seconds,
+                &uploads,
+                findings.timely_uncounted,
+            )
+        }),
         nodes: record.node_usage.clone(),
         seconds,
     }
@@ -325,6 +355,28 @@ mod tests {
     }
 
     #[test]
+    fn backlog_has_the_rate_of_the_seconds_with_a_quorum() {
+        // 100 rows arrive at once. After 4 s without a receipt, 10 a second are accepted.
+        let workload =
+            crate::workload::tests::read_bids(&"-20000,c,B,1,valid\n".repeat(100)).unwrap();
+        let create_outcome =
+            |(row, index)| create_answered_outcome(row, f64::from(4_000 + 100 * index));
+        let outcomes: Vec<_> = workload.rows.iter().zip(0..).map(create_outcome).collect();
+        let rows: Vec<_> = workload.rows.iter().zip(&outcomes).collect();
+        let seconds = list_seconds(&rows, &UploadSchedule::new(&workload.rows, 0, None));
+        let expected = BacklogSummary {
+            second_count: 10,
+            max_overdue_count: 100,
+            receipts_per_second: Some(8.0),
+            worst_window_receipts_per_second: Some(6.0),
+        };
+        assert_eq!(
+            summarize_backlog(&seconds, 20.0, |at_s| at_s >= -18),
+            expected
+        );
+    }
+
+    #[test]
     fn worst_window_shows_a_stall_that_the_overall_p99_omits() {
         let text: String = (0..3_000)
             .map(|index| format!("{},c,B,1,valid\n", index * 10 - 30_000))
@@ -345,7 +397,11 @@ mod tests {
             [Some(100.0)]
         );
         assert_eq!(
-            find_worst_window(&rows, &list_seconds(&rows), get_latency),
+            find_worst_window(
+                &rows,
+                &list_seconds(&rows, &UploadSchedule::new(&workload.rows, 0, None)),
+                get_latency
+            ),
             Some(900.0)
         );
     }

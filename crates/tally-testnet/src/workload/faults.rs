@@ -8,7 +8,7 @@ use serde::de::IntoDeserializer;
 use tally_protocol::api::Phase;
 use tally_protocol::{NodeId, NodeSet};
 
-use super::{MAX_OFFSET_MS, WorkloadError, open_file, read_records};
+use super::{MAX_OFFSET_MS, WorkloadError, open_file, read_records, write_records};
 
 /// What [`Fault::at_ms`] is relative to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -154,6 +154,38 @@ pub fn read_faults(path: &Path) -> Result<Vec<Fault>, WorkloadError> {
     parse_faults(open_file(path)?)
 }
 
+/// Writes `faults` to the fault file at `path`.
+pub(super) fn write_faults(path: &Path, faults: &[Fault]) -> csv::Result<()> {
+    let format_names = |names: &Vec<NodeName>| {
+        let numbers = names.iter().map(NodeName::get_number);
+        let names = numbers.map(|node| node.map_or("leader".to_owned(), |node| node.to_string()));
+        Vec::from_iter(names).join(" ")
+    };
+    let records = faults.iter().map(|fault| {
+        let (action, value) = match &fault.action {
+            Action::Nodes(NodeAction::Slow(value), _) => ("slow".into(), Some(i64::from(*value))),
+            Action::Nodes(NodeAction::Clock(value), _) => ("clock".into(), Some(*value)),
+            Action::Nodes(action, _) => (action.to_string(), None),
+            Action::Partition(sides) if sides.is_empty() => ("heal".into(), None),
+            Action::Partition(_) => ("partition".into(), None),
+        };
+        let nodes = match &fault.action {
+            Action::Nodes(_, names) => format_names(names),
+            Action::Partition(sides) => Vec::from_iter(sides.iter().map(format_names)).join("|"),
+        };
+        let phase = match fault.anchor {
+            Anchor::Phase(phase) => Some(phase),
+            Anchor::Close => None,
+        };
+        (fault.at_ms, action, nodes, value, phase)
+    });
+    write_records(
+        path,
+        &["at_ms", "action", "nodes", "value", "phase"],
+        records,
+    )
+}
+
 /// Parses the content of a fault file. The result is sorted by anchor, then time, then row.
 pub fn parse_faults(input: impl Read) -> Result<Vec<Fault>, WorkloadError> {
     let mut faults = Vec::new();
@@ -296,6 +328,16 @@ mod tests {
             (Anchor::Close, Action::Partition(Vec::new())),
         ];
         assert_eq!(actual, expected);
+    }
+
+    #[test]
+    fn faults_survive_a_round_trip() {
+        let rows = "5,heal,,,\n-5,partition,1 2|leader,,\n0,clock,3,-1000,decrypting\n\
+                    7,slow,4-6,200,\n9,wipe_keys,1,,\n";
+        let (expected, directory) = (parse_rows(rows).unwrap(), tempfile::tempdir().unwrap());
+        let path = directory.path().join("faults.csv");
+        write_faults(&path, &expected).unwrap();
+        assert_eq!(read_faults(&path).unwrap(), expected);
     }
 
     #[test]

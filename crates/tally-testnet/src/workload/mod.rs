@@ -14,7 +14,9 @@ use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price, PriceError}
 
 pub(crate) use faults::parse_node_numbers;
 pub use faults::{Action, Anchor, Fault, NodeAction, NodeName, parse_faults, read_faults};
-pub use generate::{BurstOptions, FloodKind, GenerateOptions, generate_workload};
+pub use generate::{
+    BurstOptions, FaultKind, FaultOptions, FloodKind, GenerateOptions, generate_workload,
+};
 pub use schedule::{ScheduleOptions, Shape};
 
 /// Why a workload is invalid.
@@ -211,9 +213,12 @@ impl Workload {
         Ok(workload)
     }
 
-    /// Writes `lanes.csv` and `bids.csv` to `directory`.
+    /// Writes `lanes.csv` and `bids.csv` to `directory`, and `faults.csv` if there are faults.
     pub fn write(&self, directory: &Path) -> csv::Result<()> {
         std::fs::create_dir_all(directory)?;
+        if !self.faults.is_empty() {
+            faults::write_faults(&directory.join("faults.csv"), &self.faults)?;
+        }
         let lanes = self.lanes.iter().cloned().map(|lane| LaneRecord {
             lane_id: lane.id,
             origin: lane.origin,

@@ -1,10 +1,14 @@
 //! The distribution of send times in a generated workload.
 
+use std::ops::RangeInclusive;
+
 use rand::{Rng, RngExt};
 use rand_distr::Distribution;
 use rand_distr::weighted::WeightedIndex;
 
 use super::WorkloadError;
+
+const MAX_BURST_COUNT: u32 = 1_000;
 
 /// How the bid rate changes over time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -15,6 +19,15 @@ pub enum Shape {
     Constant,
     /// One rate, then a spike.
     Spike,
+    /// One rate, and bursts of random times, lengths and rates. The last one ends the schedule.
+    Bursts,
+}
+
+fn parse_positive_range(text: &str) -> Result<RangeInclusive<u32>, &'static str> {
+    match crate::parse_range(text) {
+        Some((min @ 1.., max)) => Ok(min..=max),
+        _ => Err("expected a number above 0, or an ascending range such as 2-5"),
+    }
 }
 
 /// When the bids of a generated workload are sent.
@@ -23,7 +36,7 @@ pub struct ScheduleOptions {
     /// How the bid rate changes over time.
     #[arg(long, value_enum, default_value_t = Shape::Thursday)]
     pub shape: Shape,
-    /// The length of the closing burst (thursday) or of the whole schedule (constant, spike).
+    /// The length of the closing burst (thursday) or of the whole schedule (other shapes).
     #[arg(long, default_value_t = 120_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub duration_ms: u32,
     /// The time before the burst into which the early 30% are compressed (thursday).
@@ -35,6 +48,15 @@ pub struct ScheduleOptions {
     /// The fraction of the bids that is sent in the spike (spike).
     #[arg(long, default_value_t = 0.5, value_parser = super::generate::parse_fraction)]
     pub spike_fraction: f64,
+    /// The range from which the number of bursts is drawn (bursts).
+    #[arg(long = "bursts", value_name = "MIN-MAX", default_value = "2-5", value_parser = parse_positive_range)]
+    pub burst_count: RangeInclusive<u32>,
+    /// The range of each burst's length (bursts).
+    #[arg(long, value_name = "MIN-MAX", default_value = "3000-12000", value_parser = parse_positive_range)]
+    pub burst_ms: RangeInclusive<u32>,
+    /// The range of each burst's bids/s (bursts) [default: 2 to 4 times the mean rate].
+    #[arg(long, value_name = "MIN-MAX", value_parser = parse_positive_range)]
+    pub burst_rate: Option<RangeInclusive<u32>>,
     /// How long before the close the schedule ends, so that its last bid can reach a node.
     #[arg(long, default_value_t = 250)]
     pub margin_ms: u32,
@@ -50,7 +72,11 @@ pub(super) struct Schedule {
 }
 
 impl Schedule {
-    pub(super) fn new(options: &ScheduleOptions) -> Result<Self, WorkloadError> {
+    pub(super) fn new(
+        options: &ScheduleOptions,
+        bid_count: u32,
+        rng: &mut impl Rng,
+    ) -> Result<Self, WorkloadError> {
         let duration = f64::from(options.duration_ms);
         let segments = match options.shape {
             Shape::Constant => vec![((duration, 0.0), 1.0)],
@@ -65,6 +91,15 @@ impl Schedule {
                     ((spike, 0.0), fraction),
                 ]
             }
+            Shape::Bursts
+                if *options.burst_count.end() > options.duration_ms.min(MAX_BURST_COUNT) =>
+            {
+                return Err(WorkloadError(format!(
+                    "bursts is up to {}; expected at most {MAX_BURST_COUNT}, and at most duration_ms",
+                    options.burst_count.end()
+                )));
+            }
+            Shape::Bursts => sample_burst_segments(options, bid_count.into(), rng),
             Shape::Thursday => get_thursday_segments(duration, options.lead_ms.into()),
         };
         let (segments, weights): (_, Vec<_>) = segments.into_iter().unzip();
@@ -81,6 +116,42 @@ impl Schedule {
         let (start, end) = self.segments[self.weights.sample(rng)];
         self.end_ms - (end + (start - end) * rng.random::<f64>()) as i64
     }
+}
+
+/// Draws one burst in each of equal intervals of the schedule. Weights are bids. The bursts are
+/// shortened if they would have more than `bid_count`, and the other bids arrive between them.
+fn sample_burst_segments(
+    options: &ScheduleOptions,
+    bid_count: f64,
+    rng: &mut impl Rng,
+) -> Vec<((f64, f64), f64)> {
+    let duration = f64::from(options.duration_ms);
+    let burst_count = rng.random_range(options.burst_count.clone());
+    let interval = duration / f64::from(burst_count);
+    let sample_burst = |_| {
+        let bids_per_ms = match &options.burst_rate {
+            Some(range) => f64::from(rng.random_range(range.clone())) / 1e3,
+            None => rng.random_range(2.0..4.0) * bid_count / duration,
+        };
+        let length = f64::from(rng.random_range(options.burst_ms.clone()));
+        (length.min(interval), bids_per_ms)
+    };
+    let bursts: Vec<_> = (0..burst_count).map(sample_burst).collect();
+    let burst_bid_count: f64 = bursts.iter().map(|(length, rate)| length * rate).sum();
+    let scale = (bid_count / burst_bid_count).min(1.0);
+    let idle_time = duration - scale * bursts.iter().map(|(length, _)| length).sum::<f64>();
+    let idle_rate = (bid_count - burst_bid_count).max(0.0) / idle_time.max(1.0);
+    let (mut segments, mut idle_end) = (Vec::new(), duration);
+    for (index, (length, rate)) in bursts.into_iter().enumerate().rev() {
+        let length = scale * length;
+        let offset = if index == 0 { 0.0 } else { rng.random::<f64>() };
+        let end = index as f64 * interval + offset * (interval - length);
+        let start = end + length;
+        segments.push(((idle_end, start), idle_rate * (idle_end - start).max(0.0)));
+        segments.push(((start, end), rate * length));
+        idle_end = end;
+    }
+    segments
 }
 
 /// Weights are bids of the full Thursday, in which one slot is one second: 240,000 early, 460,000

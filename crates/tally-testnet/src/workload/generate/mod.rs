@@ -1,6 +1,7 @@
 //! Seeded workloads with skewed lanes, clustered prices and uneven submissions.
 
 mod bursts;
+mod faults;
 
 use std::collections::BTreeSet;
 
@@ -12,6 +13,8 @@ use rand_distr::{Distribution, StandardNormal};
 use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price};
 
 pub use self::bursts::{BurstOptions, FloodKind};
+use self::faults::generate_faults;
+pub use self::faults::{FaultKind, FaultOptions};
 use super::schedule::{Schedule, ScheduleOptions};
 use super::{BidKind, BidRow, Workload, WorkloadError};
 
@@ -96,6 +99,9 @@ pub struct GenerateOptions {
     /// Floods and fleet uploads.
     #[command(flatten)]
     pub bursts: BurstOptions,
+    /// Randomly drawn faults.
+    #[command(flatten)]
+    pub faults: FaultOptions,
 }
 
 impl Default for GenerateOptions {
@@ -156,17 +162,21 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     generator.add_fleet_rows(carrier_count + options.flood_carrier_count);
 
     let Generator {
-        lanes, mut rows, ..
+        lanes,
+        mut rows,
+        mut rng,
+        ..
     } = generator;
     rows.sort_by_key(|row| (row.send_at_ms, row.carrier));
     let carriers = (1..=carrier_count).map(|number| format!("C{number:06}"));
     let flooders = (1..=options.flood_carrier_count).map(|number| format!("F{number:06}"));
     let fleets = (1..=fleet_count).map(|number| format!("FLEET{number:04}"));
-    Workload::new(
-        lanes,
-        carriers.chain(flooders).chain(fleets).collect(),
-        rows,
-    )
+    let faults = generate_faults(&options.faults, rows[0].send_at_ms, &mut rng)?;
+    let carrier_ids = carriers.chain(flooders).chain(fleets).collect();
+    Ok(Workload {
+        faults,
+        ..Workload::new(lanes, carrier_ids, rows)?
+    })
 }
 
 struct Generator<'a> {
@@ -208,8 +218,8 @@ impl<'a> Generator<'a> {
         let (lanes, price_models) = (1..=options.lane_count).map(create_lane).unzip();
         Ok(Self {
             options,
+            schedule: Schedule::new(&options.schedule, options.bid_count, &mut rng)?,
             rng,
-            schedule: Schedule::new(&options.schedule)?,
             lanes,
             price_models,
             lane_distribution: WeightedIndex::new(&lane_weights)
@@ -449,6 +459,49 @@ mod tests {
     }
 
     #[test]
+    fn bursts_have_their_rate_and_the_last_ends_the_schedule() {
+        let arguments = "--bids 20000 --carriers 20000 --margin-ms 0 --shape bursts --bursts 3 \
+                         --burst-ms 5000 --burst-rate";
+        // At the higher rate, the bursts are shortened to 1.7 s.
+        for (rate, busy_seconds) in [(1_000, 14..=17), (4_000, 5..=8)] {
+            let rows = generate_from(&format!("{arguments} {rate}")).unwrap().rows;
+            let get_second = |row: &BidRow| row.send_at_ms.div_euclid(1_000);
+            let seconds = rows.chunk_by(|left, right| get_second(left) == get_second(right));
+            let counts: Vec<_> = seconds.map(<[_]>::len).collect();
+            let busy_count = counts.iter().filter(|count| **count > rate / 4).count();
+            assert!(busy_seconds.contains(&busy_count), "{counts:?}");
+            assert!(
+                counts[counts.len() - 1].abs_diff(rate) < rate / 8,
+                "{counts:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn drawn_faults_repeat_leave_a_quorum_and_end() {
+        use crate::conditions::Conditions;
+        use crate::workload::Action;
+
+        for seed in 0..20 {
+            let arguments = format!("--bids 100 --lanes 5 --fault-groups 3 --seed {seed}");
+            let faults = generate_from(&arguments).unwrap().faults;
+            assert!(faults.len() > 3 * 2 * 2);
+            let mut conditions = Conditions::new(21);
+            for fault in &faults {
+                let Action::Nodes(action, _) = fault.action else {
+                    panic!("{fault:?} is a partition");
+                };
+                for node in fault.get_numbered_nodes().iter() {
+                    conditions.apply_action(node, action).unwrap();
+                }
+                assert!(conditions.find_quorum(14).is_some());
+            }
+            assert_eq!(conditions, Conditions::new(21));
+        }
+        assert!(generate_from("--bids 100 --fault-groups 2 --nodes 5").is_err());
+    }
+
+    #[test]
     fn lanes_are_skewed_and_none_is_thin() {
         let workload = generate_from("--bids 50000 --min-lane-bids 5").unwrap();
         let pairs: HashSet<_> = workload
@@ -521,7 +574,8 @@ mod tests {
     #[test]
     fn seeded_workload_survives_a_round_trip() {
         let arguments = "--bids 1000 --lanes 40 --invalid-fraction 0.1 --flood-carriers 2 \
-                         --duplicate-fraction 0.05 --resend-fraction 0.03 --late-fraction 0.01";
+                         --duplicate-fraction 0.05 --resend-fraction 0.03 --late-fraction 0.01 \
+                         --shape bursts --fault-groups 7";
         let workload = generate_from(arguments).unwrap();
         assert_eq!(workload.rows.len(), 1_190);
         assert_eq!(workload.rows, generate_from(arguments).unwrap().rows);
@@ -536,6 +590,7 @@ mod tests {
         workload.write(directory.path()).unwrap();
         let copy = Workload::read(directory.path()).unwrap();
         assert_eq!(copy.lanes, workload.lanes);
+        assert_eq!(copy.faults, workload.faults);
         assert!((0..1_190).all(|index| copy.get_step(index) == workload.get_step(index)));
     }
 }
