@@ -43,7 +43,7 @@ async function* downloadCopies<T>(
   round: number,
   resource: string,
   decode: (bytes: Uint8Array) => T,
-): AsyncGenerator<T, never> {
+): AsyncGenerator<T, void> {
   using download = new Download(network, round, resource, performance.now());
   for (;;) {
     await runOperation(download, network);
@@ -157,7 +157,7 @@ export class LoadedRound {
   }
 
   /** Yields what `decode` makes of the copies of `resource`, each from another node. */
-  downloadCopies<T>(resource: string, decode: (bytes: Uint8Array) => T): AsyncGenerator<T, never> {
+  downloadCopies<T>(resource: string, decode: (bytes: Uint8Array) => T): AsyncGenerator<T, void> {
     return downloadCopies(this.network, this.terms.id, resource, decode);
   }
 

@@ -64,7 +64,7 @@ before(async () => {
   const rows = LANE_IDS.map((id) => `${id},Reno,Boise,1000,10,1`);
   await committee.openRound(
     ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
-    "--close +25s --claim-period 25s --award-rule cheapest-first",
+    "--close +25s --claim-period 40s --award-rule cheapest-first",
   );
   await Promise.all(RIVALS.map((id) => submitPrices(id, [])));
 });
@@ -81,11 +81,19 @@ test("the rule and what it reveals are shown before bidding", async () => {
   await submitPrices("carrier", [1100, 1900]);
 });
 
-test("unlocking offers the claim for bids that another device sent", async () => {
+test("bids from another device are claimed only once each is confirmed", async () => {
   await Promise.all(RIVALS.map((id) => committee.run(`carrier claim --wait --directory ${id}`)));
   await unlockKey(page);
-  await clickButton(page, "Claim 22 lanes");
   const card = getCard(page, "Your awards");
+  await clickButton(page, "Review 22 bids");
+  assert.equal(await card.getByRole("button", { name: /^Claim/ }).count(), 0);
+  await waitForText(getRow(page.getByRole("dialog"), "WON"), "1,100.00");
+  await page.getByLabel("The bid on lane EXPENSIVE is mine").uncheck();
+  await clickButton(page, "Confirm and claim 21 lanes");
+  await waitForText(card, "has received your claim on 21 lanes");
+  await clickButton(page, "Review 1 bid");
+  assert.deepEqual(await findLayoutFaults(page, "confirmation"), []);
+  await clickButton(page, "Confirm and claim 1 lane");
   await waitForText(card, "has received your claim on 22 lanes");
   await waitForText(getRow(card, "WON"), "It is not an award until the exchange sends its notice.");
   assert.equal(await card.locator(".badge.good").count(), 0);
@@ -116,6 +124,7 @@ test("a signed notice that passes over the carrier gives evidence that anyone ca
     getRow(getCard(page, "Your awards"), "WON"),
     "The exchange broke the award rule",
   );
+  await waitForText(page, /Whoever gets this evidence learns your exact price on lane "WON", 1100/);
   assert.deepEqual(await findLayoutFaults(page, "dispute"), []);
   const { name, content } = await downloadFile(page, "Download the evidence");
   assert.match(

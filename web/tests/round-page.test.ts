@@ -15,6 +15,7 @@ import {
   launchBrowser,
   openPage,
   unlockKey,
+  waitForBid,
   waitForFigure,
   waitForText,
 } from "./browser";
@@ -128,9 +129,13 @@ test("with five nodes down across the close, the result is said to be delayed", 
   await later.context().close();
 });
 
-test("an outage hold is named, and the search outlasts the loading of the result", async () => {
+test("a hold is named, a new browser shows its bids in it, and the search outlasts it", async () => {
   await Promise.all(committee.nodes.slice(2).map((node) => committee.startNode(node)));
   await waitForText(page, new RegExp(`holds the result until ${DATE}`));
+  const laptop = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(laptop, committee.readFile("B/secret.key"));
+  await waitForBid(laptop, "CHI-DAL", "Accepted", "1,200.00");
+  await laptop.context().close();
   let releaseResult: (() => void) | undefined;
   const isReleased = new Promise<void>((resolve) => (releaseResult = resolve));
   await page.route("**/result/overview*", async (route) => {

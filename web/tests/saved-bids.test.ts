@@ -23,7 +23,7 @@ import {
 } from "./browser";
 import { Committee } from "./committee";
 
-const LANE_IDS = ["L1", "L2", "L3", "L4", "L5", "L6", "L7"];
+const LANE_IDS = ["L1", "L2", "L3", "L4", "L5", "L6", "L7", "L8", "L9"];
 
 const committee = new Committee();
 let browser: Browser;
@@ -93,18 +93,34 @@ test("saved bids are reviewed before they are sent, also after a reload", async 
   assert.match(await committee.run("round status"), /\b3 accepted/);
 });
 
-test("loaded bids replace a duplicate, and keep the sent and unsent bids", async () => {
+test("after a duplicate, the bid that counts is shown", async () => {
   await committee.run("carrier submit", committee.writeFile("L4.csv", "lane_id,price\nL4,1400"));
   await reviewPrice(page, "L4", "1450", "Encrypt and send");
-  await waitForBid(page, "L4", "Refused: duplicate");
+  await waitForBid(page, "L4", "Accepted", "1,400.00", "This browser's 1,450.00 does not count");
+  assert.deepEqual(await findLayoutFaults(page, "duplicate"), []);
+});
+
+test("loaded bids confirm a recovered one, and keep the sent and unsent bids", async () => {
   await reviewPrice(page, "L5", "1500", "Encrypt, send later");
   await waitForBid(page, "L5", "Not sent");
   const { name } = await downloadFile(page, "Download saved bids");
   await uploadFile(page, "Load saved bids", name, committee.readFile(`carrier/rounds/${name}`));
-  await waitForBid(page, "L4", "Accepted", "1,400.00");
+  await page.getByText("From another device.").waitFor({ state: "detached" });
   await waitForFigure(page, "Accepted", "4");
   await waitForFigure(page, "Not sent", "1");
   assert.deepEqual(await findLayoutFaults(page, "merged"), []);
+});
+
+test("a browser with saved bids shows those of another device, also on request", async () => {
+  await committee.submitPrices("carrier", "L8,1800");
+  await page.reload();
+  await unlockKey(page);
+  await waitForBid(page, "L8", "Accepted", "1,800.00", "From another device.");
+  assert.equal(await page.getByLabel("Price for lane L8").count(), 0);
+  await committee.submitPrices("carrier", "L9,1900");
+  await clickButton(page, "Check for new bids");
+  await waitForBid(page, "L9", "Accepted", "1,900.00");
+  await page.getByRole("progressbar").waitFor({ state: "hidden" });
 });
 
 test("prices that were not sent are named when bidding ends", async () => {
@@ -116,4 +132,10 @@ test("prices that were not sent are named when bidding ends", async () => {
   await waitForText(page, "Not sent before the close: 2 prices.");
   await waitForText(page, "L5, L6");
   assert.deepEqual(await findLayoutFaults(page, "missed"), []);
+});
+
+test("no bid of a cancelled round is shown as accepted", async () => {
+  await waitForText(page, "The round was cancelled, so none of these bids counts.");
+  await waitForBid(page, "L1", "Cancelled");
+  assert.equal(await getCard(page, "Your bids").locator(".badge.good, .figures").count(), 0);
 });

@@ -298,21 +298,17 @@ testWhileBidding(
   },
 );
 
-testWhileBidding(
-  "a lane that was bid from the command line is refused as a duplicate",
-  async () => {
-    mkdirSync(join(committee.directory, "laptop"));
-    committee.writeFile("laptop/secret.key", keyFile);
-    await committee.run(
-      "carrier submit --directory laptop",
-      committee.writeFile("laptop.csv", "lane_id,price\nNYC-BOS,600"),
-    );
-    await reviewPrice(carrier, "NYC-BOS", "650");
-    await waitForBid(carrier, "NYC-BOS", "Refused: duplicate");
-    await waitForBid(carrier, "NYC-BOS", "the first one counts and is final");
-    await checkLayout(carrier, "bids");
-  },
-);
+testWhileBidding("a lane that was bid from the command line keeps that bid", async () => {
+  mkdirSync(join(committee.directory, "laptop"));
+  committee.writeFile("laptop/secret.key", keyFile);
+  await committee.run(
+    "carrier submit --directory laptop",
+    committee.writeFile("laptop.csv", "lane_id,price\nNYC-BOS,600"),
+  );
+  await reviewPrice(carrier, "NYC-BOS", "650");
+  await waitForBid(carrier, "NYC-BOS", "Accepted", "600.00", "650.00 does not count");
+  await checkLayout(carrier, "bids");
+});
 
 test("after a forgotten passphrase, the key backup restores the bids", async () => {
   await carrier.reload();
@@ -320,7 +316,7 @@ test("after a forgotten passphrase, the key backup restores the bids", async () 
   await clickButton(carrier, "Remove the key");
   await uploadFile(carrier, "Import a key file", "secret.key", keyFile);
   await choosePassphrase(carrier);
-  await waitForFigure(carrier, "Accepted", "7");
+  await waitForFigure(carrier, "Accepted", "8");
 });
 
 test("the browser's storage holds neither the key nor the bids in the clear", async () => {
@@ -350,7 +346,8 @@ test("another browser recovers the bids from the key backup alone, and claims", 
   await waitForText(getRow(awards, "007"), "Your price is above the clearing price.");
   await waitForText(getRow(awards, "SEA-PDX"), "Too few carriers bid");
   await checkLayout(carrier, "claims");
-  await clickButton(carrier, "Claim 4 lanes");
+  await clickButton(carrier, "Review 4 bids");
+  await clickButton(carrier, "Confirm and claim 4 lanes");
   await committee.run("carrier claim --directory rival-0");
   await waitForText(awards, "has received your claim on 4 lanes. That is not an award");
   assert.equal(await awards.locator(".badge.good").count(), 0);

@@ -18,6 +18,7 @@ import {
 } from "../ui/dom";
 import { formatAmount, formatCount } from "../ui/format";
 import { LaneTable, renderLane } from "../ui/table";
+import { createConfirmationNotice } from "./confirmation";
 import { formatBidPrice, renderItem } from "./items";
 import { type Session, isUndecided, isUnsent } from "./session";
 
@@ -71,6 +72,7 @@ function renderClaimStep(session: Session, actions: Actions): Child[] {
         "Claim before the deadline, even if every bid has lost. A claim covers all your bids on cleared lanes, so nobody but the exchange can tell which of them qualify.",
         createRow(claimButton),
       ),
+    session.unconfirmedLanes.length > 0 && createConfirmationNotice(session),
     receivedCount > 0 &&
       createElement(
         "p",
@@ -105,7 +107,8 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     countLanes("invalid_notice") > 0 &&
       createNotice(
         "error",
-        "The exchange has signed a wrong notice. Anyone can check the evidence with the command tally carrier verify --dispute. It shows your answer on one lane.",
+        "The exchange has signed a wrong notice. Anyone can check the evidence with the command tally carrier verify --dispute.",
+        createElement("p", {}, createElement("strong", {}, session.describeDispute())),
         createRow(actions.createButton("Download the evidence", saveDispute)),
       ),
   ];
@@ -155,11 +158,7 @@ export function createAwardsCard(session: Session, monitor: Monitor): HTMLElemen
       if (card.hidden) return;
       setChildren(
         summary,
-        recoveryError &&
-          createNotice(
-            "warning",
-            `Bids that were sent from another device may be missing. ${recoveryError}`,
-          ),
+        recoveryError && createNotice("warning", recoveryError),
         ...(isClaiming ? renderClaimStep : renderEnding)(session, actions),
       );
       table.setRows(listRows(session));

@@ -5,6 +5,7 @@ import type { ItemView } from "tally-web";
 import { Actions, saveFile } from "../ui/actions";
 import {
   type Child,
+  createBadge,
   createCard,
   createChangeGuard,
   createElement,
@@ -16,6 +17,7 @@ import {
 } from "../ui/dom";
 import { formatCount } from "../ui/format";
 import { LaneTable, renderLane } from "../ui/table";
+import { STOLEN_KEY_ADVICE } from "./confirmation";
 import { type SavedRow, formatBidPrice, listSavedRows, renderItem } from "./items";
 import { type Session, isUndecided, isUnsent } from "./session";
 
@@ -73,6 +75,47 @@ function createNextSteps(session: Session, actions: Actions): Child[] {
     : [];
 }
 
+function renderStatus(session: Session, { lane, saved }: SavedRow): Child[] {
+  if (session.isCancelled) return [createBadge("neutral", "Cancelled")];
+  const { displacedPrices } = session;
+  return [
+    ...renderItem(saved.bid),
+    saved.isUnconfirmed && createHint("From another device."),
+    displacedPrices.has(lane.index) &&
+      createHint(
+        `This browser's ${formatBidPrice(displacedPrices.get(lane.index), lane)} does not count: the first bid is final.`,
+      ),
+  ];
+}
+
+function renderSummary(session: Session, actions: Actions): Child[] {
+  const { lanes, displacedPrices } = session;
+  if (session.isCancelled)
+    return [
+      createNotice(
+        "warning",
+        "The round was cancelled, so none of these bids counts. They are not carried over to the next round.",
+      ),
+    ];
+  const figures = Object.entries(STATES).flatMap(([state, isInState]): [string, string][] => {
+    const count = lanes.filter((saved) => isInState(saved.bid)).length;
+    return count > 0 || state === "Accepted" ? [[state, formatCount(count)]] : [];
+  });
+  const unconfirmedCount = lanes.filter((saved) => saved.isUnconfirmed).length;
+  return [
+    createFigures(figures),
+    unconfirmedCount > 0 &&
+      createNotice(
+        displacedPrices.size > 0 ? "warning" : "neutral",
+        `Sent with your key from another device: ${formatCount(unconfirmedCount, "bid")}. `,
+        displacedPrices.size > 0 &&
+          `This browser's price does not count on ${formatCount(displacedPrices.size, "lane")}. `,
+        STOLEN_KEY_ADVICE,
+      ),
+    ...createNextSteps(session, actions),
+  ];
+}
+
 export function createBidsCard(session: Session): HTMLElement {
   const actions = new Actions();
   const table = new LaneTable<SavedRow>({
@@ -91,7 +134,7 @@ export function createBidsCard(session: Session): HTMLElement {
         className: "number",
         render: (row) => formatBidPrice(row.saved.price, row.lane),
       },
-      { title: "Status", className: "double", render: (row) => renderItem(row.saved.bid) },
+      { title: "Status", className: "double", render: (row) => renderStatus(session, row) },
     ],
   });
   const summary = createElement("div", { role: "status" });
@@ -117,15 +160,9 @@ export function createBidsCard(session: Session): HTMLElement {
   session.subscribe(() =>
     guard([session.lanes, session.deliveryCount === 0], () => {
       card.hidden = session.lanes.length === 0;
-      const counts = Object.entries(STATES).map(
-        ([state, isInState]) =>
-          [state, session.lanes.filter((saved) => isInState(saved.bid)).length] as const,
-      );
-      const figures = counts
-        .filter(([state, count]) => count > 0 || state === "Accepted")
-        .map(([state, count]): [string, string] => [state, formatCount(count)]);
-      setChildren(summary, createFigures(figures), ...createNextSteps(session, actions));
-      const getRank = (row: SavedRow) => (row.saved.bid.refusal ? 0 : 1);
+      setChildren(summary, ...renderSummary(session, actions));
+      const getRank = (row: SavedRow) =>
+        Number(!row.saved.bid.refusal && !session.displacedPrices.has(row.lane.index));
       table.setRows(
         listSavedRows(session).sort((first, second) => getRank(first) - getRank(second)),
       );
@@ -141,12 +178,25 @@ export function createRestoreCard(session: Session): HTMLElement {
     await session.mergeBook(bytes);
     scrollTo({ top: 0 });
   };
+  const recoveryErrors = createElement("div");
+  const guard = createChangeGuard();
+  session.subscribe(() => {
+    // After the result, the card of the awards has the message.
+    const message = session.round.results ? undefined : session.recoveryError;
+    guard([message], () =>
+      setChildren(recoveryErrors, message && createNotice("warning", message)),
+    );
+  });
   return createCard(
     "Bids made elsewhere",
     createHint(
-      "Accepted bids return from the committee by themselves. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
+      "Accepted bids return from the committee when you unlock the key. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
     ),
-    createRow(actions.createFileButton("Load saved bids", "", restore)),
+    recoveryErrors,
+    createRow(
+      actions.createButton("Check for new bids", () => session.checkOtherDevices()),
+      actions.createFileButton("Load saved bids", "", restore),
+    ),
     actions.errors,
   );
 }

@@ -29,6 +29,9 @@ const REFRESH_INTERVAL_MS = 200;
 const MIN_RETRY_INTERVAL_MS = 4_000;
 const MAX_RETRY_INTERVAL_MS = 900_000;
 
+/** How long a recovery waits for verdicts. It then continues, and is repeated later. */
+const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
+
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
 }
@@ -44,6 +47,10 @@ export class Session extends Observable {
   outcomes: OutcomeView[] = [];
   /** The number of bids on cleared lanes that have no declaration. */
   undeclaredCount = 0;
+  /** The lanes whose bids are from another device, and are declared only once confirmed. */
+  unconfirmedLanes: number[] = [];
+  /** This browser's prices that do not count, because another device bid first, by lane. */
+  readonly displacedPrices = new Map<number, string | undefined>();
   readonly awards = new Awards();
   /** Why the book could not be compared with the committee's record. */
   recoveryError: string | undefined;
@@ -51,7 +58,7 @@ export class Session extends Observable {
   awardsError: string | undefined;
   readonly #startedSteps = new Set<string>();
   readonly #awardsWakeup = new Wakeup();
-  readonly #idleWakeups = new Set<Wakeup>();
+  #lastRecovery: Promise<unknown> = Promise.resolve();
   /** The step during which the book must not be changed otherwise. */
   task: { label: string; fraction?: number } | undefined;
   /** The number of deliveries that wait for verdicts. */
@@ -74,7 +81,6 @@ export class Session extends Observable {
   ) {
     super();
     this.#book = new Book(round.core, identity);
-    this.subscribe(() => this.#idleWakeups.forEach((wakeup) => wakeup.set()));
   }
 
   /** Loads the saved bids, and resumes a submission that was interrupted. */
@@ -97,7 +103,14 @@ export class Session extends Observable {
   refresh(): void {
     clearTimeout(this.#refreshTimer);
     this.#refreshTimer = undefined;
+    const previous = new Map(this.lanes.map((saved) => [saved.lane, saved]));
     this.lanes = this.#book.listLanes(this.round.core);
+    for (const { lane, isUnconfirmed, price } of this.lanes) {
+      const own = previous.get(lane);
+      if (isUnconfirmed && own && !own.isUnconfirmed && own.price !== price)
+        this.displacedPrices.set(lane, own.price);
+    }
+    this.unconfirmedLanes = [...this.#book.listUnconfirmedLanes(this.round.core)];
     this.outcomes = this.awards.listOutcomes(this.round.core, this.identity, this.#book);
     this.undeclaredCount = this.#book.countUndeclaredBids(this.round.core);
     this.notify();
@@ -106,16 +119,31 @@ export class Session extends Observable {
   /** Starts what the round's progress calls for: recovering bids from the key, and loading awards. */
   followRound(): void {
     const { monitor, round } = this;
-    if (monitor.round !== round || round.terms.hasPublicClaims) return;
+    if (monitor.round !== round || round.terms.hasPublicClaims || this.isCancelled) return;
     if (round.results) void this.#runStep("recovery", () => this.#recoverItems(true));
-    else if (monitor.phase === "bidding" && this.lanes.length === 0)
-      void this.#runStep("early recovery", () => this.#recoverItems(false));
+    else if (monitor.phase) void this.#runStep("early recovery", () => this.#recoverItems(false));
     if (monitor.phase ? monitor.phase === "completed" : round.results)
       void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
   }
 
+  get isCancelled(): boolean {
+    return this.monitor.round === this.round && this.monitor.phase === "cancelled";
+  }
+
+  /** Gets the bids that other devices have sent since the last recovery. */
+  async checkOtherDevices(): Promise<void> {
+    if (this.round.terms.hasPublicClaims || this.isCancelled) return;
+    // `recoveryError` reports a failure.
+    await this.#recoverItems(this.round.results !== undefined).catch(() => undefined);
+  }
+
   checkAwardsNow(): void {
     this.#awardsWakeup.set();
+  }
+
+  /** Returns what the file of `exportDispute` reveals. */
+  describeDispute(): string | undefined {
+    return this.awards.describeDispute(this.round.core, this.identity, this.#book);
   }
 
   exportDispute(): Uint8Array {
@@ -157,8 +185,10 @@ export class Session extends Observable {
     });
   }
 
-  submitClaims(): Promise<boolean> {
+  /** Declares this browser's bids, and those from another device on `confirmedLanes`. */
+  submitClaims(confirmedLanes: number[] = []): Promise<boolean> {
     return this.#runTask(async () => {
+      for (const lane of confirmedLanes) this.#book.confirmBid(lane);
       const jobs = this.#book.createClaimJobs(this.round.core, this.identity);
       for (const output of await this.#runJobs("Proving claims", jobs))
         this.#book.addJobOutput(output);
@@ -175,7 +205,7 @@ export class Session extends Observable {
   async #runStep(name: string, step: () => Promise<void>, wakeup = new Wakeup()): Promise<void> {
     if (this.#startedSteps.has(name)) return;
     this.#startedSteps.add(name);
-    for (let intervalMs = MIN_RETRY_INTERVAL_MS; ; intervalMs *= 2) {
+    for (let intervalMs = MIN_RETRY_INTERVAL_MS; !this.isCancelled; intervalMs *= 2) {
       try {
         await step();
         return;
@@ -207,61 +237,80 @@ export class Session extends Observable {
   }
 
   /** Adds the accepted items that the book lacks. See `Recovery` for `isThorough`. */
-  async #recoverItems(isThorough: boolean): Promise<void> {
+  #recoverItems(isThorough: boolean): Promise<void> {
+    const recovery = this.#lastRecovery.then(() => this.#runRecovery(isThorough));
+    this.#lastRecovery = recovery.catch(() => undefined);
+    return recovery;
+  }
+
+  async #runRecovery(isThorough: boolean): Promise<void> {
     const { identity, round } = this;
     using recovery = new Recovery(round.core, isThorough);
     const copies = round.downloadCopies(`carriers/${identity.publicKey}/submissions`, (bytes) =>
       recovery.addCopy(round.core, identity, bytes),
     );
     try {
-      for await (const _ of copies) if (await this.#applyRecovery(recovery)) break;
+      let hasAllVerdicts = true;
+      for (;;) {
+        const step = await this.#runExclusively(() => recovery.takeStep(identity, this.#book));
+        if (step === "done") break;
+        else if (step === "copy") await copies.next();
+        else if (typeof step !== "string") await this.#openRecordedBids(step);
+        else if (!(await this.#fetchVerdicts(step))) hasAllVerdicts = false;
+      }
+      if (isThorough && !hasAllVerdicts) throw new Error("Some answers are not yet known.");
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {
-      this.recoveryError = formatError(error);
+      this.recoveryError = `Bids from another device may be missing. ${formatError(error)}`;
       throw error;
     } finally {
+      await copies.return();
       this.notify();
     }
   }
 
-  /** Runs the steps of `recovery` until it needs another copy, and returns whether it is done. */
-  async #applyRecovery(recovery: Recovery): Promise<boolean> {
-    for (;;) {
-      const wakeup = new Wakeup();
-      this.#idleWakeups.add(wakeup);
-      while (this.task || this.deliveryCount > 0) await wakeup.wait(MIN_RETRY_INTERVAL_MS);
-      this.#idleWakeups.delete(wakeup);
-      const step = recovery.takeStep(this.identity, this.#book);
-      if (step === "copy" || step === "done") return step === "done";
-      const hasSucceeded = await this.#runTask(async () => {
-        if (typeof step === "string") return this.#startDeliveries(step, false);
-        for (const output of await this.#runJobs("Recovering bids", step))
-          this.#book.addJobOutput(output);
-      });
-      if (!hasSucceeded) throw new Error(this.error);
-    }
+  #openRecordedBids(jobs: Uint8Array[]): Promise<void> {
+    return this.#runExclusively(async () => {
+      for (const output of await this.#runJobs("Recovering bids", jobs))
+        this.#book.addJobOutput(output);
+    });
   }
 
-  /** Runs `task` after the earlier ones, and returns whether it succeeded. */
-  #runTask(task: () => Promise<void>): Promise<boolean> {
-    const result = this.#lastTask.then(() => this.#executeTask(task));
-    this.#lastTask = result;
+  /** Returns whether every sent item of `kind` got its verdict before the timeout. */
+  async #fetchVerdicts(kind: Kind): Promise<boolean> {
+    const end = new Wakeup();
+    await this.#runExclusively(() => this.#startDeliveries(kind, false, () => end.set()));
+    await end.wait(RECOVERY_VERDICT_TIMEOUT_MS);
+    return !this.lanes.some((saved) => isUndecided(saved[kind]));
+  }
+
+  /** Runs `task` after the earlier ones, since each changes the book. */
+  #runExclusively<Result>(task: () => Promise<Result> | Result): Promise<Result> {
+    const result = this.#lastTask.then(async () => {
+      this.task = { label: "Working" };
+      try {
+        return await task();
+      } finally {
+        this.task = undefined;
+        this.refresh();
+      }
+    });
+    this.#lastTask = result.catch(() => undefined);
     return result;
   }
 
-  async #executeTask(task: () => Promise<void>): Promise<boolean> {
-    this.error = this.mergeReport = undefined;
-    this.task = { label: "Working" };
-    try {
-      await task();
-      return true;
-    } catch (error) {
-      this.error = formatError(error);
-      return false;
-    } finally {
-      this.task = undefined;
-      this.refresh();
-    }
+  /** Runs a task of the user, shows its error, and returns whether it succeeded. */
+  #runTask(task: () => Promise<void>): Promise<boolean> {
+    return this.#runExclusively(async () => {
+      this.error = this.mergeReport = undefined;
+      try {
+        await task();
+        return true;
+      } catch (error) {
+        this.error = formatError(error);
+        return false;
+      }
+    });
   }
 
   #showTask(label: string, fraction?: number): void {
@@ -304,7 +353,8 @@ export class Session extends Observable {
     }
   }
 
-  async #startDeliveries(kind: Kind, shouldSendUnsent: boolean): Promise<void> {
+  /** Resolves once the book is saved. `onEnd` follows the last verdict. */
+  async #startDeliveries(kind: Kind, shouldSendUnsent: boolean, onEnd?: () => void): Promise<void> {
     const { network } = this.monitor;
     const { core } = this.round;
     const transfer = this.#book.releaseTransfer(
@@ -316,7 +366,7 @@ export class Session extends Observable {
       performance.now(),
     );
     await this.#commitBook();
-    void this.#runTransfer(kind, transfer);
+    void this.#runTransfer(kind, transfer).then(onEnd);
   }
 
   /** Gets and saves the verdicts. If the page is closed first, a resend fetches them again. */
@@ -342,5 +392,11 @@ export class Session extends Observable {
     }
     this.deliveryCount--;
     this.notify();
+    // The name has the lanes, so that a recovery whose verdicts leave them unchanged starts no other.
+    const duplicates = this.lanes.filter(({ bid }) => bid.refusal?.code === "duplicate");
+    if (duplicates.length > 0 && !this.round.terms.hasPublicClaims)
+      void this.#runStep(`duplicates ${duplicates.map(({ lane }) => lane).join()}`, () =>
+        this.#recoverItems(false),
+      );
   }
 }

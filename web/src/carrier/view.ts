@@ -20,6 +20,9 @@ import { Session, isUnsent } from "./session";
 import { createUnsentNotice } from "./unsent";
 import { KeyVault } from "./vault";
 
+/** After a longer time in the background, the carrier may have bid from another device. */
+const MAX_HIDDEN_DURATION_MS = 300_000;
+
 /** Returns an element that shows what `load` resolves to, or its error. */
 function createAsyncElement(load: () => Promise<HTMLElement[]>): HTMLElement {
   const element = createElement("div");
@@ -42,7 +45,7 @@ async function createSessionCards(
   const guard = createChangeGuard();
   monitor.subscribe(() => {
     prices.element.hidden = !monitor.mayBeBidding;
-    guard([round.results], () => session.refresh());
+    guard([round.results, session.isCancelled], () => session.refresh());
     session.followRound();
   });
   const unsentGuard = createChangeGuard();
@@ -52,6 +55,13 @@ async function createSessionCards(
     unsentGuard([hasUnsentBids], () => monitor.setHasUnsentBids(hasUnsentBids));
   };
   setInterval(reportUnsentBids, 1_000);
+  let hiddenSince: number | undefined;
+  document.addEventListener("visibilitychange", () => {
+    const isStale = Date.now() - (hiddenSince ?? Infinity) > MAX_HIDDEN_DURATION_MS;
+    hiddenSince = document.hidden ? Date.now() : undefined;
+    if (isStale && monitor.round === round && !session.awards.isFinal)
+      void session.checkOtherDevices();
+  });
   addEventListener("beforeunload", (event) => {
     if (
       session.task ||
