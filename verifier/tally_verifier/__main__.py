@@ -62,6 +62,11 @@ def main(command_line: list[str] | None = None) -> ExitCode:
 
     print(f"Verification passed: round {report.round_id} is in the state {report.state}.")
     print(f"  Committee  {committee.id.hex()}")
+    if report.cancellation:
+        print(f"  Ending     {report.cancellation.kind}")
+        if report.cancellation.kind == "late_void":
+            print("  Warning    Decryption could start, so any node may know the result.")
+            print(f"  Defaulters {report.cancellation.defaulters}, which may only have lost a disk")
     if report.tally:
         print(f"  Lanes      {len(report.tally.result.lanes)}")
         print(f"  Bids       {len(report.tally.bids)}")

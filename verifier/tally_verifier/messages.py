@@ -155,7 +155,7 @@ class Cancel:
 
 
 @dataclass(frozen=True)
-class Void:
+class LateVoid:
     reason: str
 
 
@@ -165,10 +165,15 @@ class Release:
 
 
 @dataclass(frozen=True)
+class Void:
+    reason: str
+
+
+@dataclass(frozen=True)
 class Proposal:
     DOMAIN: ClassVar[str] = "tally v1 proposal"
     round: U64
-    motion: Open | Extend | Cancel | Void | Release
+    motion: Open | Extend | Cancel | LateVoid | Release | Void
 
 
 # Round keys (protocol.md 7)
@@ -279,6 +284,17 @@ class Declared:
 
 
 @dataclass(frozen=True)
+class VoidedLate:
+    """The conclusion `LateVoid`."""
+
+    proposal: Digest
+    defaulters: U64
+
+
+Conclusion = Completed | Cancelled | Declared | VoidedLate
+
+
+@dataclass(frozen=True)
 class ClearingSteps:
     steps: list[U16 | None]
 
@@ -287,7 +303,7 @@ class ClearingSteps:
 class Checkpoint:
     DOMAIN: ClassVar[str] = "tally v1 checkpoint"
     round: U64
-    conclusion: Completed | Cancelled | Declared
+    conclusion: Conclusion
 
 
 # Records (protocol.md 6)
@@ -401,6 +417,11 @@ class Hold:
     close_time: U64
 
 
+@dataclass(frozen=True)
+class HoldsShare:
+    pass
+
+
 RecordBody = (
     TransportKey
     | Propose
@@ -421,6 +442,7 @@ RecordBody = (
     | Decrypted
     | DatedSeal
     | Hold
+    | HoldsShare
 )
 
 

@@ -4,6 +4,7 @@ import itertools
 from dataclasses import dataclass
 
 from .checks.submissions import AcceptedItem
+from .checks.voiding import Cancellation
 from .digests import compute_award_rank
 from .messages import Claim, Manifest, PublishedResult
 
@@ -37,6 +38,7 @@ class Report:
     round_id: int
     has_checkpoint: bool
     tally: Tally | None
+    cancellation: Cancellation | None
 
     @property
     def state(self) -> str:

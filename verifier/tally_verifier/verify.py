@@ -7,14 +7,15 @@ from .checks.checkpoint import check_checkpoint
 from .checks.claims import check_public_claims
 from .checks.declarations import check_clearing_steps, check_declarations, summarize_declarations
 from .checks.key_generation import check_key_generation, check_round_keys
-from .checks.proposals import check_close, check_proposals, check_voiding
+from .checks.proposals import check_close, check_proposals
 from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
 from .checks.result import check_result
 from .checks.structure import group_entries, read_entries
+from .checks.voiding import check_cancellation
 from .committee import Committee
 from .digests import hash_claims
 from .errors import attribute_errors, require
-from .messages import Cancelled, Checkpoint, Completed, Declared, ManifestV1
+from .messages import Checkpoint, Completed, Conclusion, Declared, ManifestV1
 from .report import Report, Tally
 from .round import VerifiedRound
 
@@ -33,14 +34,14 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
     setup = unwrap_attempt(setup)
     check_setup_bodies(setup)
     terms = check_proposals(committee, round_id, setup)
-    check_voiding(committee, terms, setup, has_keys=round_ is not None)
+    cancellation = check_cancellation(committee, terms, setup, has_keys=round_ is not None)
     generation = check_key_generation(committee, round_id, terms, setup)
     key_set = check_round_keys(round_, terms, generation, setup) if round_ else None
     check_close(committee, terms, setup)
 
-    conclusion: Completed | Cancelled | Declared
-    if terms.cancellation is not None:
-        tally, conclusion = None, Cancelled(terms.cancellation)
+    conclusion: Conclusion
+    if cancellation is not None:
+        tally, conclusion = None, cancellation.conclusion
     else:
         # `group_entries` requires a Round and a Result entry unless the round is cancelled.
         assert round_ is not None
@@ -60,4 +61,4 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         tally = Tally(manifest, list(counted.bids.values()), result, claims)
     if archive.checkpoint is not None:
         check_checkpoint(committee, archive.checkpoint, Checkpoint(round_id, conclusion))
-    return Report(round_id, archive.checkpoint is not None, tally)
+    return Report(round_id, archive.checkpoint is not None, tally, cancellation)

@@ -32,6 +32,7 @@ from tally_verifier.messages import (
     Extend,
     Hold,
     ItemKind,
+    HoldsShare,
     NoKeyShare,
     Open,
     Seal,
@@ -193,6 +194,21 @@ def seal_cancelled_round(sample):
 @expect_failure("3.9", "only nodes .4. hold no key share", "voided")
 def remove_no_key_share_record(sample):
     sample.archive.setup.remove(sample.find_record(NoKeyShare, 3))
+
+
+@expect_failure("3.9", "nodes .1, 2, 3. hold key shares in a plain Void", "voided")
+def add_third_holder_to_plain_void(sample):
+    sample.archive.setup.append(sign_record(3, HoldsShare()))
+
+
+@expect_failure("3.9", "only nodes .1, 2. hold key shares", "voided-late")
+def remove_third_holder_from_late_void(sample):
+    sample.archive.setup.remove(sample.find_record(HoldsShare, 3))
+
+
+@expect_failure("7.1", "other defaulters", "voided-late")
+def add_uncertified_defaulter(sample):
+    sample.archive.setup.append(sign_record(4, HoldsShare()))
 
 
 @expect_failure("3.1", "mixes attempts .0, 1.", "voided")

@@ -32,12 +32,14 @@ def assert_failure(data, check, pattern):
     assert failure.value.check == check
 
 
-@pytest.mark.parametrize("name", ["completed", "cancelled", "voided"])
+@pytest.mark.parametrize("name", ["completed", "cancelled", "voided", "voided-late"])
 def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
     path = SAMPLE_DIRECTORY / f"{name}.archive"
     assert run_verifier(path, "--require-checkpoint") == 0
-    state = "cancelled" if name == "voided" else name
-    assert f"round 7 is in the state {state}." in capsys.readouterr().out
+    state = "cancelled" if name.startswith("voided") else name
+    output = capsys.readouterr().out
+    assert f"round 7 is in the state {state}." in output
+    assert ("any node may know the result" in output) == (name == "voided-late")
     assert Sample(name).encode() == path.read_bytes()
 
 

@@ -219,7 +219,7 @@ test("a cancelled round shows the exchange's reason, also while the next one is 
   await committee.run("exchange create --lanes lanes.csv --close +1h");
   const later = await openPage(browser, `${committee.pageUrl}#round/2`);
   await waitForText(later, new RegExp(`was to close on ${DATE} The exchange's reason: <b>Wrong`));
-  await waitForText(later, "The round was cancelled.");
+  await waitForText(later, "The round was cancelled, and nothing was decrypted.");
   assert.deepEqual(await findLayoutFaults(later, "cancelled"), []);
   await later.context().close();
 });

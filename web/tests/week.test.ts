@@ -415,7 +415,7 @@ test("the page follows the next round to its cancellation, and earlier rounds st
   await committee.run("exchange create --lanes lanes.csv --close +1h --title", "Week 13");
   await waitForText(visitor, "Week 13");
   await committee.run("exchange cancel --round 2 --reason storm");
-  await waitForText(visitor, "The round was cancelled.");
+  await waitForText(visitor, "The round was cancelled, and nothing was decrypted.");
   await visitor.getByLabel("Round", { exact: true }).selectOption("Round 1");
   await waitForFigure(visitor, "Bids counted", "33");
   assert.ok(visitor.url().endsWith("#round/1"));

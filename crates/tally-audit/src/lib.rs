@@ -15,6 +15,7 @@ mod reader;
 mod records;
 mod report;
 mod submissions;
+mod voiding;
 
 use std::io::Read;
 use std::sync::Arc;
@@ -54,7 +55,7 @@ pub fn audit_archive(
         seal_time: transcript.seal_time,
         holds: transcript.holds.clone(),
         disqualified_dealers: transcript.disqualified_dealers,
-        cancellation_reason: None,
+        cancellation: None,
         bids: CountedBids::default(),
         result: None,
         claims: Vec::new(),
@@ -63,9 +64,9 @@ pub fn audit_archive(
     };
 
     let conclusion = match (transcript.cancellation, &report.round, transcript.keys) {
-        (Some((digest, reason)), _, _) => {
-            report.cancellation_reason = Some(reason);
-            Conclusion::Cancelled(digest)
+        (Some((cancellation, conclusion)), _, _) => {
+            report.cancellation = Some(cancellation);
+            conclusion
         }
         (None, Some(round), Some(keys)) => {
             let set = bids::check_bids(&pool, round, &mut reader)?;
@@ -115,7 +116,7 @@ pub fn audit_archive(
             })
         {
             let content = match conclusion {
-                Conclusion::Cancelled(_) => "cancellation".to_owned(),
+                Conclusion::Cancelled(_) | Conclusion::LateVoid { .. } => "cancellation".to_owned(),
                 Conclusion::Completed { .. } | Conclusion::Declared { .. } => {
                     format!("result and {} claims", report.claims.len())
                 }

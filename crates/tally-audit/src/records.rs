@@ -7,12 +7,14 @@ use std::sync::Arc;
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, PublicKeySet, verify_complaint};
 use tally_protocol::{
-    Committee, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record, RecordBody, RoundId,
-    Signed, SignedProposal, Statement, Timestamp, VerifiedRound, get_dkg_parameters,
+    Cancellation, Committee, Conclusion, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet,
+    Record, RecordBody, RoundId, Signed, SignedProposal, Statement, Timestamp, VerifiedRound,
+    get_dkg_parameters,
 };
 
 use crate::close::{CloseRecords, OutageHold};
 use crate::reader::EntryReader;
+use crate::voiding::EndRecords;
 use crate::{AuditError, Finding};
 
 /// What the records establish.
@@ -23,8 +25,8 @@ pub(crate) struct Transcript {
     pub(crate) seal_time: Option<Timestamp>,
     pub(crate) holds: Vec<OutageHold>,
     pub(crate) disqualified_dealers: NodeSet,
-    /// The digest and reason of the adopted cancellation.
-    pub(crate) cancellation: Option<(Digest, String)>,
+    /// The adopted cancellation, and what the checkpoint has to say about it.
+    pub(crate) cancellation: Option<(Cancellation, Conclusion)>,
     /// The keys recomputed from the dealings, if the archive has certified ones.
     pub(crate) keys: Option<PublicKeySet>,
 }
@@ -97,11 +99,7 @@ struct RecordState<'a> {
     proposals: Vec<(Digest, &'static str)>,
     approvals: BTreeMap<Digest, NodeSet>,
     manifest: Option<Arc<Manifest>>,
-    cancellation: Option<(Digest, String)>,
-    /// Whether `cancellation` is a [`Motion::Void`].
-    is_voided: bool,
-    /// The nodes that state that they hold no key share.
-    shareless: NodeSet,
+    end: EndRecords,
     /// The one attempt of key generation that the archive holds.
     attempt: Option<u32>,
     transport_keys: BTreeMap<NodeId, (u32, PointBytes)>,
@@ -123,9 +121,7 @@ impl<'a> RecordState<'a> {
             proposals: Vec::new(),
             approvals: BTreeMap::new(),
             manifest: None,
-            cancellation: None,
-            is_voided: false,
-            shareless: NodeSet::default(),
+            end: EndRecords::default(),
             attempt: None,
             transport_keys: BTreeMap::new(),
             parameters: None,
@@ -155,7 +151,8 @@ impl<'a> RecordState<'a> {
             ));
         }
         let signers = match body {
-            RecordBody::NoKeyShare => &mut self.shareless,
+            RecordBody::NoKeyShare => &mut self.end.shareless,
+            RecordBody::HoldsShare => &mut self.end.holders,
             RecordBody::TransportKey { sequence, key } => {
                 return self.apply_transport_key(node, *sequence, key);
             }
@@ -223,11 +220,11 @@ impl<'a> RecordState<'a> {
                 self.close.releases.push(*close_time);
                 "release"
             }
-            motion @ (Motion::Cancel { reason } | Motion::Void { reason })
-                if self.cancellation.is_none() =>
+            motion
+                if self.end.cancellation.is_none()
+                    && let Some(cancellation) = Cancellation::from_motion(motion) =>
             {
-                self.is_voided = matches!(motion, Motion::Void { .. });
-                self.cancellation = Some((digest, reason.clone()));
+                self.end.cancellation = Some((digest, cancellation));
                 "cancellation"
             }
             _ => return Err("is a second manifest or cancellation".to_owned()),
@@ -290,7 +287,7 @@ impl<'a> RecordState<'a> {
             return Err(report_round(cause));
         }
         self.check_approvals()?;
-        self.check_voiding(round.is_some())?;
+        (self.end.check_voiding(self.committee, round.is_some())).map_err(report_round)?;
         let keys = round.map(|round| self.check_keys(round));
         Ok(Transcript {
             keys: keys.transpose()?,
@@ -301,12 +298,11 @@ impl<'a> RecordState<'a> {
                 .manifest
                 .as_ref()
                 .and_then(|manifest| self.close.get_seal_time(self.committee, manifest)),
-            holds: self.close.list_holds(
-                self.committee,
-                self.cancellation.is_some() && !self.is_voided,
-            ),
+            holds: self
+                .close
+                .list_holds(self.committee, self.end.is_cancelled()),
             disqualified_dealers: self.disqualified_dealers,
-            cancellation: self.cancellation,
+            cancellation: self.end.into_cancellation(),
         })
     }
 
@@ -322,21 +318,6 @@ impl<'a> RecordState<'a> {
             ))),
             None => Ok(()),
         }
-    }
-
-    fn check_voiding(&self, has_keys: bool) -> Result<(), Finding> {
-        let (nodes, expected_count) = (self.shareless, self.committee.blocking_minority());
-        let cause = match self.is_voided {
-            true if !has_keys => "it is voided, but has no certified keys".to_owned(),
-            true if nodes.len() < expected_count => format!(
-                "it is voided, but only nodes {nodes:?} hold no key share; expected {expected_count} nodes"
-            ),
-            false if !nodes.is_empty() => {
-                format!("nodes {nodes:?} state that they hold no key share, but it is not voided")
-            }
-            _ => return Ok(()),
-        };
-        Err(report_round(cause))
     }
 
     fn require_quorum(&self, nodes: NodeSet, action: &str) -> Result<(), Finding> {
@@ -420,12 +401,9 @@ impl<'a> RecordState<'a> {
         let sealers = self.close.get_seals(manifest).into_keys().collect();
         let sealed =
             self.require_quorum(sealers, &format!("the close at {close_time} ms is sealed"));
-        match (
-            self.cancellation.as_ref().filter(|_| !self.is_voided),
-            sealed,
-        ) {
-            (None, Err(finding)) => Err(finding),
-            (Some(_), Ok(())) => Err(report_round("it is both closed and cancelled".to_owned())),
+        match (self.end.is_cancelled(), sealed) {
+            (false, Err(finding)) => Err(finding),
+            (true, Ok(())) => Err(report_round("it is both closed and cancelled".to_owned())),
             _ => Ok(Some(close_time)),
         }
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tally_protocol::{
-    Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, NodeSet, PublishedResult,
-    RoundId, Timestamp, VerifiedRound,
+    Cancellation, Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, NodeSet,
+    PublishedResult, RoundId, Timestamp, VerifiedRound,
 };
 
 use crate::{CountedBids, OutageHold};
@@ -20,7 +20,7 @@ pub enum ArchiveState {
     Completed,
     /// A quorum approved a cancellation. No checkpoint certifies that it preceded the close.
     CancellationApproved,
-    /// The round was cancelled.
+    /// The round was cancelled or voided.
     Cancelled,
 }
 
@@ -41,8 +41,8 @@ pub struct Report {
     pub holds: Vec<OutageHold>,
     /// The nodes that a valid complaint shows to have dealt a wrong share.
     pub disqualified_dealers: NodeSet,
-    /// The exchange's explanation, if the round was cancelled.
-    pub cancellation_reason: Option<String>,
+    /// How and why the round was cancelled or voided, if it was.
+    pub cancellation: Option<Cancellation>,
     /// The closed set.
     pub bids: CountedBids,
     /// The curves and clearing prices, unless the round was cancelled.

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Context;
 use serde::Serialize;
 use tally_audit::{ArchiveState, AuditError, HoldEnd, OutageHold, Report, write_bids_csv};
-use tally_protocol::{Committee, Digest, LaneStatus, NodeId, RoundId, Timestamp};
+use tally_protocol::{
+    Cancellation, CancellationKind, Committee, Digest, LaneStatus, NodeId, RoundId, Timestamp,
+};
 
 use crate::archive::audit_file;
 use crate::exit::ExitStatus;
@@ -125,7 +127,11 @@ pub struct Summary<'a> {
     extension_count: usize,
     seal_time: Option<Timestamp>,
     holds: &'a [OutageHold],
+    #[serde(skip)]
+    cancellation: Option<&'a Cancellation>,
+    cancellation_kind: Option<CancellationKind>,
     cancellation_reason: Option<&'a str>,
+    defaulters: Vec<NodeId>,
     dealer_count: Option<usize>,
     disqualified_dealers: Vec<NodeId>,
     bid_count: usize,
@@ -137,6 +143,7 @@ pub struct Summary<'a> {
 impl<'a> Summary<'a> {
     pub fn new(committee: &Committee, report: &'a Report) -> Self {
         let (round, result) = (report.round.as_deref(), report.result.as_deref());
+        let cancellation = report.cancellation.as_ref();
         Self {
             is_valid: true,
             state: report.state(),
@@ -147,7 +154,12 @@ impl<'a> Summary<'a> {
             extension_count: report.extension_count,
             seal_time: report.seal_time,
             holds: &report.holds,
-            cancellation_reason: report.cancellation_reason.as_deref(),
+            cancellation,
+            cancellation_kind: cancellation.map(|cancellation| cancellation.kind),
+            cancellation_reason: cancellation.map(|cancellation| &*cancellation.reason),
+            defaulters: (cancellation.iter())
+                .flat_map(|cancellation| cancellation.defaulters.iter())
+                .collect(),
             dealer_count: round.map(|round| round.certified().keys.statement.dealers.len()),
             disqualified_dealers: report.disqualified_dealers.iter().collect(),
             bid_count: report.bids.len(),
@@ -158,12 +170,18 @@ impl<'a> Summary<'a> {
     }
 
     pub fn format_text(&self) -> String {
+        let cancellation = self.cancellation.map(Cancellation::describe);
         let state = match self.state {
             ArchiveState::Completed => "is complete",
             ArchiveState::ResultPublished => {
                 "has a final result; the archive ends before the claims are certified"
             }
-            ArchiveState::Cancelled => "was cancelled, and the archive has no decryption share",
+            ArchiveState::Cancelled => &cancellation.unwrap_or_default(),
+            ArchiveState::CancellationApproved
+                if self.cancellation_kind == Some(CancellationKind::LateVoid) =>
+            {
+                "has an approved late void, so any node may know its result; the archive ends before it is certified"
+            }
             ArchiveState::CancellationApproved => {
                 "has an approved cancellation; the archive ends before it is certified"
             }

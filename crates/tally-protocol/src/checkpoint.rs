@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::hash;
-use crate::{Claim, DeclarationSummary, Digest, ResultSummary, RoundId, Statement};
+use crate::{Claim, DeclarationSummary, Digest, NodeSet, ResultSummary, RoundId, Statement};
 
 /// How a round ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -15,7 +15,7 @@ pub enum Conclusion {
         /// The hash of the accepted claims, in ascending order.
         claims: Digest,
     },
-    /// The round was cancelled by the proposal with this digest.
+    /// The round was cancelled or voided by the proposal with this digest.
     Cancelled(Digest),
     /// The claim period is over.
     Declared {
@@ -24,9 +24,25 @@ pub enum Conclusion {
         /// The accepted declarations.
         declarations: DeclarationSummary,
     },
+    /// The round was voided after a quorum had stated that it holds key shares, so any node may
+    /// know the result.
+    LateVoid {
+        /// The digest of the proposal.
+        proposal: Digest,
+        /// The nodes that stated both that they hold a key share and that they hold none.
+        defaulters: NodeSet,
+    },
 }
 
 impl Conclusion {
+    /// Returns the digest of the proposal that ended the round without a result, if one did.
+    pub fn get_cancellation(&self) -> Option<Digest> {
+        match *self {
+            Self::Cancelled(proposal) | Self::LateVoid { proposal, .. } => Some(proposal),
+            Self::Completed { .. } | Self::Declared { .. } => None,
+        }
+    }
+
     /// Returns the conclusion of a version 1 round with this result and these sorted claims.
     pub fn completed(result: ResultSummary, claims: &[Claim]) -> Self {
         Self::Completed {

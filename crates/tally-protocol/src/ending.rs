@@ -1,6 +1,7 @@
 //! How a round ended, for a reader that does not download its archive (protocol.md, section 10.2).
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
 
 use crate::{
     Certificate, CertificateError, Checkpoint, Committee, Conclusion, Format, ItemKind, Motion,
@@ -27,10 +28,67 @@ pub enum RoundEnding {
         close_time: Timestamp,
     },
     /// It was cancelled or voided.
-    Cancelled {
-        /// The exchange's explanation.
-        reason: String,
-    },
+    Cancelled(Cancellation),
+}
+
+/// The end of a round without a result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Cancellation {
+    /// When the round ended, and so whether a node may know its result.
+    pub kind: CancellationKind,
+    /// The exchange's explanation.
+    pub reason: String,
+    /// After a late void, the nodes that stated both that they hold a key share and that they hold
+    /// none. A version 2 round names no node.
+    pub defaulters: NodeSet,
+}
+
+/// The motions that end a round without a result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CancellationKind {
+    /// [`Motion::Cancel`].
+    Cancel,
+    /// [`Motion::Void`].
+    Void,
+    /// [`Motion::LateVoid`].
+    LateVoid,
+}
+
+impl Cancellation {
+    /// Returns the effect of `motion`, without defaulters, if it ends a round.
+    pub fn from_motion(motion: &Motion) -> Option<Self> {
+        let (kind, reason) = match motion {
+            Motion::Cancel { reason } => (CancellationKind::Cancel, reason),
+            Motion::Void { reason } => (CancellationKind::Void, reason),
+            Motion::LateVoid { reason } => (CancellationKind::LateVoid, reason),
+            _ => return None,
+        };
+        Some(Self {
+            kind,
+            reason: reason.clone(),
+            defaulters: NodeSet::default(),
+        })
+    }
+
+    /// Returns the predicate of a sentence whose subject is the round. Every client shows it.
+    pub fn describe(&self) -> String {
+        let text = match self.kind {
+            CancellationKind::Cancel => "was cancelled, and nothing was decrypted",
+            CancellationKind::Void => "was voided, and no decryption share was released",
+            CancellationKind::LateVoid => {
+                "was voided after decryption could start, so any node may know its result"
+            }
+        };
+        let nodes: Vec<_> = (self.defaulters.iter().map(|node| node.to_string())).collect();
+        match nodes.join(", ") {
+            nodes if nodes.is_empty() => text.to_owned(),
+            nodes => format!(
+                "{text}. Nodes that stated both that they hold a key share and that they hold none, \
+                 which a lost disk also causes: {nodes}"
+            ),
+        }
+    }
 }
 
 /// Why a [`PublishedEnding`] is invalid.
@@ -59,8 +117,11 @@ impl PublishedEnding {
     ) -> Self {
         let (mut cancellation, mut seals) = (None, Vec::new());
         for record in records {
-            match (&record.statement.body, checkpoint.statement.conclusion) {
-                (RecordBody::Propose(signed), Conclusion::Cancelled(digest))
+            match (
+                &record.statement.body,
+                checkpoint.statement.conclusion.get_cancellation(),
+            ) {
+                (RecordBody::Propose(signed), Some(digest))
                     if signed.proposal.get_digest(committee) == digest =>
                 {
                     cancellation = Some(signed.proposal.clone());
@@ -87,19 +148,16 @@ impl PublishedEnding {
         if self.checkpoint.statement.round != round {
             return Err(EndingError::Missing("checkpoint"));
         }
-        if let Conclusion::Cancelled(digest) = self.checkpoint.statement.conclusion {
-            let proposal = self
-                .cancellation
-                .as_ref()
-                .filter(|proposal| proposal.get_digest(committee) == digest);
-            return match proposal.map(|proposal| &proposal.motion) {
-                Some(Motion::Cancel { reason } | Motion::Void { reason }) => {
-                    Ok(RoundEnding::Cancelled {
-                        reason: reason.clone(),
-                    })
-                }
-                _ => Err(EndingError::Missing("cancellation")),
-            };
+        let conclusion = self.checkpoint.statement.conclusion;
+        if let Some(digest) = conclusion.get_cancellation() {
+            let mut cancellation = (self.cancellation.as_ref())
+                .filter(|proposal| proposal.get_digest(committee) == digest)
+                .and_then(|proposal| Cancellation::from_motion(&proposal.motion))
+                .ok_or(EndingError::Missing("cancellation"))?;
+            if let Conclusion::LateVoid { defaulters, .. } = conclusion {
+                cancellation.defaulters = defaulters;
+            }
+            return Ok(RoundEnding::Cancelled(cancellation));
         }
         let close_time = self
             .seals

@@ -42,7 +42,7 @@ pub use committee::{
     Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member,
     Succession, SuccessionError, SuccessionKey,
 };
-pub use ending::{EndingError, PublishedEnding, RoundEnding};
+pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
 pub use manifest::{

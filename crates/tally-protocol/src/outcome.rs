@@ -65,7 +65,7 @@ define_reasons! {
         "Prepare it again with a current client, and send it before the deadline.";
     TooLarge, "too_large", "The submission exceeds a size limit.",
         "Send it as several submissions.";
-    RoundCancelled, "round_cancelled", "The round was cancelled, and nothing is decrypted.",
+    RoundCancelled, "round_cancelled", "The round was cancelled or voided, and has no result.",
         "Bid in the next round.";
     UnknownBid, "unknown_bid", "The claim is not about an accepted bid of the carrier on this lane.",
         "Claim with the saved bid that has a receipt.";

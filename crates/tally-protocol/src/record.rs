@@ -28,8 +28,9 @@ pub enum Motion {
         /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
         reason: String,
     },
-    /// End a closed round that too few nodes can decrypt.
-    Void {
+    /// End a closed round whose decryption shares may have been released, so that any node may know
+    /// its result. Version 2 has only this kind of void.
+    LateVoid {
         /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
         reason: String,
     },
@@ -38,6 +39,18 @@ pub enum Motion {
         /// The close that is held. An extension voids the release.
         close_time: Timestamp,
     },
+    /// End a closed round that too few nodes can decrypt, before any decryption share is released.
+    Void {
+        /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
+        reason: String,
+    },
+}
+
+impl Motion {
+    /// Returns whether this ends a closed round without a result.
+    pub fn is_void(&self) -> bool {
+        matches!(self, Self::Void { .. } | Self::LateVoid { .. })
+    }
 }
 
 /// A motion for one round. It takes effect when `threshold` nodes have approved its digest.
@@ -179,7 +192,7 @@ pub enum RecordBody {
     RestartKeyGeneration(u32),
     /// The set of bids is closed, and this node holds no key share.
     NoKeyShare,
-    /// This node has decrypted the totals, so its approval of [`Motion::Void`] no longer counts.
+    /// This node has decrypted the totals, so its approval of [`Motion::LateVoid`] no longer counts.
     Decrypted,
     /// Every batch that this node must wait for at a deadline is ordered.
     DatedSeal {
@@ -195,6 +208,8 @@ pub enum RecordBody {
         /// The close of bidding that the outage affected.
         close_time: Timestamp,
     },
+    /// This node holds a key share. No node releases decryption shares before a quorum has said so.
+    HoldsShare,
 }
 
 impl RecordBody {

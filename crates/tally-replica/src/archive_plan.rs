@@ -74,7 +74,7 @@ impl ArchivePlan {
         match (&self.result, checkpoint.conclusion) {
             (Some(_), conclusion) => self.get_conclusion() == Some(conclusion),
             (None, conclusion) => {
-                matches!(conclusion, Conclusion::Cancelled(_)) && !self.records.is_empty()
+                conclusion.get_cancellation().is_some() && !self.records.is_empty()
             }
         }
     }

@@ -114,9 +114,9 @@ impl Checkpointer {
         }
         match (ledger.stage, &self.plan) {
             _ if self.is_planned => {}
-            (Stage::Cancelled(proposal), _) => {
+            _ if let Some(conclusion) = ledger.get_cancellation() => {
                 let plan = encode_versioned(&create_plan()).into();
-                self.store_plan(context, Conclusion::Cancelled(proposal), plan);
+                self.store_plan(context, conclusion, plan);
             }
             (Stage::ClaimsClosed, Some(plan)) => {
                 self.is_planned = start_final_plan(context, execution, plan);

@@ -78,13 +78,13 @@ impl Replica {
             self.ledger
                 .check_motion(&proposal.motion)
                 .map_err(|message| ApiError::new(ErrorCode::InvalidProposal, message))?;
-            if proposal.is_voiding() && !self.is_ready {
+            if proposal.motion.is_void() && !self.is_ready {
                 return Err(ApiError::new(
                     ErrorCode::Recovering,
                     "the node is catching up after a start",
                 ));
             }
-            if proposal.is_voiding() && self.decryption.has_decrypted(self.node()) {
+            if proposal.motion.is_void() && self.decryption.has_decrypted(self.node()) {
                 return Err(ApiError::new(
                     ErrorCode::InvalidProposal,
                     "this node has decrypted the round",

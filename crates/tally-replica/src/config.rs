@@ -80,7 +80,7 @@ impl Policy {
     /// Returns whether only the operator can approve `motion`. Voiding discards receipted bids, so no
     /// policy approves it.
     pub fn requires_operator(&self, motion: &Motion) -> bool {
-        self.require_operator_approval || matches!(motion, Motion::Void { .. })
+        self.require_operator_approval || motion.is_void()
     }
 
     /// Returns the first rule that `motion` breaks at wall time `now`.
@@ -149,7 +149,7 @@ impl Policy {
             .find_map(|objection| objection),
             Motion::Extend { close_time } if self.allow_extension => check_close(*close_time),
             Motion::Extend { .. } => Some("the policy allows no extension".to_owned()),
-            Motion::Void { .. } | Motion::Release { .. } => None,
+            Motion::Void { .. } | Motion::LateVoid { .. } | Motion::Release { .. } => None,
             Motion::Cancel { .. } if self.allow_cancellation => None,
             Motion::Cancel { .. } => Some("the policy allows no cancellation".to_owned()),
         }

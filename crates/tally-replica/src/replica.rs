@@ -497,7 +497,7 @@ impl Replica {
             if self.is_ready && decryption.result.is_none() {
                 decryption
                     .partial
-                    .advance(context, ledger, keys, execution, secrets);
+                    .advance(context, peers, ledger, keys, execution, secrets);
                 decryption.advance(
                     context,
                     round,

@@ -1,7 +1,7 @@
 //! Describes a replica's state for operators and the public page.
 
 use tally_protocol::api::{Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase};
-use tally_protocol::{Conclusion, ItemKind, NodeSet, TimeoutPhase};
+use tally_protocol::{ItemKind, NodeSet, TimeoutPhase};
 
 use crate::Replica;
 use crate::close::Hold;
@@ -38,7 +38,7 @@ impl Replica {
             &self.checkpoints[self.checkpoints.len().saturating_sub(MAX_ENDED_ROUNDS)..];
         let ended_rounds = checkpoints.iter().map(|checkpoint| EndedRound {
             round: checkpoint.statement.round,
-            is_cancelled: matches!(checkpoint.statement.conclusion, Conclusion::Cancelled(_)),
+            is_cancelled: checkpoint.statement.conclusion.get_cancellation().is_some(),
         });
         NodeStatus {
             node: context.node,
@@ -170,9 +170,16 @@ impl Replica {
                 describe("seals", self.ledger.get_sealers().len())
             }
             Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(
-                "{} nodes hold no key share; the exchange can void the round",
-                self.ledger.voiding.shareless.len()
+                "{} nodes hold no key share; the exchange can void the round{}",
+                self.ledger.voiding.shareless.len(),
+                match self.ledger.voiding.has_holder_quorum {
+                    true => " with --late, and any node may know the result",
+                    false => "",
+                }
             )),
+            Phase::Decrypting if !self.ledger.voiding.has_holder_quorum => {
+                describe("holders of key shares", self.ledger.voiding.holders.len())
+            }
             Phase::Decrypting => match self.decryption.get_share_count() {
                 None => Some(format!(
                     "verifying the closed set: {} bids are queued",

@@ -49,6 +49,8 @@ pub(crate) enum Timer {
     ShareAlarm,
     /// An attempt to repair this node's key share starts or times out.
     ShareRepair,
+    /// The wait for the repair of peers' key shares ends, and decryption shares are released.
+    ShareRelease,
 
     /// The deadline of the open set, or the end of its grace period.
     CloseDeadline,

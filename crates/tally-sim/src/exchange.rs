@@ -64,8 +64,8 @@ impl Simulation<'_> {
         {
             for proposal in &self.exchange.proposals {
                 // A node refuses a proposal that no longer applies. Others are posted again.
-                if let (Ok(digest), Motion::Void { .. }) =
-                    (replica.propose(proposal.clone()), &proposal.proposal.motion)
+                if let Ok(digest) = replica.propose(proposal.clone())
+                    && proposal.proposal.motion.is_void()
                 {
                     let _ = replica.approve(digest);
                 }
@@ -119,7 +119,13 @@ impl Simulation<'_> {
                     reason: reason.clone(),
                 },
             ),
-            (plan.voiding_ms, Motion::Void { reason }),
+            (
+                plan.voiding_ms,
+                Motion::Void {
+                    reason: reason.clone(),
+                },
+            ),
+            (plan.voiding_ms, Motion::LateVoid { reason }),
         ];
         for (offset_ms, motion) in motions {
             if let Some(offset_ms) = offset_ms {
@@ -175,9 +181,12 @@ impl Simulation<'_> {
             && !self.exchange.has_given_up;
         if is_voidable {
             self.exchange.has_given_up = true;
+            // The nodes refuse the kind that does not apply.
+            let reason = "Key shares are lost".to_owned();
             self.add_proposal(Motion::Void {
-                reason: "Key shares are lost".to_owned(),
+                reason: reason.clone(),
             });
+            self.add_proposal(Motion::LateVoid { reason });
         }
         is_voidable
     }

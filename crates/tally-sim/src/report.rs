@@ -26,6 +26,8 @@ pub struct Report {
     pub result_count: u64,
     /// The number of cancelled rounds.
     pub cancellation_count: u64,
+    /// The certified defaulters of each of those that ended with a late void.
+    pub defaulters: Vec<NodeSet>,
     /// The number of times that an honest node left a round without having written its archive.
     pub skipped_round_count: u64,
     /// The number of messages between nodes.

@@ -23,13 +23,16 @@ define_views! {
         nodes: Vec<NodeView>,
     }
 
-    /// How a round ended. It has exactly one of the fields.
+    /// How a round ended. It has either `close_time` or the other fields.
     pub struct EndingView {
         /// A Unix time that includes extensions.
         #[serde(skip_serializing_if = "Option::is_none")]
         close_time: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         cancellation_reason: Option<String>,
+        /// The sentence that says how it was cancelled or voided, and who may know its result.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        cancellation_text: Option<String>,
     }
 }
 
@@ -72,14 +75,16 @@ impl Network {
     /// Verifies that `bytes` show how `round` ended.
     #[wasm_bindgen(js_name = decodeEnding)]
     pub fn decode_ending(&self, round: f64, bytes: &[u8]) -> Result<Ts<EndingView>, JsError> {
-        let (close_time, cancellation_reason) =
+        let (close_time, cancellation) =
             match decode_ending(&self.committee, RoundId(round as u64), bytes)? {
                 RoundEnding::Completed { close_time } => (Some(close_time.0 as f64), None),
-                RoundEnding::Cancelled { reason } => (None, Some(reason)),
+                RoundEnding::Cancelled(cancellation) => (None, Some(cancellation)),
             };
         Ok(EndingView {
             close_time,
-            cancellation_reason,
+            cancellation_text: (cancellation.as_ref())
+                .map(|cancellation| format!("The round {}.", cancellation.describe())),
+            cancellation_reason: cancellation.map(|cancellation| cancellation.reason),
         }
         .into_ts()?)
     }

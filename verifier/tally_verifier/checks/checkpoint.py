@@ -2,7 +2,7 @@
 
 from ..committee import Committee
 from ..errors import attribute_errors, require
-from ..messages import Cancelled, Certificate, Checkpoint, Completed, Declared
+from ..messages import Cancelled, Certificate, Checkpoint, Completed, Declared, VoidedLate
 
 
 def check_checkpoint(
@@ -23,5 +23,7 @@ def check_checkpoint(
                 require(actual == expected, "it is for other claims than the archive's")
             case Cancelled(proposal), Cancelled(expected_proposal):
                 require(proposal == expected_proposal, "it is for another Cancel proposal")
+            case VoidedLate(), VoidedLate():
+                require(actual == expected, "it is for another proposal or other defaulters")
             case _:
                 require(False, f"the conclusion is not {type(expected.conclusion).__name__}")

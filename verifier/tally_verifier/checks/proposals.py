@@ -12,7 +12,7 @@ from ..messages import (
     Extend,
     Manifest,
     ManifestV1,
-    NoKeyShare,
+    LateVoid,
     Open,
     Propose,
     Seal,
@@ -31,7 +31,7 @@ class Terms:
     open_record_index: int = 0
     close_time: int = 0
     cancellation: bytes | None = None
-    is_voided: bool = False
+    cancellation_motion: Cancel | Void | LateVoid | None = None
 
 
 def check_proposals(committee: Committee, round_id: int, records: list[SignedRecord]) -> Terms:
@@ -55,10 +55,9 @@ def check_proposals(committee: Committee, round_id: int, records: list[SignedRec
                     terms.close_time = max(terms.close_time, manifest.close_time)
                 case Extend(close_time):
                     terms.close_time = max(terms.close_time, close_time)
-                case Cancel() | Void():
+                case Cancel() | Void() | LateVoid() as motion:
                     require(terms.cancellation is None, "it is a second Cancel or Void")
-                    terms.cancellation = digest
-                    terms.is_voided = isinstance(body.proposal.motion, Void)
+                    terms.cancellation, terms.cancellation_motion = digest, motion
         approvers[digest] = set()
 
     for _, node, approval in select_records(records, Approve):
@@ -83,21 +82,7 @@ def check_close(committee: Committee, terms: Terms, records: list[SignedRecord])
         seals += [(node, seal.deadline) for _, node, seal in select_records(records, Seal)]
     nodes = sorted({node for node, deadline in seals if deadline == terms.close_time})
     with attribute_errors("3.8", f"close time {terms.close_time}"):
-        if terms.cancellation is None or terms.is_voided:
+        if not isinstance(terms.cancellation_motion, Cancel):
             require(len(nodes) >= committee.threshold, f"only nodes {nodes} sealed it")
         else:
             require(len(nodes) < committee.threshold, f"nodes {nodes} sealed a cancelled round")
-
-
-def check_voiding(
-    committee: Committee, terms: Terms, records: list[SignedRecord], *, has_keys: bool
-) -> None:
-    """archive.md 3.9."""
-    nodes = sorted({node for _, node, _ in select_records(records, NoKeyShare)})
-    with attribute_errors("3.9", "voiding"):
-        if terms.is_voided:
-            require(has_keys, "the round has no certified keys")
-            holder_count = len(committee.node_keys) - len(nodes)
-            require(holder_count < committee.threshold, f"only nodes {nodes} hold no key share")
-        else:
-            require(not nodes, f"nodes {nodes} have a NoKeyShare record, but there is no Void")

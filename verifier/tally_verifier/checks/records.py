@@ -14,6 +14,7 @@ from ..messages import (
     DatedSeal,
     Dealing,
     Hold,
+    HoldsShare,
     ItemKind,
     NoKeyShare,
     Propose,
@@ -27,7 +28,7 @@ from ..messages import (
 
 BodyT = TypeVar("BodyT")
 _DKG_STEPS = (TransportKey, Timeout, Dealing, Complaint, Confirm)
-_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal, DatedSeal, Hold)
+_SETUP_BODIES = (*_DKG_STEPS, Propose, Approve, NoKeyShare, Seal, DatedSeal, Hold, HoldsShare)
 
 
 def select_records(

@@ -23,6 +23,7 @@ from ..messages import (
     Shares,
     SignedRecord,
     Void,
+    LateVoid,
 )
 
 MAGIC = b"TALLYAR\x03"
@@ -134,6 +135,6 @@ def _add_entry(archive: Archive, entry: Entry) -> _Section:
 
 def _proposes_cancellation(record: SignedRecord) -> bool:
     match record.statement.body:
-        case Propose(Proposal(motion=Cancel() | Void())):
+        case Propose(Proposal(motion=Cancel() | Void() | LateVoid())):
             return True
     return False

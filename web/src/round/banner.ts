@@ -42,7 +42,7 @@ const PHASES: Record<
     stalledDescription: "The result is published.",
   },
   completed: { stageIndex: STAGES.length, description: "The round is complete." },
-  cancelled: { stageIndex: -1, description: "The round was cancelled. No bid was decrypted." },
+  cancelled: { stageIndex: -1, description: "The round was cancelled, and has no result." },
 };
 
 /** What waits for a quorum in each phase of the current round. */
@@ -122,7 +122,8 @@ function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] 
   ];
 }
 
-function describePhase({ phase, overview }: Monitor): string {
+function describePhase({ phase, overview, ending }: Monitor): string {
+  if (phase === "cancelled" && ending?.cancellationText) return ending.cancellationText;
   if (!phase) return "Asking the nodes for the current round.";
   // Without a quorum, the nodes make no progress with what the phase's description says they do.
   const isStalled = overview.availability === "delayed" || overview.availability === "unreachable";

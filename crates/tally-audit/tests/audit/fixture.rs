@@ -356,13 +356,32 @@ impl Fixture {
 
     /// Adopts a cancellation and certifies it.
     pub fn cancel_round(&mut self) {
-        self.end_round(Motion::Cancel {
-            reason: "Wrong lanes".to_owned(),
-        });
+        let reason = "Wrong lanes".to_owned();
+        self.end_round(Motion::Cancel { reason }, Conclusion::Cancelled);
     }
 
     /// Returns a closed round that nodes 3 and 4 cannot decrypt, whose keys took a second attempt.
     pub fn void_round() -> Self {
+        let reason = "Lost shares".to_owned();
+        let mut fixture = Self::lose_key_shares(&[1, 2]);
+        fixture.end_round(Motion::Void { reason }, Conclusion::Cancelled);
+        fixture
+    }
+
+    /// Returns the same round, except that node 3 first stated that it holds a key share.
+    pub fn void_round_late() -> Self {
+        let reason = "Lost shares".to_owned();
+        let mut fixture = Self::lose_key_shares(&[1, 2, 3]);
+        fixture.end_round(Motion::LateVoid { reason }, |proposal| {
+            Conclusion::LateVoid {
+                proposal,
+                defaulters: NodeId(3).into(),
+            }
+        });
+        fixture
+    }
+
+    fn lose_key_shares(holders: &[u8]) -> Self {
         let mut fixture = Self::open_round(4);
         let retry = |entry: &Entry| match entry {
             Entry::Record(record) if record.statement.body.is_dkg_step() => sign_record(
@@ -376,19 +395,16 @@ impl Fixture {
             .iter()
             .map(retry)
             .collect();
-        fixture
-            .records
-            .extend([3, 4].map(|node| sign_record(node, RecordBody::NoKeyShare)));
-        fixture.end_round(Motion::Void {
-            reason: "Lost shares".to_owned(),
-        });
+        let statements = (holders.iter().map(|node| (*node, RecordBody::HoldsShare)))
+            .chain([3, 4].map(|node| (node, RecordBody::NoKeyShare)));
+        (fixture.records).extend(statements.map(|(node, body)| sign_record(node, body)));
         fixture
     }
 
-    fn end_round(&mut self, motion: Motion) {
+    fn end_round(&mut self, motion: Motion, conclude: fn(Digest) -> Conclusion) {
         let (digest, records) = adopt_motion(motion);
         self.records.extend(records);
-        let conclusion = Conclusion::Cancelled(digest);
+        let conclusion = conclude(digest);
         self.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,
             conclusion,

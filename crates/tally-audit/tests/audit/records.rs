@@ -227,6 +227,22 @@ fn voiding_needs_a_close_and_a_blocking_minority_without_key_shares() {
 }
 
 #[test]
+fn kind_and_defaulters_of_a_void_follow_from_the_holders() {
+    let mut fixture = Fixture::void_round();
+    fixture.records.push(sign_record(3, RecordBody::HoldsShare));
+    fixture.assert_finding(&["it has a plain void, but nodes {1, 2, 3} hold key shares"]);
+
+    let mut fixture = Fixture::void_round_late();
+    fixture.records.push(sign_record(4, RecordBody::HoldsShare));
+    fixture.assert_finding(&["does not certify the archive's cancellation"]);
+    for node in [3, 4] {
+        let index = fixture.find_record(node, |body| *body == RecordBody::HoldsShare);
+        fixture.records.remove(index);
+    }
+    fixture.assert_finding(&["it has a late void, but only nodes {1, 2} hold key shares"]);
+}
+
+#[test]
 fn records_of_two_attempts_of_key_generation_fail() {
     let mut fixture = Fixture::complete_round();
     let body = RecordBody::Confirm(NodeId(1).into());

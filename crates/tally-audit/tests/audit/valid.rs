@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 
 use tally_audit::{ArchiveState, write_bids_csv, write_curves_csv, write_results_csv};
-use tally_protocol::{CarrierIndex, Committee, LaneStatus, NodeId, RecordBody};
+use tally_protocol::{CancellationKind, CarrierIndex, Committee, LaneStatus, NodeId, RecordBody};
 
 use crate::fixture::*;
 
@@ -114,7 +114,7 @@ fn round_cancelled_in_any_phase_passes_as_cancelled() {
             (report.state(), report.round_id),
             (ArchiveState::Cancelled, ROUND)
         );
-        assert_eq!(report.cancellation_reason.as_deref(), Some("Wrong lanes"));
+        assert_eq!(report.cancellation.unwrap().reason, "Wrong lanes");
         fixture.checkpoint = None;
         assert_eq!(
             fixture.run_audit().unwrap().state(),
@@ -166,7 +166,20 @@ fn committed_archives_pass() {
 
     let archive = load_file("voided.archive", &Fixture::void_round().encode_archive());
     let report = audit_bytes(&committee, &archive).unwrap();
-    assert_eq!(report.cancellation_reason.unwrap(), "Lost shares");
+    assert_eq!(report.cancellation.unwrap().kind, CancellationKind::Void);
+
+    let archive = load_file(
+        "voided-late.archive",
+        &Fixture::void_round_late().encode_archive(),
+    );
+    let cancellation = audit_bytes(&committee, &archive)
+        .unwrap()
+        .cancellation
+        .unwrap();
+    assert_eq!(
+        (cancellation.kind, cancellation.defaulters),
+        (CancellationKind::LateVoid, NodeId(3).into())
+    );
 
     let archive = load_file(
         "completed.archive",

@@ -1,11 +1,11 @@
-//! `tally exchange extend`, `cancel` and `release`.
+//! `tally exchange extend`, `cancel`, `void` and `release`.
 
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use tally_client::RoundStatus;
 use tally_protocol::api::Phase;
-use tally_protocol::{Manifest, Motion, Proposal, RoundId, Timestamp};
+use tally_protocol::{Cancellation, Manifest, Motion, Proposal, RoundId, Timestamp};
 
 use super::proposal::{ProposalArguments, Proposer};
 use crate::exit::ExitStatus;
@@ -46,6 +46,10 @@ pub struct CancelArguments {
     after_help = "Example:\n  tally exchange void --round 12 --reason \"Eight nodes lost their key shares\""
 )]
 pub struct VoidArguments {
+    /// Void a round whose decryption shares may have been released. Every client then says that
+    /// any node may know the result.
+    #[arg(long)]
+    late: bool,
     #[command(flatten)]
     ending: EndingArguments,
 }
@@ -123,27 +127,20 @@ pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Resu
 }
 
 pub fn cancel_round(arguments: CancelArguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    end_round(
-        arguments.ending,
-        |reason| Motion::Cancel { reason },
-        "cancelled. No bid is decrypted",
-        output,
-    )
+    end_round(arguments.ending, |reason| Motion::Cancel { reason }, output)
 }
 
 pub fn void_round(arguments: VoidArguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    end_round(
-        arguments.ending,
-        |reason| Motion::Void { reason },
-        "void. It has no result",
-        output,
-    )
+    let create_motion = match arguments.late {
+        true => |reason| Motion::LateVoid { reason },
+        false => |reason| Motion::Void { reason },
+    };
+    end_round(arguments.ending, create_motion, output)
 }
 
 fn end_round(
     arguments: EndingArguments,
     create_motion: fn(String) -> Motion,
-    effect: &str,
     output: &Output,
 ) -> anyhow::Result<ExitStatus> {
     let (round, reason, limit) = (
@@ -160,10 +157,11 @@ fn end_round(
         let proposer = Proposer::new(&arguments.proposal)?;
         get_expected_round(&proposer, Some(round)).await?;
         let motion = create_motion(reason);
-        let needs_operators = matches!(motion, Motion::Void { .. });
+        let needs_operators = motion.is_void();
+        let effect = Cancellation::from_motion(&motion).map(|ending| ending.describe());
         let report = proposer.propose(Proposal { round, motion }, output).await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
-            let effect = format!("Round {round} is {effect}.");
+            let effect = format!("Round {round} {}.", effect.unwrap_or_default());
             let text = report.format_text(proposer.client.committee(), &effect);
             if needs_operators && report.exit_status() == ExitStatus::Unavailable {
                 let digest = report.digest;

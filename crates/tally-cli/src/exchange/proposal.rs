@@ -7,7 +7,7 @@ use serde::Serialize;
 use tally_client::{Client, ClientError};
 use tally_protocol::api::{NodeStatus, Objection, ProposalStatus};
 use tally_protocol::{
-    Committee, Digest, Motion, Proposal, RoundId, SignedProposal, SigningKey, Statement,
+    Cancellation, Committee, Digest, Proposal, RoundId, SignedProposal, SigningKey, Statement,
 };
 use tokio::time::{Instant, sleep};
 
@@ -126,8 +126,7 @@ impl Proposer {
     ) -> anyhow::Result<ProposalReport> {
         let committee = self.client.committee();
         let (round, digest) = (proposal.round, proposal.get_digest(committee));
-        let is_cancellation =
-            matches!(proposal.motion, Motion::Cancel { .. } | Motion::Void { .. });
+        let is_cancellation = Cancellation::from_motion(&proposal.motion).is_some();
         let signed = SignedProposal::new(committee, &self.key, proposal);
         let (progress, start_time) = (
             output.start_progress("Waiting for approvals"),

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use tally_audit::AuditError;
-use tally_client::{Client, RoundStatus};
+use tally_client::{Client, RoundStatus, decode_ending};
 use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
-    Claim, Committee, Declarations, LaneSummary, PublishedResult, RoundId, VerifiedRound,
+    Cancellation, Claim, Committee, Declarations, LaneSummary, PublishedResult, RoundEnding,
+    RoundId, VerifiedRound,
 };
 
 use super::describe_phase;
@@ -160,6 +161,19 @@ pub fn report_cancellation(round: RoundId) -> anyhow::Error {
     ExitStatus::Failed.attach(anyhow!("round {round} was cancelled, so it has no result"))
 }
 
+/// Does [`report_cancellation`], with the certified kind of cancellation if a node serves it.
+pub async fn explain_cancellation(client: &Client, round: RoundId) -> anyhow::Error {
+    let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
+    match client.get_document(round, "ending", None, decode).await {
+        Ok(RoundEnding::Cancelled(cancellation)) => report_certified(round, &cancellation),
+        _ => report_cancellation(round),
+    }
+}
+
+fn report_certified(round: RoundId, cancellation: &Cancellation) -> anyhow::Error {
+    ExitStatus::Failed.attach(anyhow!("round {round} {}", cancellation.describe()))
+}
+
 impl SourceArguments {
     pub fn load_documents(
         &self,
@@ -226,7 +240,9 @@ impl SourceArguments {
                 .wait_for_round(&client, milestone, output)
                 .await?;
             match fetch(&client, round).await {
-                Err(_) if is_cancelled(&client, round).await => Err(report_cancellation(round)),
+                Err(_) if is_cancelled(&client, round).await => {
+                    Err(explain_cancellation(&client, round).await)
+                }
                 result => result,
             }
         })
@@ -256,6 +272,9 @@ fn read_archive(
         error => error.into(),
     });
     let report = report.with_context(|| format!("cannot use {}", path.display()))?;
+    if let Some(cancellation) = &report.cancellation {
+        return Err(report_certified(report.round_id, cancellation));
+    }
     let (round, result) = report
         .round
         .zip(report.result)

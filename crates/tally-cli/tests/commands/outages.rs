@@ -177,6 +177,7 @@ fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
         (status["delay_reason"].as_str()).is_some_and(|reason| reason.contains("can void"))
     });
     let line = "exchange void --round 1 --reason Lost --timeout 1s";
+    workspace.assert_output(&format!("{line} --late"), 1, "without --late");
     workspace.assert_output(line, 3, "tally node approve");
     workspace.wait_for_status(|status| status["proposals"][1].is_object());
     let report = workspace.run_json(line, 3);
@@ -187,7 +188,9 @@ fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
             0,
         );
     }
-    workspace.assert_output("round archive --round 1 --wait 2m", 0, "was cancelled");
+    let expected = "was voided, and no decryption share was released";
+    workspace.assert_output("round archive --round 1 --wait 2m", 0, expected);
+    workspace.assert_output("round result --round 1", 1, expected);
     create_round(&workspace, "--close +1h");
     submit_bid(&workspace, "A");
 }

@@ -38,13 +38,47 @@ fn cancellation_is_the_one_that_the_checkpoint_names() {
     };
     assert_eq!(
         verify_ending(&ending, ROUND),
-        Some(RoundEnding::Cancelled {
-            reason: "storm".to_owned()
-        })
+        Some(RoundEnding::Cancelled(Cancellation {
+            kind: CancellationKind::Cancel,
+            reason: "storm".to_owned(),
+            defaulters: NodeSet::default(),
+        }))
     );
     assert_eq!(verify_ending(&ending, RoundId(2)), None);
     ending.cancellation = Some(create_proposal("Send your prices by mail."));
     assert_eq!(verify_ending(&ending, ROUND), None);
+}
+
+#[test]
+fn late_void_says_that_any_node_may_know_the_result() {
+    let committee = create_offline_committee();
+    let reason = "Lost shares".to_owned();
+    let proposal = Proposal {
+        round: ROUND,
+        motion: Motion::LateVoid { reason },
+    };
+    let digest = proposal.get_digest(&committee);
+    let named = Conclusion::LateVoid {
+        proposal: digest,
+        defaulters: NodeId(2).into(),
+    };
+    // The second is a void of version 2.
+    for (conclusion, suffix) in [(named, ": 2"), (Conclusion::Cancelled(digest), "result")] {
+        let round = ROUND;
+        let ending = PublishedEnding {
+            checkpoint: certify(&committee, Checkpoint { round, conclusion }),
+            cancellation: Some(proposal.clone()),
+            seals: Vec::new(),
+        };
+        let Some(RoundEnding::Cancelled(cancellation)) = verify_ending(&ending, ROUND) else {
+            panic!("{conclusion:?} is not a cancellation");
+        };
+        let text = cancellation.describe();
+        assert!(
+            text.contains("any node may know") && text.ends_with(suffix),
+            "{text}"
+        );
+    }
 }
 
 #[test]

@@ -42,6 +42,13 @@ fn describe_statements(
         round: ROUND,
         conclusion: Conclusion::Cancelled(digest),
     };
+    let late_void = Checkpoint {
+        round: ROUND,
+        conclusion: Conclusion::LateVoid {
+            proposal: digest,
+            defaulters: committee.nodes(),
+        },
+    };
     let proposals = [
         ("Open", Motion::Open(round.certified().manifest.clone())),
         ("Extend", Motion::Extend { close_time: time }),
@@ -52,12 +59,18 @@ fn describe_statements(
             },
         ),
         (
+            "LateVoid",
+            Motion::LateVoid {
+                reason: "Lost shares".to_owned(),
+            },
+        ),
+        ("Release", Motion::Release { close_time: time }),
+        (
             "Void",
             Motion::Void {
                 reason: "Lost shares".to_owned(),
             },
         ),
-        ("Release", Motion::Release { close_time: time }),
     ];
     let proposals = proposals.map(|(name, motion)| {
         (
@@ -143,6 +156,7 @@ fn describe_statements(
             },
         ),
         ("Hold", RecordBody::Hold { close_time: time }),
+        ("HoldsShare", RecordBody::HoldsShare),
     ];
     let refusals = [
         (
@@ -170,6 +184,7 @@ fn describe_statements(
         describe_statement(committee, "ResultSummary", &summary),
         describe_statement(committee, "Checkpoint Completed", &checkpoint),
         describe_statement(committee, "Checkpoint Cancelled", &cancellation),
+        describe_statement(committee, "Checkpoint LateVoid", &late_void),
     ];
     statements.extend(proposals.map(|(name, proposal)| {
         describe_statement(committee, &format!("Proposal {name}"), &proposal)

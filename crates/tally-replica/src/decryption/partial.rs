@@ -13,11 +13,12 @@ use tally_protocol::{ClosedSet, Digest, ItemKind, LaneIndex, RecordBody};
 use zeroize::Zeroizing;
 
 use crate::context::Context;
-use crate::dkg::Secrets;
+use crate::dkg::{ReleaseGate, Secrets};
 use crate::execution::{Execution, TotalError, Totals};
 use crate::job::Output;
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
+use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{BatchId, BatchSource};
 
@@ -59,6 +60,7 @@ pub(crate) struct PartialDecryption {
     accepted: (usize, Duration),
     draft: Option<Draft>,
     is_closed: bool,
+    gate: ReleaseGate,
     /// The chunks for which this node has stored a record of shares, in this run or an earlier one.
     pub released_chunks: BTreeSet<usize>,
     pub running_job_count: usize,
@@ -125,20 +127,20 @@ impl PartialDecryption {
     pub fn advance(
         &mut self,
         context: &mut Context,
+        peers: &Peers,
         ledger: &Ledger,
         keys: &FinalKeys,
         execution: &Execution,
         secrets: &mut Secrets,
     ) {
         self.update_draft(context, ledger, execution);
+        let share = secrets.get_key_share(keys.statement.dealers).cloned();
+        let sealed_set = (share.as_ref()).and_then(|_| self.gate.advance(context, peers, ledger));
         let (Some(draft), None) = (&mut self.draft, self.mismatched_lane) else {
             return;
         };
-        let share = secrets.get_key_share(keys.statement.dealers).cloned();
         let may_release = self.is_closed
-            && share.is_some()
-            && ledger
-                .sealed_set()
+            && sealed_set
                 .is_some_and(|sealed| secrets.try_release(context, sealed, draft.set.digest));
         for (index, chunk) in draft.chunks.iter_mut().enumerate() {
             if let Some(shares) = chunk.unreleased_shares.take_if(|_| may_release)

@@ -5,10 +5,12 @@
 
 mod monitor;
 mod participant;
+mod release;
 mod repair;
 mod secrets;
 
 pub(crate) use self::monitor::ShareMonitor;
 pub(crate) use self::participant::{KeyOutput, Participant};
+pub(crate) use self::release::ReleaseGate;
 pub(crate) use self::repair::{Repair, RepairOutput};
 pub(crate) use self::secrets::Secrets;

@@ -68,7 +68,7 @@ impl ShareMonitor {
         }
     }
 
-    /// Withdraws from voiding, if that is what keeps this node from endorsing its decrypted result.
+    /// Withdraws from a late void, if that is what keeps this node from endorsing its decrypted result.
     pub fn handle_decryption(&mut self, context: &mut Context, ledger: &Ledger) {
         if !ledger.may_endorse_result(context.node)
             && !std::mem::replace(&mut self.has_stated_decryption, true)

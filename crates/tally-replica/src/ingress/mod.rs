@@ -179,14 +179,16 @@ impl Ingress {
                 .iter()
                 .rfind(|checkpoint| checkpoint.statement.round == round);
             return match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
-                Some(Conclusion::Cancelled(_)) => Ok(Some(sign_answers(
-                    context,
-                    round,
-                    kind,
-                    ids.iter()
-                        .map(|id| (*id, Answer::Refused(Reason::RoundCancelled)))
-                        .collect(),
-                ))),
+                Some(Conclusion::Cancelled(_) | Conclusion::LateVoid { .. }) => {
+                    Ok(Some(sign_answers(
+                        context,
+                        round,
+                        kind,
+                        ids.iter()
+                            .map(|id| (*id, Answer::Refused(Reason::RoundCancelled)))
+                            .collect(),
+                    )))
+                }
                 _ => Err(ApiError::new(
                     ErrorCode::RoundEnded,
                     format!("round {round} has ended; its archive lists what was accepted"),

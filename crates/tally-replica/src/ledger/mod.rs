@@ -16,8 +16,8 @@ use std::time::Duration;
 use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
-    CertifiedRound, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record, RecordBody,
-    ResultSummary, RoundKeys, Signed, Timestamp, VerifiedRound,
+    CertifiedRound, Conclusion, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record,
+    RecordBody, ResultSummary, RoundKeys, Signed, Timestamp, VerifiedRound,
 };
 
 pub(crate) use self::endorsements::Endorsements;
@@ -60,8 +60,8 @@ pub(crate) enum Stage {
     Cancelled(Digest),
 }
 
-/// Evidence that a quorum has sealed the set of bids. Only the ledger's closing transition creates
-/// it, and no partial decryption is released without it.
+/// Evidence that a quorum has sealed the set of bids, and that a quorum has stated that it holds key
+/// shares. Only the ledger gives it out, and no partial decryption is released without it.
 pub(crate) struct SealedSet(());
 
 enum Entry {
@@ -126,7 +126,18 @@ impl Ledger {
     }
 
     pub fn sealed_set(&self) -> Option<&SealedSet> {
-        self.sealed_set.as_ref()
+        (self.sealed_set.as_ref()).filter(|_| self.voiding.has_holder_quorum)
+    }
+
+    /// Returns what the checkpoint certifies, if a proposal has ended the round.
+    pub fn get_cancellation(&self) -> Option<Conclusion> {
+        let Stage::Cancelled(digest) = self.stage else {
+            return None;
+        };
+        Some(match self.proposals.get(&digest)?.motion {
+            Motion::LateVoid { .. } => self.voiding.get_late_conclusion(digest),
+            _ => Conclusion::Cancelled(digest),
+        })
     }
 
     pub fn is_released(&self) -> bool {
@@ -152,11 +163,11 @@ impl Ledger {
         positions.into_iter().map(|(_, id)| id).collect()
     }
 
-    /// Returns whether no approval of voiding by `node` can take effect any more. Any two quorums share
-    /// an honest node, so a round never gets both a certified result and a voiding.
+    /// Returns whether no approval of a late void by `node` can take effect any more. Any two quorums share
+    /// an honest node, so a round never gets both a certified result and a late void.
     pub fn may_endorse_result(&self, node: NodeId) -> bool {
         self.voiding.decrypters.contains(node)
-            || !self.proposals.iter().any(ProposalState::is_voiding)
+            || !self.proposals.iter().any(ProposalState::is_late_void)
     }
 
     /// Returns why `motion` cannot take effect now.
@@ -164,15 +175,17 @@ impl Ledger {
         let is_too_long = |text: &str| text.len() > Manifest::MAX_TEXT_LENGTH;
         match (motion, &self.terms) {
             _ if self.is_cancelled() => Err("the round is cancelled"),
-            (Motion::Cancel { reason } | Motion::Void { reason }, _) if is_too_long(reason) => {
-                Err("the reason is longer than 200 bytes")
-            }
-            (Motion::Void { .. }, _) => match self.stage {
+            (
+                Motion::Cancel { reason } | Motion::Void { reason } | Motion::LateVoid { reason },
+                _,
+            ) if is_too_long(reason) => Err("the reason is longer than 200 bytes"),
+            (Motion::Void { .. } | Motion::LateVoid { .. }, _) => match self.stage {
                 _ if !self.is_closed(ItemKind::Bid) => {
                     Err("the round's set of bids is not closed; cancel the round instead")
                 }
-                Stage::BidsClosed if self.voiding.is_allowed => Ok(()),
-                Stage::BidsClosed => Err("too few nodes have stated that they hold no key share"),
+                Stage::BidsClosed => {
+                    (self.voiding).check_motion(matches!(motion, Motion::LateVoid { .. }))
+                }
                 _ => Err("the round has a result"),
             },
             _ if self.is_closed(ItemKind::Bid) => Err("the round's set of bids is already closed"),
@@ -302,9 +315,10 @@ impl Ledger {
             RecordBody::NoKeyShare if self.stage == Stage::BidsClosed => self
                 .voiding
                 .add_shareless(context.committee(), node, position),
+            RecordBody::HoldsShare => self.voiding.add_holder(context.committee(), node, position),
             RecordBody::Decrypted => {
                 self.voiding.decrypters.insert(node);
-                self.proposals.withdraw_from_voiding(node);
+                self.proposals.withdraw_from_late_voids(node);
             }
             RecordBody::NoKeyShare | RecordBody::Retry { .. } => {}
             RecordBody::EndorseKeys(signature) => {
@@ -385,7 +399,7 @@ impl Ledger {
         let Some(proposal) = self.proposals.get_mut(digest).filter(|_| is_applicable) else {
             return;
         };
-        if proposal.is_voiding() && self.voiding.decrypters.contains(node)
+        if proposal.is_late_void() && self.voiding.decrypters.contains(node)
             || !proposal.approvals.insert(node)
         {
             return;
@@ -422,7 +436,7 @@ impl Ledger {
             }
             Motion::Release { .. } => self.is_released = true,
             Motion::Cancel { .. } => self.stage = Stage::Cancelled(*digest),
-            Motion::Void { .. } => {
+            Motion::Void { .. } | Motion::LateVoid { .. } => {
                 self.stage = Stage::Cancelled(*digest);
                 self.transcript.extend(&self.voiding.records);
             }

@@ -62,8 +62,8 @@ impl Proposals {
         }
     }
 
-    pub(super) fn withdraw_from_voiding(&mut self, node: NodeId) {
-        for proposal in self.0.iter_mut().filter(|proposal| proposal.is_voiding()) {
+    pub(super) fn withdraw_from_late_voids(&mut self, node: NodeId) {
+        for proposal in self.0.iter_mut().filter(|proposal| proposal.is_late_void()) {
             proposal.approvals.remove(node);
         }
     }
@@ -79,8 +79,8 @@ impl Proposals {
 }
 
 impl ProposalState {
-    pub fn is_voiding(&self) -> bool {
-        matches!(self.motion, Motion::Void { .. })
+    pub fn is_late_void(&self) -> bool {
+        matches!(self.motion, Motion::LateVoid { .. })
     }
 
     pub fn get_status(&self) -> ProposalStatus {
@@ -95,6 +95,10 @@ impl ProposalState {
             Motion::Release { .. } => ("release the outage hold".to_owned(), None),
             Motion::Extend { close_time } => ("extend the round".to_owned(), Some(*close_time)),
             Motion::Void { reason } => (format!("void: {reason:?}"), None),
+            Motion::LateVoid { reason } => (
+                format!("late void, after which any node may know the result: {reason:?}"),
+                None,
+            ),
             Motion::Cancel { reason } => (format!("cancel: {reason:?}"), None),
         };
         let objections = self

@@ -1,22 +1,34 @@
-//! The conditions for voiding a closed round that cannot be decrypted (`docs/spec/keys.md`, 10.4).
+//! The conditions for releasing decryption shares, and for voiding a closed round that cannot be
+//! decrypted (`docs/spec/keys.md`, section 10).
 
-use tally_protocol::{Committee, NodeId, NodeSet};
+use tally_protocol::{Committee, Conclusion, Digest, NodeId, NodeSet};
 
 use super::Position;
 
 #[derive(Default)]
 pub(crate) struct Voiding {
+    /// The nodes that stated that they hold a key share.
+    pub holders: NodeSet,
+    /// Whether they are a quorum. Until then, no honest node releases a decryption share.
+    pub has_holder_quorum: bool,
     /// The nodes that stated after the close that they hold no key share.
     pub shareless: NodeSet,
-    /// Their records.
-    pub(super) records: Vec<Position>,
     /// Whether the other nodes are fewer than the threshold.
     pub is_allowed: bool,
-    /// The nodes that have decrypted the totals. Their approvals of voiding do not count.
+    /// The first statement of each of both kinds by each node.
+    pub(super) records: Vec<Position>,
+    /// The nodes that have decrypted the totals. Their approvals of a late void do not count.
     pub decrypters: NodeSet,
 }
 
 impl Voiding {
+    pub(super) fn add_holder(&mut self, committee: &Committee, node: NodeId, position: Position) {
+        if self.holders.insert(node) {
+            self.records.push(position);
+            self.has_holder_quorum = self.holders.len() >= committee.threshold();
+        }
+    }
+
     pub(super) fn add_shareless(
         &mut self,
         committee: &Committee,
@@ -26,6 +38,28 @@ impl Voiding {
         if self.shareless.insert(node) {
             self.records.push(position);
             self.is_allowed = self.shareless.len() >= committee.blocking_minority();
+        }
+    }
+
+    /// Returns why a closed round without a result cannot be voided with a motion that `is_late`.
+    pub(super) fn check_motion(&self, is_late: bool) -> Result<(), &'static str> {
+        match (is_late, self.has_holder_quorum) {
+            _ if !self.is_allowed => Err("too few nodes have stated that they hold no key share"),
+            (false, true) => Err(
+                "decryption shares may have been released, so only `tally exchange void --late` can end the round",
+            ),
+            (true, false) => {
+                Err("no decryption share has been released; void the round without --late")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns what the checkpoint certifies after the late void with digest `proposal`.
+    pub(super) fn get_late_conclusion(&self, proposal: Digest) -> Conclusion {
+        Conclusion::LateVoid {
+            proposal,
+            defaulters: self.holders.intersection(self.shareless),
         }
     }
 }

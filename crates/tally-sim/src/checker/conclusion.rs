@@ -192,7 +192,20 @@ impl Checker<'_> {
                 continue;
             };
             let is_expected = match checkpoint.statement.conclusion {
-                Conclusion::Cancelled(_) => record.model.is_cancelled && record.result.is_none(),
+                Conclusion::Cancelled(_) => {
+                    let model = &record.model;
+                    model.is_cancelled
+                        && !model.is_voided_late
+                        && record.shares.is_empty()
+                        && record.result.is_none()
+                }
+                Conclusion::LateVoid { defaulters, .. } => {
+                    report.defaulters.push(defaulters);
+                    let model = &record.model;
+                    model.is_voided_late
+                        && record.result.is_none()
+                        && defaulters == model.holders.intersection(model.shareless)
+                }
                 Conclusion::Completed { result, .. } | Conclusion::Declared { result, .. } => {
                     record
                         .result

@@ -306,6 +306,12 @@ impl Checker<'_> {
                     record.model.is_closed,
                     "node {node} sends shares before the log is closed"
                 );
+                require!(
+                    Promise::P3,
+                    record.model.holders.len() >= self.committee.threshold(),
+                    "node {node} sends shares while only {:?} have stated that they hold one",
+                    record.model.holders
+                );
                 record.shares.insert((node, *chunk, shares.clone()));
                 self.set_milestone(round_index, Milestone::Shares, now);
             }

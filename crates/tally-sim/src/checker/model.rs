@@ -32,8 +32,12 @@ pub(crate) struct LogModel {
     /// The height of the last block whose bids count.
     pub(crate) last_open_height: u64,
     pub(crate) is_cancelled: bool,
+    /// Whether a late void cancelled it.
+    pub(crate) is_voided_late: bool,
+    /// The nodes that stated that they hold a key share.
+    pub(crate) holders: NodeSet,
     /// The nodes that stated after the close that they hold no key share.
-    shareless: NodeSet,
+    pub(crate) shareless: NodeSet,
     /// The nodes that stated that they have decrypted the totals.
     decrypters: NodeSet,
     /// Every transport key in the log, with its attempt, node and sequence number.
@@ -107,6 +111,7 @@ impl LogModel {
             RecordBody::TransportKey { sequence, key } if is_valid_transport_key(key) => {
                 self.transport_keys.push(((attempt, node), *sequence, *key))
             }
+            RecordBody::HoldsShare => _ = self.holders.insert(node),
             RecordBody::Dealing(dealing) => self.dealings.push((node, dealing.clone())),
             RecordBody::Propose(signed) => {
                 self.motions.extend(
@@ -139,15 +144,21 @@ impl LogModel {
         match &record.statement.body {
             RecordBody::NoKeyShare => _ = self.shareless.insert(record.signer),
             RecordBody::Decrypted => _ = self.decrypters.insert(record.signer),
-            RecordBody::Propose(_) => self.execute_record(committee, record),
-            RecordBody::Approve(digest)
-                if matches!(self.motions.get(digest), Some(Motion::Void { .. })) =>
-            {
+            RecordBody::Propose(_) | RecordBody::HoldsShare => {
+                self.execute_record(committee, record)
+            }
+            RecordBody::Approve(digest) => {
+                let may_be_decrypted = self.holders.len() >= committee.threshold();
+                match (self.motions.get(digest), may_be_decrypted) {
+                    (Some(Motion::Void { .. }), false) | (Some(Motion::LateVoid { .. }), true) => {}
+                    _ => return,
+                }
                 let approvals = self.approvals.entry(*digest).or_default();
                 approvals.insert(record.signer);
                 self.is_cancelled = approvals.difference(self.decrypters).len()
                     >= committee.threshold()
                     && committee.node_count() - self.shareless.len() < committee.threshold();
+                self.is_voided_late = self.is_cancelled && may_be_decrypted;
             }
             _ => {}
         }
@@ -168,6 +179,7 @@ impl LogModel {
             Motion::Release { .. }
             | Motion::Open(_)
             | Motion::Void { .. }
+            | Motion::LateVoid { .. }
             | Motion::Extend { .. } => {}
         }
     }

@@ -22,6 +22,7 @@ mod false_share_loss;
 mod forged_round_keys;
 mod late_bid_injection;
 mod mutated_messages;
+mod private_decryption;
 // The reference implementation builds invalid messages that carry valid proofs.
 #[allow(dead_code, clippy::unwrap_used)]
 #[path = "../../../tally-crypto/tests/threshold/reference.rs"]
@@ -141,6 +142,10 @@ define_behaviours! {
     withheld_search_results::WithheldSearchResults,
     /// Withholds its decryption shares, and says that it has lost its key share.
     false_share_loss::FalseShareLoss,
+    /// Refuses repairs, states that it holds a key share, decrypts in private, and then denies the share.
+    private_decryption::PrivateDecryption,
+    /// Refuses repairs, and denies its key share from the start.
+    private_decryption::ConcealedShare,
 }
 
 impl Simulation<'_> {

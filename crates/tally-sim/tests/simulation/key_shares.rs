@@ -1,6 +1,8 @@
 //! No loss of nodes or key shares blocks the committee for ever.
 
-use tally_sim::{Damage, Fault, FaultEnd, Milestone, RoundPlan, select_nodes};
+use tally_sim::{
+    Damage, Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, RoundPlan, select_nodes,
+};
 
 use crate::{create_full_committee, end_at, run_scenario, run_to_result};
 
@@ -48,5 +50,47 @@ fn round_with_thirteen_key_shares_is_voided_and_the_next_one_completes() {
         "{report:?}"
     );
     assert!(report.get_time(Milestone::Seal).is_some());
+    assert_eq!(report.get_time(Milestone::Shares), None);
     assert_eq!(report.get_time(Milestone::Result), None);
+    assert_eq!(report.defaulters, []);
+}
+
+/// So many nodes miss key generation that 13 honest nodes hold key shares, and the malicious holders
+/// refuse their repairs. The exchange proposes both kinds of void, and every operator approves.
+fn run_with_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBehaviour) -> Report {
+    let absent_nodes = select_nodes(14 + malicious_count..=21);
+    let mut scenario = create_full_committee(1).with_outage(
+        Milestone::Proposal.offset_by(0),
+        [(absent_nodes, Milestone::Open.offset_by(2_500))],
+    );
+    scenario.malicious = (select_nodes(1..=malicious_count).iter())
+        .map(|node| (node, behaviour))
+        .collect();
+    scenario.rounds[0].bidding_period_ms = 20_000;
+    scenario.rounds[0].voiding_ms = Some(12_000);
+    let report = run_scenario(&scenario);
+    assert_eq!((report.cancellation_count, report.result_count), (1, 0));
+    report
+}
+
+#[test]
+fn void_after_a_private_decryption_is_certified_as_late_and_names_the_malicious_holders() {
+    for malicious_count in [1, 6] {
+        let report = run_with_thirteen_honest_holders(
+            malicious_count,
+            MaliciousBehaviour::PrivateDecryption,
+        );
+        assert!(report.get_time(Milestone::Shares).is_some());
+        assert_eq!(report.defaulters, [select_nodes(1..=malicious_count)]);
+    }
+}
+
+#[test]
+fn holder_that_conceals_its_key_share_gets_no_decryption_share() {
+    for malicious_count in [1, 6] {
+        let report =
+            run_with_thirteen_honest_holders(malicious_count, MaliciousBehaviour::ConcealedShare);
+        assert_eq!(report.get_time(Milestone::Shares), None);
+        assert_eq!(report.defaulters, []);
+    }
 }

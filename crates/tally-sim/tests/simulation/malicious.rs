@@ -49,6 +49,8 @@ define_tests! {
     false_refusals_convince_no_client: FalseRefusal, is_attributed = false;
     false_omissions_convince_no_client: FalseOmission, is_attributed = false;
     false_share_losses_do_not_stop_the_result: FalseShareLoss, is_attributed = false;
+    private_decrypters_do_not_stop_the_result: PrivateDecryption, is_attributed = false;
+    concealed_shares_do_not_stop_the_result: ConcealedShare, is_attributed = false;
     forged_round_keys_convince_no_client: ForgedRoundKeys, is_attributed = false;
     bad_dealers_are_disqualified: BadDealing, is_attributed = true;
     false_complaints_disqualify_no_honest_dealer: FalseComplaint, is_attributed = true;

@@ -120,6 +120,11 @@ pub async fn inspect_proposal(
             ]
         }
         Motion::Void { reason } => vec![Term::new("motion", "void"), Term::new("reason", reason)],
+        Motion::LateVoid { reason } => vec![
+            Term::new("motion", "late_void"),
+            Term::new("reason", reason),
+            Term::new("warning", "any node may know the result"),
+        ],
         Motion::Cancel { reason } => {
             vec![Term::new("motion", "cancel"), Term::new("reason", reason)]
         }
