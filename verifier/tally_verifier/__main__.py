@@ -69,6 +69,8 @@ def main(command_line: list[str] | None = None) -> ExitCode:
             print(f"  Defaulters {report.cancellation.defaulters}, which may only have lost a disk")
     if report.tally:
         print(f"  Lanes      {len(report.tally.result.lanes)}")
+        if withdrawn_count := sum(lane.is_withdrawn for lane in report.tally.result.lanes):
+            print(f"  Withdrawn  {withdrawn_count}")
         print(f"  Bids       {len(report.tally.bids)}")
         print(f"  Claims     {len(report.tally.claims)}")
     if arguments.require_checkpoint and not report.has_checkpoint:

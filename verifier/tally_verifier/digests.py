@@ -2,9 +2,10 @@
 
 from blake3 import blake3
 
-from .borsh import U16, U32, U64, encode
+from .borsh import U32, U64, encode
 from .messages import (
     Claim,
+    Clearing,
     Item,
     ItemKind,
     LaneResult,
@@ -70,8 +71,12 @@ def build_lane_set(bid_ids: list[bytes]) -> LaneSet:
     return LaneSet(len(bid_ids), compute_hash("tally v1 lane set", *bid_ids))
 
 
-def hash_closed_set(round_digest: bytes, lanes: list[LaneSet]) -> bytes:
-    return compute_hash("tally v1 closed set", round_digest, encode(lanes, list[LaneSet]))
+def hash_closed_set(round_digest: bytes, lanes: list[LaneSet], withdrawn: list[int]) -> bytes:
+    """`withdrawn` is in ascending order."""
+    digest = compute_hash("tally v1 closed set", round_digest, encode(lanes, list[LaneSet]))
+    if not withdrawn:
+        return digest
+    return compute_hash("tally v3 withdrawn lanes", digest, encode(withdrawn, list[U32]))
 
 
 def derive_chunk_context(closed_set: bytes, chunk: int) -> bytes:
@@ -93,7 +98,7 @@ def _encode_lane_summary(lane: LaneResult) -> bytes:
     step, supply = lane.clearing_step, dict(enumerate(lane.supply))
     return (
         encode(lane.bids.bid_count, U32)
-        + encode(step, U16 | None)
+        + encode(lane.clearing, Clearing)
         + encode(supply.get(len(supply) - 1 if step is None else step), U32 | None)
         + encode(supply.get(step - 1, 0) if step else 0, U32)
     )

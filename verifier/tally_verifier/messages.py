@@ -170,10 +170,16 @@ class Void:
 
 
 @dataclass(frozen=True)
+class WithdrawLanes:
+    lanes: list[U32]
+    reason: str
+
+
+@dataclass(frozen=True)
 class Proposal:
     DOMAIN: ClassVar[str] = "tally v1 proposal"
     round: U64
-    motion: Open | Extend | Cancel | LateVoid | Release | Void
+    motion: Open | Extend | Cancel | LateVoid | Release | Void | WithdrawLanes
 
 
 # Round keys (protocol.md 7)
@@ -232,10 +238,36 @@ class LaneSet:
 
 
 @dataclass(frozen=True)
+class NotCleared:
+    pass
+
+
+@dataclass(frozen=True)
+class Cleared:
+    step: U16
+
+
+@dataclass(frozen=True)
+class Withdrawn:
+    pass
+
+
+Clearing = NotCleared | Cleared | Withdrawn
+
+
+@dataclass(frozen=True)
 class LaneResult:
     bids: LaneSet
     supply: list[U32]
-    clearing_step: U16 | None
+    clearing: Clearing
+
+    @property
+    def clearing_step(self) -> int | None:
+        return self.clearing.step if isinstance(self.clearing, Cleared) else None
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return isinstance(self.clearing, Withdrawn)
 
 
 @dataclass(frozen=True)
@@ -285,8 +317,6 @@ class Declared:
 
 @dataclass(frozen=True)
 class VoidedLate:
-    """The conclusion `LateVoid`."""
-
     proposal: Digest
     defaulters: U64
 

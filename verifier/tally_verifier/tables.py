@@ -30,6 +30,8 @@ def format_price(lane: Lane, step: int) -> str:
 
 
 def _get_status(result: LaneResult) -> str:
+    if result.is_withdrawn:
+        return "withdrawn"
     if result.supply:
         return "uncleared" if result.clearing_step is None else "cleared"
     return "withheld" if result.bids.bid_count else "no_bids"

@@ -48,7 +48,9 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         assert key_set is not None
         assert archive.result is not None
         counted = check_bids(round_, archive.bids)
-        check_result(round_, key_set, counted, archive.shares, archive.result)
+        check_result(
+            round_, key_set, counted, terms.withdrawn_lanes, archive.shares, archive.result
+        )
         manifest, result = round_.manifest, archive.result
         check_clearing_steps(round_, archive, result)
         if isinstance(manifest, ManifestV1):

@@ -24,6 +24,7 @@ from tally_verifier.crypto.ristretto import GENERATOR
 from tally_verifier.messages import (
     Approve,
     Cancel,
+    Cleared,
     Complaint,
     Confirm,
     DatedSeal,
@@ -31,14 +32,15 @@ from tally_verifier.messages import (
     Decline,
     Extend,
     Hold,
-    ItemKind,
     HoldsShare,
+    ItemKind,
     NoKeyShare,
     Open,
     Seal,
     Shares,
     Timeout,
     TransportKey,
+    Withdrawn,
 )
 
 
@@ -410,7 +412,7 @@ def exceed_bid_count_with_equal_packing(sample):
     # The packing base is 7, so 7 bids at step 1 pack like the one bid at step 2.
     supply = sample.archive.result.lanes[0].supply
     sample.forge_lane_result(
-        0, supply=[0, 7, *(count + 6 for count in supply[2:])], clearing_step=1
+        0, supply=[0, 7, *(count + 6 for count in supply[2:])], clearing=Cleared(1)
     )
 
 
@@ -424,14 +426,24 @@ def withhold_curve(sample):
     sample.forge_lane_result(1, supply=[])
 
 
+@expect_failure("5.3", "lane 'L0'.*whether it is withdrawn")
+def withdraw_lane_without_a_proposal(sample):
+    sample.forge_lane_result(0, supply=[], clearing=Withdrawn())
+
+
+@expect_failure("5.3", "lane 'L0'.*whether it is withdrawn", "withdrawn")
+def clear_withdrawn_lane(sample):
+    set_fields(sample.archive.result.lanes[0], clearing=Cleared(1))
+
+
 @expect_failure("5.4", "lane 'L0'.*clearing_step is 6, expected 5")
 def change_price(sample):
-    sample.forge_lane_result(0, clearing_step=6)
+    sample.forge_lane_result(0, clearing=Cleared(6))
 
 
 @expect_failure("5.4", "lane 'L1'.*clearing_step is 15, expected None")
 def clear_uncleared_lane(sample):
-    sample.forge_lane_result(1, clearing_step=15)
+    sample.forge_lane_result(1, clearing=Cleared(15))
 
 
 @expect_failure("5.5", "another seed")

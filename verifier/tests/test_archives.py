@@ -59,6 +59,18 @@ def test_tables_equal_the_committed_files(directory_name, tmp_path):
         assert (tmp_path / name).read_bytes() == (directory / name).read_bytes()
 
 
+def test_withdrawn_lanes_have_no_curve(tmp_path):
+    assert run_verifier(SAMPLE_DIRECTORY / "withdrawn.archive", "--output", tmp_path) == 0
+    rows = (tmp_path / "results.csv").read_text().splitlines()[1:]
+    assert [row.split(",")[1] for row in rows] == [
+        "withdrawn",
+        "uncleared",
+        "withheld",
+        "withdrawn",
+    ]
+    assert "L0," not in (tmp_path / "curves.csv").read_text()
+
+
 @for_each_case
 def test_edit_has_the_expected_verdict(case):
     data = case.build_archive()

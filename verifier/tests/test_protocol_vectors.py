@@ -202,7 +202,7 @@ def test_result():
         digests.build_lane_set([bytes([16 * lane + index]) * 32 for index in range(bid_count)])
         for lane, bid_count in enumerate([4, 3, 2, 0])
     ]
-    closed_set = digests.hash_closed_set(ROUND.digest, lane_sets)
+    closed_set = digests.hash_closed_set(ROUND.digest, lane_sets, [])
     assert closed_set.hex() == VECTORS["result"]["closed_set"]
     context = digests.derive_chunk_context(closed_set, 0)
     assert context.hex() == VECTORS["result"]["share_context_of_chunk_0"]

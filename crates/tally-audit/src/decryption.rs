@@ -7,8 +7,8 @@ use rayon::ThreadPool;
 use tally_crypto::bid::Decoder;
 use tally_crypto::threshold::{Decryption, PublicKeySet, ThresholdError, decrypt_totals};
 use tally_protocol::{
-    Digest, Lane, LaneResult, LaneSet, NodeId, PublishedResult, Record, RecordBody, Signed,
-    VerifiedRound,
+    Digest, Lane, LaneIndex, LaneResult, LaneSet, NodeId, PublishedResult, Record, RecordBody,
+    Signed, VerifiedRound,
 };
 
 use crate::bids::VerifiedSet;
@@ -45,6 +45,17 @@ pub(crate) fn check_result(
     let lanes = || manifest.lanes.iter().zip(&result.lanes);
     for ((lane, published), archived) in lanes().zip(&closed_set.lanes) {
         compare_bids(&published.bids, archived).map_err(|cause| report_lane(lane, cause))?;
+    }
+    for ((lane, published), index) in lanes().zip((0..).map(LaneIndex)) {
+        let cause = match (
+            published.is_withdrawn,
+            closed_set.withdrawn_lanes.contains(&index),
+        ) {
+            (true, false) => "the result says that it is withdrawn, but no proposal withdraws it",
+            (false, true) => "a proposal withdraws it, but the result does not say so",
+            _ => continue,
+        };
+        return Err(report_lane(lane, cause.to_owned()).into());
     }
     let chunks = decrypted?;
     let summary = &result.certificate.statement;

@@ -69,7 +69,9 @@ pub fn audit_archive(
             conclusion
         }
         (None, Some(round), Some(keys)) => {
-            let set = bids::check_bids(&pool, round, &mut reader)?;
+            let mut set = bids::check_bids(&pool, round, &mut reader)?;
+            set.closed_set =
+                (set.closed_set).with_withdrawn_lanes(round, transcript.withdrawn_lanes);
             let result = decryption::check_result(&pool, round, &keys, &set, &mut reader)?;
             let summary = result.certificate.statement;
             set.folded_bids.check_steps(round, &result)?;
@@ -116,7 +118,9 @@ pub fn audit_archive(
             })
         {
             let content = match conclusion {
-                Conclusion::Cancelled(_) | Conclusion::LateVoid { .. } => "cancellation".to_owned(),
+                Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. } => {
+                    "cancellation".to_owned()
+                }
                 Conclusion::Completed { .. } | Conclusion::Declared { .. } => {
                     format!("result and {} claims", report.claims.len())
                 }

@@ -1,15 +1,15 @@
 //! The records before the bids: proposals, key generation and the close (section 3).
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io::Read;
 use std::sync::Arc;
 
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, PublicKeySet, verify_complaint};
 use tally_protocol::{
-    Cancellation, Committee, Conclusion, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet,
-    Record, RecordBody, RoundId, Signed, SignedProposal, Statement, Timestamp, VerifiedRound,
-    get_dkg_parameters,
+    Cancellation, Committee, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId,
+    NodeSet, Record, RecordBody, RoundId, Signed, SignedProposal, Statement, Timestamp,
+    VerifiedRound, get_dkg_parameters, is_valid_withdrawal,
 };
 
 use crate::close::{CloseRecords, OutageHold};
@@ -22,6 +22,7 @@ pub(crate) struct Transcript {
     pub(crate) round_id: RoundId,
     pub(crate) close_time: Option<Timestamp>,
     pub(crate) extension_count: usize,
+    pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     pub(crate) seal_time: Option<Timestamp>,
     pub(crate) holds: Vec<OutageHold>,
     pub(crate) disqualified_dealers: NodeSet,
@@ -99,6 +100,7 @@ struct RecordState<'a> {
     proposals: Vec<(Digest, &'static str)>,
     approvals: BTreeMap<Digest, NodeSet>,
     manifest: Option<Arc<Manifest>>,
+    withdrawn_lanes: BTreeSet<LaneIndex>,
     end: EndRecords,
     /// The one attempt of key generation that the archive holds.
     attempt: Option<u32>,
@@ -121,6 +123,7 @@ impl<'a> RecordState<'a> {
             proposals: Vec::new(),
             approvals: BTreeMap::new(),
             manifest: None,
+            withdrawn_lanes: BTreeSet::new(),
             end: EndRecords::default(),
             attempt: None,
             transport_keys: BTreeMap::new(),
@@ -216,6 +219,16 @@ impl<'a> RecordState<'a> {
                 self.close.extensions.push(*close_time);
                 "extension"
             }
+            Motion::WithdrawLanes { lanes, .. } => {
+                let manifest = self.manifest.as_ref().ok_or("precedes the manifest")?;
+                if !is_valid_withdrawal(manifest, lanes) {
+                    return Err(
+                        "does not withdraw lanes of the manifest in ascending order".to_owned()
+                    );
+                }
+                self.withdrawn_lanes.extend(lanes);
+                "withdrawal"
+            }
             Motion::Release { close_time } => {
                 self.close.releases.push(*close_time);
                 "release"
@@ -301,6 +314,7 @@ impl<'a> RecordState<'a> {
             holds: self
                 .close
                 .list_holds(self.committee, self.end.is_cancelled()),
+            withdrawn_lanes: self.withdrawn_lanes,
             disqualified_dealers: self.disqualified_dealers,
             cancellation: self.end.into_cancellation(),
         })

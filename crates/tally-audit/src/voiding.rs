@@ -61,7 +61,7 @@ impl EndRecords {
         cancellation.defaulters = defaulters;
         Some((
             cancellation,
-            Conclusion::LateVoid {
+            Conclusion::VoidedLate {
                 proposal,
                 defaulters,
             },

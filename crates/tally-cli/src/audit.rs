@@ -83,6 +83,7 @@ pub struct LaneCounts {
     uncleared: usize,
     withheld: usize,
     no_bids: usize,
+    withdrawn: usize,
 }
 
 impl FromIterator<LaneStatus> for LaneCounts {
@@ -94,6 +95,7 @@ impl FromIterator<LaneStatus> for LaneCounts {
                 LaneStatus::Uncleared => &mut counts.uncleared,
                 LaneStatus::Withheld => &mut counts.withheld,
                 LaneStatus::NoBids => &mut counts.no_bids,
+                LaneStatus::Withdrawn => &mut counts.withdrawn,
             } += 1;
         }
         counts
@@ -107,11 +109,16 @@ impl std::fmt::Display for LaneCounts {
             uncleared,
             withheld,
             no_bids,
+            withdrawn,
         } = self;
         write!(
             formatter,
             "{cleared} cleared, {uncleared} uncleared, {withheld} withheld, {no_bids} without bids"
-        )
+        )?;
+        match withdrawn {
+            0 => Ok(()),
+            _ => write!(formatter, ", {withdrawn} withdrawn"),
+        }
     }
 }
 

@@ -1,5 +1,7 @@
 //! Checks what nodes serve about a round.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::Serialize;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::{DecodeError, decode_versioned};
@@ -183,6 +185,8 @@ pub struct RoundStatus {
     pub is_held: bool,
     /// The end of the claim period.
     pub claim_deadline: Option<Timestamp>,
+    /// The number of withdrawn lanes. [`list_withdrawn_lanes`] names them.
+    pub withdrawn_lane_count: usize,
 }
 
 impl From<&NodeStatus> for RoundStatus {
@@ -193,8 +197,26 @@ impl From<&NodeStatus> for RoundStatus {
             close_time: status.close_time,
             is_held: status.hold.is_some(),
             claim_deadline: status.claim_deadline,
+            withdrawn_lane_count: status.withdrawn_lanes.len(),
         }
     }
+}
+
+/// Returns the lanes of `round` that enough of `statuses`, at most one per node, report as
+/// withdrawn to include an honest node's.
+pub fn list_withdrawn_lanes<'a>(
+    committee: &Committee,
+    round: RoundId,
+    statuses: impl IntoIterator<Item = &'a NodeStatus>,
+) -> Vec<LaneIndex> {
+    let mut counts = BTreeMap::<u32, usize>::new();
+    for status in statuses.into_iter().filter(|status| status.round == round) {
+        for lane in BTreeSet::from_iter(&status.withdrawn_lanes) {
+            *counts.entry(*lane).or_default() += 1;
+        }
+    }
+    counts.retain(|_, count| *count >= committee.weak_quorum());
+    counts.into_keys().map(LaneIndex).collect()
 }
 
 /// Combines `statuses`, at most one per node, or returns `None` if there are too few.
@@ -220,7 +242,10 @@ pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Opt
     let (_, close_time) = select(committee, statuses, |status| status.close_time)?;
     let (_, claim_deadline) = select(committee, statuses, |status| status.claim_deadline)?;
     let (_, is_held) = select(committee, statuses, |status| status.hold.is_some())?;
+    let (_, withdrawn_lane_count) =
+        select(committee, statuses, |status| status.withdrawn_lanes.len())?;
     Some(RoundStatus {
+        withdrawn_lane_count,
         round,
         phase,
         close_time,

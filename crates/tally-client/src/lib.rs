@@ -41,7 +41,7 @@ pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Uplo
 pub use document::{
     Document, DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_curve,
     decode_ending, decode_overview, decode_result, decode_roster_entry, decode_round,
-    decode_whole_round, summarize_statuses,
+    decode_whole_round, list_withdrawn_lanes, summarize_statuses,
 };
 pub use download::Download;
 pub use health::{ALTERNATIVE_NODE_COUNT, NodeHealth, Profile, get_median, is_status_usable};

@@ -57,7 +57,8 @@ impl LaneBounds {
         self.min_count == self.max_count && self.min_histogram == self.max_histogram
     }
 
-    /// Returns how `result` differs from every possible result of a lane with `demand`.
+    /// Returns how `result` differs from every possible result of a lane with `demand`. The audit
+    /// checks that a proposal withdraws each lane whose result says so.
     pub fn find_difference(
         &self,
         manifest: &Manifest,
@@ -73,7 +74,7 @@ impl LaneBounds {
             )),
         };
         let bid_count = result.bids.bid_count;
-        let step_count = if bid_count < manifest.min_bids {
+        let step_count = if bid_count < manifest.min_bids || result.is_withdrawn {
             0
         } else {
             manifest.step_count.into()

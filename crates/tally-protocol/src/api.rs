@@ -203,6 +203,9 @@ define_json! {
         pub phase: Phase,
         /// The close of bidding, including extensions.
         pub close_time: Option<Timestamp>,
+        /// The indices in the manifest of the lanes that the exchange has withdrawn.
+        #[serde(default)]
+        pub withdrawn_lanes: Vec<u32>,
         /// The outage hold, while the round is in one.
         pub hold: Option<HoldStatus>,
         /// The end of the claim period. It moves by any time that the committee has no quorum.

@@ -26,7 +26,7 @@ pub enum Conclusion {
     },
     /// The round was voided after a quorum had stated that it holds key shares, so any node may
     /// know the result.
-    LateVoid {
+    VoidedLate {
         /// The digest of the proposal.
         proposal: Digest,
         /// The nodes that stated both that they hold a key share and that they hold none.
@@ -38,7 +38,7 @@ impl Conclusion {
     /// Returns the digest of the proposal that ended the round without a result, if one did.
     pub fn get_cancellation(&self) -> Option<Digest> {
         match *self {
-            Self::Cancelled(proposal) | Self::LateVoid { proposal, .. } => Some(proposal),
+            Self::Cancelled(proposal) | Self::VoidedLate { proposal, .. } => Some(proposal),
             Self::Completed { .. } | Self::Declared { .. } => None,
         }
     }

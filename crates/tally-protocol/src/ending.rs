@@ -71,7 +71,7 @@ impl Cancellation {
         })
     }
 
-    /// Returns the predicate of a sentence whose subject is the round. Every client shows it.
+    /// Returns the predicate of a sentence whose subject is the round.
     pub fn describe(&self) -> String {
         let text = match self.kind {
             CancellationKind::Cancel => "was cancelled, and nothing was decrypted",
@@ -84,8 +84,8 @@ impl Cancellation {
         match nodes.join(", ") {
             nodes if nodes.is_empty() => text.to_owned(),
             nodes => format!(
-                "{text}. Nodes that stated both that they hold a key share and that they hold none, \
-                 which a lost disk also causes: {nodes}"
+                "{text} (nodes that stated both that they hold a key share and that they hold none, \
+                 which a lost disk also causes: {nodes})"
             ),
         }
     }
@@ -154,7 +154,7 @@ impl PublishedEnding {
                 .filter(|proposal| proposal.get_digest(committee) == digest)
                 .and_then(|proposal| Cancellation::from_motion(&proposal.motion))
                 .ok_or(EndingError::Missing("cancellation"))?;
-            if let Conclusion::LateVoid { defaulters, .. } = conclusion {
+            if let Conclusion::VoidedLate { defaulters, .. } = conclusion {
                 cancellation.defaulters = defaulters;
             }
             return Ok(RoundEnding::Cancelled(cancellation));

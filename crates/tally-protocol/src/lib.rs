@@ -28,6 +28,7 @@ mod round;
 pub mod rows;
 mod signature;
 mod submission;
+mod withdrawal;
 
 pub use award::{
     AwardError, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned, LaneAward,
@@ -61,3 +62,4 @@ pub use result::{
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
 pub use signature::{PublicKey, Signature, SignatureCache, SigningKey};
 pub use submission::{Item, ItemKind, Submission, SubmissionError, SubmissionHeader};
+pub use withdrawal::is_valid_withdrawal;

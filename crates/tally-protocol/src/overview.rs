@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// The result of one lane without its curve.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LaneSummary {
     /// The number of bids that were counted.
     pub bid_count: u32,
@@ -21,12 +21,15 @@ pub struct LaneSummary {
     pub supply: Option<u32>,
     /// The supply at the step below `clearing_step`, or 0 if there is no such step.
     pub cheaper_supply: u32,
+    /// Whether the lane was withdrawn.
+    pub is_withdrawn: bool,
 }
 
 impl LaneSummary {
     /// How the lane ended.
     pub fn status(&self) -> LaneStatus {
         match (self.clearing_step, self.supply) {
+            _ if self.is_withdrawn => LaneStatus::Withdrawn,
             (Some(_), _) => LaneStatus::Cleared,
             (None, Some(_)) => LaneStatus::Uncleared,
             (None, None) if self.bid_count == 0 => LaneStatus::NoBids,
@@ -44,6 +47,7 @@ impl From<&LaneResult> for LaneSummary {
             clearing_step: lane.clearing_step,
             supply: (lane.clearing_step).map_or(lane.supply.last().copied(), get_supply),
             cheaper_supply: cheaper_step.and_then(get_supply).unwrap_or(0),
+            is_withdrawn: lane.is_withdrawn,
         }
     }
 }

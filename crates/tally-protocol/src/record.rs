@@ -8,9 +8,10 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::PointBytes;
 
+use crate::encoding::deserialize_bounded;
 use crate::{
-    Checkpoint, Committee, Digest, Format, ItemKind, Manifest, NodeId, NodeSet, ResultSummary,
-    RoundId, Signature, SigningKey, Statement, Timestamp,
+    Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, Manifest, NodeId, NodeSet,
+    ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -44,9 +45,28 @@ pub enum Motion {
         /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
         reason: String,
     },
+    /// Never decrypt these lanes. Their bids stay in the set, so every receipt stays valid.
+    WithdrawLanes {
+        /// The lanes, in ascending order.
+        #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_LANES }, _>")]
+        lanes: Vec<LaneIndex>,
+        /// An explanation for carriers, of at most [`Manifest::MAX_TEXT_LENGTH`] bytes.
+        reason: String,
+    },
 }
 
 impl Motion {
+    /// Returns the exchange's explanation, if the motion has one.
+    pub fn get_reason(&self) -> Option<&str> {
+        match self {
+            Self::Cancel { reason }
+            | Self::Void { reason }
+            | Self::LateVoid { reason }
+            | Self::WithdrawLanes { reason, .. } => Some(reason),
+            _ => None,
+        }
+    }
+
     /// Returns whether this ends a closed round without a result.
     pub fn is_void(&self) -> bool {
         matches!(self, Self::Void { .. } | Self::LateVoid { .. })

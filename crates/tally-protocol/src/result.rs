@@ -1,5 +1,7 @@
 //! The closed set of bids, and the supply curves and clearing prices decrypted from it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tally_crypto::Context;
@@ -49,18 +51,20 @@ impl ClosedSetBuilder {
             bid_count: *bid_count,
             digest: Digest(hasher.finalize().into()),
         });
-        ClosedSet::new(round, lanes.collect())
+        ClosedSet::new(round, lanes.collect(), BTreeSet::new())
     }
 }
 
 /// The bids that a round counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClosedSet {
-    /// Binds the round and every accepted bid.
+    /// Binds the round, every accepted bid and the withdrawn lanes.
     pub digest: Digest,
     /// One entry per lane of the manifest.
     pub lanes: Vec<LaneSet>,
-    /// The lanes with at least `min_bids` bids, in order, in chunks of [`LANES_PER_CHUNK`]. There
+    /// The lanes that are never decrypted, whatever their number of bids.
+    pub withdrawn_lanes: BTreeSet<LaneIndex>,
+    /// The other lanes with at least `min_bids` bids, in order, in chunks of [`LANES_PER_CHUNK`]. There
     /// is one empty chunk if no lane qualifies, since each chunk also carries the public seed.
     pub chunks: Vec<Vec<LaneIndex>>,
     /// The round's version, which selects how lane results are hashed.
@@ -68,12 +72,17 @@ pub struct ClosedSet {
 }
 
 impl ClosedSet {
-    fn new(round: &VerifiedRound, lanes: Vec<LaneSet>) -> Self {
+    fn new(
+        round: &VerifiedRound,
+        lanes: Vec<LaneSet>,
+        withdrawn_lanes: BTreeSet<LaneIndex>,
+    ) -> Self {
         let decrypted_lanes: Vec<_> = (0..)
             .map(LaneIndex)
             .zip(&lanes)
             .filter(|(_, lane)| lane.bid_count >= round.manifest().min_bids)
             .map(|(index, _)| index)
+            .filter(|index| !withdrawn_lanes.contains(index))
             .collect();
         let mut chunks: Vec<_> = decrypted_lanes
             .chunks(LANES_PER_CHUNK)
@@ -82,12 +91,23 @@ impl ClosedSet {
         if chunks.is_empty() {
             chunks.push(Vec::new());
         }
+        let mut digest = hash("tally v1 closed set", &(round.digest(), &lanes));
+        if !withdrawn_lanes.is_empty() {
+            digest = hash("tally v3 withdrawn lanes", &(digest, &withdrawn_lanes));
+        }
         Self {
-            digest: hash("tally v1 closed set", &(round.digest(), &lanes)),
+            digest,
             lanes,
+            withdrawn_lanes,
             chunks,
             format: round.manifest().format,
         }
+    }
+
+    /// Returns the same bids, of which those on `lanes` are not decrypted.
+    #[must_use]
+    pub fn with_withdrawn_lanes(self, round: &VerifiedRound, lanes: BTreeSet<LaneIndex>) -> Self {
+        Self::new(round, self.lanes, lanes)
     }
 
     /// Returns the context of the decryption shares of `chunk`.
@@ -104,10 +124,12 @@ impl ClosedSet {
         let mut results: Vec<_> = self
             .lanes
             .iter()
-            .map(|&bids| LaneResult {
+            .zip((0..).map(LaneIndex))
+            .map(|(&bids, lane)| LaneResult {
                 bids,
                 supply: Vec::new(),
                 clearing_step: None,
+                is_withdrawn: self.withdrawn_lanes.contains(&lane),
             })
             .collect();
         for (lane, mut supply) in self.chunks.iter().flatten().zip(histograms) {
@@ -154,6 +176,8 @@ pub enum LaneStatus {
     Withheld,
     /// Nobody bid.
     NoBids,
+    /// The exchange withdrew the lane before the close, so its total stays encrypted.
+    Withdrawn,
 }
 
 impl LaneStatus {
@@ -164,12 +188,13 @@ impl LaneStatus {
             Self::Uncleared => "uncleared",
             Self::Withheld => "withheld",
             Self::NoBids => "no_bids",
+            Self::Withdrawn => "withdrawn",
         }
     }
 }
 
 /// The result of one lane.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LaneResult {
     /// The bids that were counted.
     pub bids: LaneSet,
@@ -177,6 +202,8 @@ pub struct LaneResult {
     pub supply: Vec<u32>,
     /// The lowest step at which supply meets demand.
     pub clearing_step: Option<u16>,
+    /// Whether the lane was withdrawn. It then has no supply and no clearing step.
+    pub is_withdrawn: bool,
 }
 
 impl LaneResult {
@@ -241,7 +268,10 @@ impl PublishedResult {
     pub fn verify(&self, round: &VerifiedRound) -> Result<(), ResultError> {
         self.certificate.verify(round.committee())?;
         let summary = &self.certificate.statement;
-        let set = ClosedSet::new(round, self.lanes.iter().map(|lane| lane.bids).collect());
+        let withdrawn_lanes = ((0..).map(LaneIndex).zip(&self.lanes))
+            .filter_map(|(index, lane)| lane.is_withdrawn.then_some(index));
+        let bids = self.lanes.iter().map(|lane| lane.bids);
+        let set = ClosedSet::new(round, bids.collect(), withdrawn_lanes.collect());
         if summary.round != round.id() || summary.closed_set != set.digest {
             return Err(ResultError::Mismatch("bids"));
         }

@@ -201,9 +201,16 @@ pub fn list_award_counts<'a>(
 }
 
 /// Returns the lanes whose demand `awards` do not meet, each with the demand that is left. A lane
-/// without a clearing price has no awards.
-pub fn list_unfilled_lanes(manifest: &Manifest, awards: &[LaneAward]) -> Vec<Lane> {
+/// without a clearing price has no awards. A withdrawn lane is left out, since its terms were wrong.
+pub fn list_unfilled_lanes(
+    manifest: &Manifest,
+    results: &[LaneSummary],
+    awards: &[LaneAward],
+) -> Vec<Lane> {
     let mut lanes = manifest.lanes.clone();
+    for (lane, _) in (lanes.iter_mut().zip(results)).filter(|(_, result)| result.is_withdrawn) {
+        lane.demand = 0;
+    }
     for award in awards {
         lanes[award.lane.0 as usize].demand = award.shortfall;
     }

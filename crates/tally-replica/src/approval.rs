@@ -58,7 +58,8 @@ impl Approval {
             let is_past_close = ledger
                 .deadline()
                 .is_some_and(|deadline| context.get_time() >= deadline.time);
-            let is_late_extension = is_past_close && matches!(motion, Motion::Extend { .. });
+            let is_late_amendment = is_past_close
+                && matches!(motion, Motion::Extend { .. } | Motion::WithdrawLanes { .. });
             let decline = |mut reason: String| {
                 reason.truncate(reason.floor_char_boundary(MAX_OBJECTION_LENGTH));
                 RecordBody::Decline {
@@ -76,8 +77,8 @@ impl Approval {
                 Review::Checking | Review::Rejected(_) | Review::Approved => continue,
                 Review::Checked(Some(defect)) => reject(defect),
                 // See replication.md, section 5.3.
-                _ if is_late_extension && close.hold() == Hold::Undecided => continue,
-                _ if is_late_extension && close.hold() == Hold::Released => {
+                _ if is_late_amendment && close.hold() == Hold::Undecided => continue,
+                _ if is_late_amendment && close.hold() == Hold::Released => {
                     reject(Objection::PAST_CLOSE)
                 }
                 _ if !is_past_close && matches!(motion, Motion::Release { .. }) => continue,

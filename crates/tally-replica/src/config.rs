@@ -47,7 +47,7 @@ pub struct Policy {
     pub max_carriers: usize,
     /// Approve extensions.
     pub allow_extension: bool,
-    /// Approve cancellations.
+    /// Approve the cancellation of a round, and the withdrawal of lanes.
     pub allow_cancellation: bool,
 }
 
@@ -150,8 +150,10 @@ impl Policy {
             Motion::Extend { close_time } if self.allow_extension => check_close(*close_time),
             Motion::Extend { .. } => Some("the policy allows no extension".to_owned()),
             Motion::Void { .. } | Motion::LateVoid { .. } | Motion::Release { .. } => None,
-            Motion::Cancel { .. } if self.allow_cancellation => None,
-            Motion::Cancel { .. } => Some("the policy allows no cancellation".to_owned()),
+            Motion::Cancel { .. } | Motion::WithdrawLanes { .. } if self.allow_cancellation => None,
+            Motion::Cancel { .. } | Motion::WithdrawLanes { .. } => {
+                Some("the policy allows no cancellation".to_owned())
+            }
         }
     }
 }

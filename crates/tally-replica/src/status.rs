@@ -51,6 +51,9 @@ impl Replica {
             phase,
             close_time: get_deadline(ItemKind::Bid)
                 .or(ledger.terms.as_ref().map(|terms| terms.close_time)),
+            withdrawn_lanes: (ledger.terms.iter())
+                .flat_map(|terms| terms.withdrawn_lanes.iter().map(|lane| lane.0))
+                .collect(),
             hold: match self.close.hold() {
                 Hold::Held { remaining } => Some(HoldStatus {
                     end_time: context.get_time() + remaining,

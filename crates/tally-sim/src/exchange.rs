@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::{
-    AwardRule, Manifest, Motion, NodeId, Proposal, SignedProposal, Timestamp, derive_award_secret,
+    AwardRule, LaneIndex, Manifest, Motion, NodeId, Proposal, SignedProposal, Timestamp,
+    derive_award_secret,
 };
 
 use crate::Milestone;
@@ -136,10 +137,16 @@ impl Simulation<'_> {
         }
     }
 
-    /// Schedules the extension and the release of a round that has opened, if its plan has them.
+    /// Schedules the withdrawal, the extension and the release of a round that has opened, if its plan has them.
     pub(crate) fn schedule_amendments(&mut self, round_index: usize, close_time: Timestamp) {
         if let Some(offset_ms) = self.scenario.rounds[round_index].release_ms {
             let task = ExchangeTask::Propose(round_index, Motion::Release { close_time });
+            let time = add_offset(to_simulated_time(close_time), offset_ms);
+            self.queue.schedule_at(time, Task::Exchange(task));
+        }
+        if let Some((offset_ms, lane)) = self.scenario.rounds[round_index].withdrawal_ms {
+            let (lanes, reason) = (vec![LaneIndex(lane)], "Simulated".to_owned());
+            let task = ExchangeTask::Propose(round_index, Motion::WithdrawLanes { lanes, reason });
             let time = add_offset(to_simulated_time(close_time), offset_ms);
             self.queue.schedule_at(time, Task::Exchange(task));
         }

@@ -24,6 +24,8 @@ pub struct Report {
     pub blocked_round_count: u64,
     /// The number of rounds with a result.
     pub result_count: u64,
+    /// The number of their lanes that were withdrawn.
+    pub withdrawn_lane_count: u64,
     /// The number of cancelled rounds.
     pub cancellation_count: u64,
     /// The certified defaulters of each of those that ended with a late void.

@@ -69,6 +69,8 @@ pub struct RoundPlan {
     pub step_count: u16,
     /// When the exchange proposes an extension, relative to the close, and the length of it.
     pub extension_ms: Option<(i64, u64)>,
+    /// When the exchange proposes to withdraw a lane, relative to the close, and the lane's index.
+    pub withdrawal_ms: Option<(i64, u32)>,
     /// When the exchange proposes a cancellation, relative to the close.
     pub cancellation_ms: Option<i64>,
     /// When the exchange proposes to release an outage hold, relative to the close.
@@ -90,6 +92,7 @@ impl Default for RoundPlan {
             max_submission_size: usize::MAX,
             step_count: 6,
             extension_ms: None,
+            withdrawal_ms: None,
             cancellation_ms: None,
             release_ms: None,
             voiding_ms: None,

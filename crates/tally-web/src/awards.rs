@@ -31,7 +31,7 @@ define_views! {
 const OUTCOME_CODES: &str = r#"
 export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "bid_unknown"
   | "no_clearing_price" | "above_clearing_price" | "not_claimed" | "claimed" | "can_claim"
-  | "invalid_notice";
+  | "invalid_notice" | "withdrawn";
 "#;
 
 /// See [`CarrierAwards`].

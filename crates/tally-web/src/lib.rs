@@ -40,7 +40,7 @@ use wasm_bindgen::prelude::*;
 const PROTOCOL_TYPES: &str = r#"
 export type Phase = "awaiting_manifest" | "key_generation" | "bidding" | "closing" | "decrypting"
   | "claiming" | "concluding" | "cancelled";
-export type LaneStatus = "cleared" | "uncleared" | "withheld" | "no_bids";
+export type LaneStatus = "cleared" | "uncleared" | "withheld" | "no_bids" | "withdrawn";
 export type ItemStatus = "accepted" | "refused" | "unknown";
 export type Price = string;
 "#;

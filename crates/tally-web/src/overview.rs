@@ -25,6 +25,7 @@ define_views! {
         claim_deadline: Option<f64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         delay_reason: Option<String>,
+        withdrawn_lanes: Vec<u32>,
         /// Whether the following counts are known.
         has_counts: bool,
         accepted_bid_count: f64,
@@ -64,6 +65,7 @@ impl Watch {
                 hold_end_time: outlook.hold_end_time.map(|time| time.0 as f64),
                 claim_deadline: status.claim_deadline.map(|time| time.0 as f64),
                 delay_reason: activity.delay_reason,
+                withdrawn_lanes: activity.withdrawn_lanes.iter().map(|lane| lane.0).collect(),
                 has_counts: self.machine.status().is_some(),
                 accepted_bid_count: activity.accepted_bid_count as f64,
                 refused_count: activity.refused_count as f64,

@@ -287,6 +287,7 @@ impl Round {
                 winner_count: count.map(|count| count.awarded),
                 unfilled: match result.clearing_step {
                     Some(_) => count.map(|count| count.shortfall),
+                    None if result.is_withdrawn => Some(0),
                     None => Some(lane.demand),
                 },
                 undisclosed: count.map(|count| count.undisclosed),

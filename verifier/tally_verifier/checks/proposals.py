@@ -1,6 +1,6 @@
 """Proposals, approvals and the close (archive.md 3.2, 3.3 and 3.8)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ..committee import Committee
 from ..crypto.ed25519 import is_valid_signature
@@ -10,14 +10,15 @@ from ..messages import (
     Cancel,
     DatedSeal,
     Extend,
+    LateVoid,
     Manifest,
     ManifestV1,
-    LateVoid,
     Open,
     Propose,
     Seal,
     SignedRecord,
     Void,
+    WithdrawLanes,
 )
 from ..round import verify_manifest
 from .records import select_records
@@ -30,6 +31,7 @@ class Terms:
     manifest: Manifest | None = None
     open_record_index: int = 0
     close_time: int = 0
+    withdrawn_lanes: set[int] = field(default_factory=set)
     cancellation: bytes | None = None
     cancellation_motion: Cancel | Void | LateVoid | None = None
 
@@ -55,6 +57,13 @@ def check_proposals(committee: Committee, round_id: int, records: list[SignedRec
                     terms.close_time = max(terms.close_time, manifest.close_time)
                 case Extend(close_time):
                     terms.close_time = max(terms.close_time, close_time)
+                case WithdrawLanes(lanes):
+                    lane_count = len(terms.manifest.lanes) if terms.manifest else 0
+                    require(
+                        bool(lanes) and lanes == sorted(set(lanes)) and lanes[-1] < lane_count,
+                        "it does not withdraw lanes of an earlier Open in ascending order",
+                    )
+                    terms.withdrawn_lanes.update(lanes)
                 case Cancel() | Void() | LateVoid() as motion:
                     require(terms.cancellation is None, "it is a second Cancel or Void")
                     terms.cancellation, terms.cancellation_motion = digest, motion

@@ -20,14 +20,22 @@ def check_result(
     round_: VerifiedRound,
     key_set: KeySet,
     counted: CountedBids,
+    withdrawn_lanes: set[int],
     share_records: list[SignedRecord],
     result: PublishedResult,
 ) -> None:
     # A missing or added bid also invalidates the shares. Comparing the sets first names its lane.
     _check_lane_sets(round_, counted.lane_sets, result.lanes)
-    closed_set = hash_closed_set(round_.digest, counted.lane_sets)
+    for lane, lane_result in enumerate(result.lanes):
+        with attribute_errors("5.3", round_.describe_lane(lane)):
+            require(
+                lane_result.is_withdrawn == (lane in withdrawn_lanes),
+                "the result and the proposals differ on whether it is withdrawn",
+            )
+    closed_set = hash_closed_set(round_.digest, counted.lane_sets, sorted(withdrawn_lanes))
     min_bids, threshold = round_.manifest.min_bids, round_.committee.threshold
     lanes = sorted(lane for lane, total in counted.totals.items() if total.bid_count >= min_bids)
+    lanes = [lane for lane in lanes if lane not in withdrawn_lanes]
     chunks = [lanes[i : i + CHUNK_SIZE] for i in range(0, max(len(lanes), 1), CHUNK_SIZE)]
     with attribute_errors("5.1", "share records"):
         actual_count, expected_count = len(share_records), threshold * len(chunks)
@@ -55,7 +63,8 @@ def verify_published_result(round_: VerifiedRound, result: PublishedResult) -> N
     round_.committee.verify_certificate(result.certificate)
     summary = result.certificate.statement
     require(summary.round == round_.id, f"round is {summary.round}, expected {round_.id}")
-    closed_set = hash_closed_set(round_.digest, [lane.bids for lane in result.lanes])
+    withdrawn = [index for index, lane in enumerate(result.lanes) if lane.is_withdrawn]
+    closed_set = hash_closed_set(round_.digest, [lane.bids for lane in result.lanes], withdrawn)
     require(summary.closed_set == closed_set, "the certificate is for another closed set")
     require(
         summary.lanes == hash_lane_results(round_.manifest, result.lanes),

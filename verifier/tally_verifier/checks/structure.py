@@ -16,6 +16,7 @@ from ..messages import (
     ClearingSteps,
     Entry,
     ItemKind,
+    LateVoid,
     Proposal,
     Propose,
     PublishedResult,
@@ -23,7 +24,6 @@ from ..messages import (
     Shares,
     SignedRecord,
     Void,
-    LateVoid,
 )
 
 MAGIC = b"TALLYAR\x03"

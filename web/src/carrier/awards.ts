@@ -35,6 +35,7 @@ const BADGES: Record<OutcomeCode, [Tone, string]> = {
   lost_draw: ["neutral", "Lost the draw"],
   bid_not_counted: ["neutral", "Not counted"],
   bid_unknown: ["warning", "Not yet known"],
+  withdrawn: ["neutral", "Lane withdrawn"],
   no_clearing_price: ["neutral", "No clearing price"],
   above_clearing_price: ["neutral", "Above the clearing price"],
   not_claimed: ["neutral", "Not claimed"],

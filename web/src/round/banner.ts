@@ -99,6 +99,14 @@ function listWarnings(monitor: Monitor): string[] {
       `The round was extended. It was to close on ${formatTime(round.terms.closeTime)}.`,
     );
   }
+  const withdrawnIds = (progress?.withdrawnLanes ?? []).flatMap(
+    (index) => round?.lanes[index]?.id ?? [],
+  );
+  if (withdrawnIds.length > 0 && phase !== "cancelled") {
+    warnings.push(
+      `The exchange has withdrawn these lanes, so a bid on them is never decrypted and wins nothing: ${withdrawnIds.join(", ")}.`,
+    );
+  }
   if (phase !== "cancelled") warnings.push(loadError);
   return warnings.filter((warning) => warning !== undefined);
 }

@@ -35,6 +35,7 @@ const STATUSES: Record<LaneStatus, [Tone, string]> = {
   uncleared: ["warning", "Uncleared"],
   withheld: ["neutral", "Withheld"],
   no_bids: ["neutral", "No bids"],
+  withdrawn: ["neutral", "Withdrawn"],
 };
 
 function getCurve(round: LoadedRound, { lane, clearingStep }: Row): Curve | undefined {
@@ -64,6 +65,7 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
     uncleared: "Supply is below demand at every price, so nobody is awarded the lane.",
     withheld: `The lane has fewer than ${round.terms.minBids} bids, so its total stays encrypted.`,
     no_bids: "No carrier bid on this lane.",
+    withdrawn: "The exchange withdrew the lane before the close, so its total stays encrypted.",
   };
   const explanation = explanations[status];
   const dialog = openRoundDialog(

@@ -289,7 +289,19 @@ impl Fixture {
 
     /// A round that ends at its result. `bids` are in ascending order of carrier.
     pub fn publish_result(lane_count: usize, bids: &[PlainBid]) -> Self {
+        Self::publish_result_without(lane_count, bids, &[])
+    }
+
+    /// Does [`Self::publish_result`] after a withdrawal of the lanes `withdrawn`, if there are any.
+    pub fn publish_result_without(
+        lane_count: usize,
+        bids: &[PlainBid],
+        withdrawn: &[LaneIndex],
+    ) -> Self {
         let mut fixture = Self::open_round(lane_count);
+        if !withdrawn.is_empty() {
+            fixture.withdraw_lanes(withdrawn);
+        }
         let mut builder = ClosedSetBuilder::new(lane_count);
         for carrier_bids in bids.chunk_by(|left, right| left.0 == right.0) {
             let carrier = carrier_bids[0].0;
@@ -323,8 +335,17 @@ impl Fixture {
         fixture
             .records
             .extend(QUORUM.map(|node| sign_record(node, seal.clone())));
-        fixture.decrypt_set(&builder.build(&fixture.round));
+        let (set, withdrawn) = (
+            builder.build(&fixture.round),
+            withdrawn.iter().copied().collect(),
+        );
+        fixture.decrypt_set(&set.with_withdrawn_lanes(&fixture.round, withdrawn));
         fixture
+    }
+
+    pub fn withdraw_lanes(&mut self, lanes: &[LaneIndex]) {
+        let (lanes, reason) = (lanes.to_vec(), "Wrong grid".to_owned());
+        (self.records).extend(adopt_motion(Motion::WithdrawLanes { lanes, reason }).1);
     }
 
     /// The round of [`BIDS`], with the declarations of carriers 0 to 3 on lane 0 and a checkpoint.
@@ -373,7 +394,7 @@ impl Fixture {
         let reason = "Lost shares".to_owned();
         let mut fixture = Self::lose_key_shares(&[1, 2, 3]);
         fixture.end_round(Motion::LateVoid { reason }, |proposal| {
-            Conclusion::LateVoid {
+            Conclusion::VoidedLate {
                 proposal,
                 defaulters: NodeId(3).into(),
             }

@@ -10,3 +10,4 @@ mod records;
 mod reference;
 mod results;
 mod valid;
+mod withdrawals;

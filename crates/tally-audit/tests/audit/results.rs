@@ -52,6 +52,7 @@ fn share_for_a_thin_lane_names_the_node() {
         format: tally_protocol::Format::CURRENT,
         digest,
         lanes: Vec::new(),
+        withdrawn_lanes: Default::default(),
         chunks: Vec::new(),
     }
     .get_share_context(0);

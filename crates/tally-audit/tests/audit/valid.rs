@@ -2,7 +2,9 @@ use std::fs;
 use std::path::Path;
 
 use tally_audit::{ArchiveState, write_bids_csv, write_curves_csv, write_results_csv};
-use tally_protocol::{CancellationKind, CarrierIndex, Committee, LaneStatus, NodeId, RecordBody};
+use tally_protocol::{
+    CancellationKind, CarrierIndex, Committee, LaneIndex, LaneStatus, NodeId, RecordBody,
+};
 
 use crate::fixture::*;
 
@@ -180,6 +182,13 @@ fn committed_archives_pass() {
         (cancellation.kind, cancellation.defaulters),
         (CancellationKind::LateVoid, NodeId(3).into())
     );
+
+    let withdrawn = Fixture::publish_result_without(4, &BIDS, &[LaneIndex(0), LaneIndex(3)]);
+    let archive = load_file("withdrawn.archive", &withdrawn.encode_archive());
+    let result = audit_bytes(&committee, &archive).unwrap().result.unwrap();
+    let flags: Vec<_> = result.lanes.iter().map(|lane| lane.is_withdrawn).collect();
+    assert_eq!(flags, [true, false, false, true]);
+    assert!(result.lanes[0].supply.is_empty() && !result.lanes[1].supply.is_empty());
 
     let archive = load_file(
         "completed.archive",

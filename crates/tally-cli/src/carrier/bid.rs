@@ -13,6 +13,7 @@ use super::recover::recover_items;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{VerdictSummary, format_bid_price};
+use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::output::Output;
@@ -127,9 +128,11 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     let manifest = session.round.manifest();
     let bytes = write_lane_sheet(manifest, format)?;
     write_private_file(&arguments.sheet, |file| file.write_all(&bytes))?;
+    let withdrawn_lanes = warn_about_withdrawals(&session, |_| true, output);
     let value = serde_json::json!({
         "round": session.round.id(),
         "title": manifest.title,
+        "withdrawn_lanes": crate::round::list_lane_ids(manifest, &withdrawn_lanes),
         "award_rule": manifest.award_rule,
         "close_time": get_close_time(&session),
         "lane_count": manifest.lanes.len(),
@@ -160,6 +163,11 @@ fn read_sheet(
         read_offers(session.round.manifest(), bytes, options.decimal_separator)
     });
     errors.into_result()?;
+    warn_about_withdrawals(
+        session,
+        |lane| offers.iter().any(|offer| offer.lane == *lane),
+        output,
+    );
     let hidden_count = offers.iter().filter(|offer| offer.is_hidden).count();
     if hidden_count > 0 {
         output.print_message(&format!(
@@ -281,7 +289,8 @@ fn check_saved_round(
     };
     let message = match open_round {
         _ if is_round_cancelled => format!(
-            "{name} was cancelled, so none of its bids counts. {}",
+            "{name} {}, so none of its bids counts. {}",
+            session.describe_ending(),
             open_round
                 .as_deref()
                 .unwrap_or("Submit the sheet again in the next round")

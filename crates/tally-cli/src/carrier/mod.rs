@@ -15,6 +15,7 @@ mod send;
 mod session;
 mod status;
 mod verify;
+mod withdrawals;
 
 use crate::exit::ExitStatus;
 use crate::output::Output;

@@ -5,13 +5,13 @@ use std::time::Duration;
 use anyhow::anyhow;
 use tally_client::{Client, DocumentError, RoundStatus, decode_ending};
 use tally_protocol::api::Phase;
-use tally_protocol::{Committee, LaneSummary, RoundEnding, RoundId};
+use tally_protocol::{CancellationKind, Committee, LaneSummary, RoundEnding, RoundId};
 
 use super::session::Session;
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
 use crate::output::Output;
-use crate::round::{describe_phase, is_cancelled, report_cancellation};
+use crate::round::{describe_phase, is_cancelled};
 
 /// What the nodes say about the end of a round.
 pub struct Ending {
@@ -74,6 +74,17 @@ impl Session {
         check_ending(self.client.committee(), self.round.id(), &bytes).ok()
     }
 
+    /// Returns the predicate of a sentence about the cancelled round, from its saved ending.
+    pub fn describe_ending(&self) -> String {
+        let bytes = self.directory.read_ending(&self.round).unwrap_or_default();
+        match decode_ending(self.client.committee(), self.round.id(), &bytes) {
+            Ok(RoundEnding::Cancelled(ending)) if ending.kind != CancellationKind::Cancel => {
+                ending.describe()
+            }
+            _ => "was cancelled".to_owned(),
+        }
+    }
+
     /// Returns whether the round was cancelled, unless too few nodes answer.
     pub fn fetch_cancellation(&self) -> Option<bool> {
         self.read_cancellation().or_else(|| {
@@ -96,7 +107,9 @@ impl Session {
             .block_on(client.get_lane_summaries(&self.round));
         result.map_err(|error| {
             if self.fetch_cancellation() == Some(true) {
-                return report_cancellation(round);
+                let ending = self.describe_ending();
+                return ExitStatus::Failed
+                    .attach(anyhow!("round {round} {ending}, so it has no result"));
             }
             match self.describe_current_phase() {
                 Some(phase) => ExitStatus::Unavailable

@@ -90,8 +90,9 @@ pub const STOLEN_KEY_ADVICE: &str =
 /// Returns the sentences for a carrier whose round was cancelled.
 pub fn describe_cancellation(session: &Session) -> String {
     format!(
-        "CANCELLED: {} was cancelled, so none of its bids counts. Submit a sheet in the next round.",
-        session.describe_round()
+        "CANCELLED: {} {}, so none of its bids counts. Submit a sheet in the next round.",
+        session.describe_round(),
+        session.describe_ending()
     )
 }
 

@@ -92,6 +92,7 @@ mod tests {
             ..Lane::default()
         };
         let result = LaneResult {
+            is_withdrawn: false,
             bids: LaneSet {
                 bid_count: 63,
                 digest: Digest([0; 32]),

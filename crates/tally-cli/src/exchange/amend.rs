@@ -37,7 +37,7 @@ pub struct ExtendArguments {
 )]
 pub struct CancelArguments {
     #[command(flatten)]
-    ending: EndingArguments,
+    ending: ReasonArguments,
 }
 
 /// End a closed round that too few nodes hold key shares to decrypt. Operators must approve it
@@ -51,19 +51,31 @@ pub struct VoidArguments {
     #[arg(long)]
     late: bool,
     #[command(flatten)]
-    ending: EndingArguments,
+    ending: ReasonArguments,
 }
 
 #[derive(clap::Args)]
-struct EndingArguments {
-    /// The round, so that a repeated command cannot end the next one.
+pub(super) struct ReasonArguments {
+    /// The round, so that a repeated command cannot affect the next one.
     #[arg(long, value_name = "NUMBER")]
     round: u64,
     /// A public explanation of at most 200 bytes.
     #[arg(long, value_name = "TEXT")]
     reason: String,
     #[command(flatten)]
-    proposal: ProposalArguments,
+    pub proposal: ProposalArguments,
+}
+
+impl ReasonArguments {
+    /// Returns the round and the reason.
+    pub fn check(&self) -> anyhow::Result<(RoundId, String)> {
+        let (length, limit) = (self.reason.len(), Manifest::MAX_TEXT_LENGTH);
+        ensure!(
+            (1..=limit).contains(&length),
+            "--reason has {length} bytes; expected 1 to {limit}"
+        );
+        Ok((RoundId(self.round), self.reason.clone()))
+    }
 }
 
 /// End an outage hold, so that the bids received so far are decrypted. This cannot be undone
@@ -78,7 +90,7 @@ pub struct ReleaseArguments {
 }
 
 /// Returns the current round, which must be `expected` if that is given.
-async fn get_expected_round(
+pub(super) async fn get_expected_round(
     proposer: &Proposer,
     expected: Option<RoundId>,
 ) -> anyhow::Result<RoundStatus> {
@@ -139,20 +151,11 @@ pub fn void_round(arguments: VoidArguments, output: &Output) -> anyhow::Result<E
 }
 
 fn end_round(
-    arguments: EndingArguments,
+    arguments: ReasonArguments,
     create_motion: fn(String) -> Motion,
     output: &Output,
 ) -> anyhow::Result<ExitStatus> {
-    let (round, reason, limit) = (
-        RoundId(arguments.round),
-        arguments.reason,
-        Manifest::MAX_TEXT_LENGTH,
-    );
-    ensure!(
-        (1..=limit).contains(&reason.len()),
-        "--reason has {} bytes; expected 1 to {limit}",
-        reason.len()
-    );
+    let (round, reason) = arguments.check()?;
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
         get_expected_round(&proposer, Some(round)).await?;

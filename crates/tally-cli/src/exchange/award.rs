@@ -18,7 +18,7 @@ use crate::files::write_private_file;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_nodes, format_table};
 use crate::round::{
-    Milestone, RoundArguments, is_cancelled, report_cancellation, summarize_awards,
+    Milestone, RoundArguments, explain_cancellation, is_cancelled, summarize_awards,
 };
 
 /// The number of non-declarers that are printed as text.
@@ -219,7 +219,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             Ok((round, summaries, published))
         };
         let (round, summaries, published): (_, Vec<LaneSummary>, _) = match fetch_documents.await {
-            Err(_) if is_cancelled(&client, id).await => return Err(report_cancellation(id)),
+            Err(_) if is_cancelled(&client, id).await => {
+                return Err(explain_cancellation(&client, id).await);
+            }
             result => result?,
         };
         let (manifest, progress) = (
@@ -229,7 +231,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         let awards = Awards::derive(&round, &key, &summaries, &published.declarations)?;
         let lane_awards = awards.list_lane_awards();
         let rows = list_awards(manifest, &summaries, &lane_awards);
-        let unfilled_lanes = list_unfilled_lanes(manifest, &lane_awards);
+        let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
         let shortfalls = Shortfalls::new(manifest, &published.declarations, &awards, &lane_awards);
         export_sheet(paths[0], |format| write_awards(format, rows.clone()))?;
         export_sheet(paths[1], |format| {

@@ -7,6 +7,7 @@ mod key;
 mod proposal;
 mod revoked;
 mod roster;
+mod withdraw;
 
 use clap::Subcommand;
 
@@ -34,6 +35,7 @@ enum Command {
     Create(create::Arguments),
     Award(award::Arguments),
     Extend(amend::ExtendArguments),
+    WithdrawLane(withdraw::Arguments),
     Cancel(amend::CancelArguments),
     Release(amend::ReleaseArguments),
     Void(amend::VoidArguments),
@@ -48,6 +50,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Release(arguments) => amend::release_round(arguments, output),
         Command::Award(arguments) => award::run(arguments, output),
         Command::Extend(arguments) => amend::extend_round(arguments, output),
+        Command::WithdrawLane(arguments) => withdraw::run(arguments, output),
         Command::Void(arguments) => amend::void_round(arguments, output),
         Command::Cancel(arguments) => amend::cancel_round(arguments, output),
     }

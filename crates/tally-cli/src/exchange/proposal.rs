@@ -77,7 +77,7 @@ impl ProposalReport {
         let verdict = match self.decision {
             Decision::Adopted => effect,
             Decision::Declined if is_past_close => {
-                "Declined. The close has passed, and no operator can approve an extension now."
+                "Declined. The close has passed, and no operator can approve an extension or a withdrawal now."
             }
             Decision::Declined => {
                 "Declined. It takes effect only if the objecting nodes' operators approve it."

@@ -157,7 +157,7 @@ pub struct Documents {
 }
 
 /// Returns the error for a request for the result of a cancelled round.
-pub fn report_cancellation(round: RoundId) -> anyhow::Error {
+fn report_cancellation(round: RoundId) -> anyhow::Error {
     ExitStatus::Failed.attach(anyhow!("round {round} was cancelled, so it has no result"))
 }
 

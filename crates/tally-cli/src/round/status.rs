@@ -9,6 +9,7 @@ use tally_client::{Client, RoundStatus, summarize_statuses};
 use tally_protocol::api::{NodeStatus, Phase, ProposalStatus};
 use tally_protocol::{Committee, Digest};
 
+use super::lanes::name_withdrawn_lanes;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::{block_on, collect_statuses};
@@ -124,11 +125,13 @@ pub fn format_answers(committee: &Committee, proposal: &ProposalStatus) -> Strin
 
 pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()> {
     let committee = arguments.committee.load()?;
-    let mut statuses = block_on(async {
+    let (mut statuses, withdrawn_lanes) = block_on(async {
         let client = Client::new(committee.clone())?;
         // This outlasts a change of round, and its error says why the nodes fail.
-        client.get_current_round().await?;
-        Ok(collect_statuses(&client, Duration::from_millis(500)).await)
+        let round = client.get_current_round().await?.round;
+        let statuses = collect_statuses(&client, Duration::from_millis(500)).await;
+        let withdrawn_lanes = name_withdrawn_lanes(&client, round, &statuses).await;
+        Ok((statuses, withdrawn_lanes))
     })?;
     let summary = summarize_statuses(&committee, &statuses);
     let summary =
@@ -192,6 +195,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         "lacks_key_shares": lacks_key_shares,
         "accepted_bid_count": bid_count,
         "accepted_claim_count": claim_count,
+        "withdrawn_lanes": withdrawn_lanes,
         "proposals": proposals,
     });
     output.print_result(&value, || {
@@ -223,6 +227,10 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
                     "{} of {node_count}; {threshold} are needed",
                     live_nodes.len()
                 )),
+            ),
+            (
+                "Withdrawn",
+                (!withdrawn_lanes.is_empty()).then(|| withdrawn_lanes.join(", ")),
             ),
             ("No answer", format_nodes(absent_nodes)),
             (

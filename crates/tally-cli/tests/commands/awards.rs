@@ -19,14 +19,14 @@ use crate::workspace::Workspace;
 const ROSTER: &[&str] = &[
     "A", "B", "C", "D", "E", "F", "G", "H", "J", "K", "L", "M", "N",
 ];
-const CARRIERS: &[&str] = ROSTER.split_at(6).0;
+pub const CARRIERS: &[&str] = ROSTER.split_at(6).0;
 const LANE_HEADER: &str = "lane_id,origin,destination,min_price,price_step,demand\n";
 
 /// A lane's id, its demand and each carrier's price, or 0 for no bid.
 type TestLane<const N: usize = 6> = (String, u32, [u32; N]);
 
 /// Opens a round on a grid from 1000 in steps of 100, and submits every carrier's prices.
-fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspace {
+pub fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspace {
     let carriers = &ROSTER[..N];
     let mut workspace = Workspace::new();
     carriers.iter().for_each(|id| workspace.enrol_carrier(id));
@@ -53,7 +53,7 @@ fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspac
 }
 
 /// Runs a command for each of `ids` at once, with `%` replaced by the id.
-fn run_as_carriers(workspace: &Workspace, command: &str, ids: &[&str]) {
+pub fn run_as_carriers(workspace: &Workspace, command: &str, ids: &[&str]) {
     std::thread::scope(|scope| {
         for id in ids {
             let line = format!("carrier {command} --directory %").replace('%', id);
@@ -62,7 +62,7 @@ fn run_as_carriers(workspace: &Workspace, command: &str, ids: &[&str]) {
     });
 }
 
-fn list_outcomes(workspace: &Workspace, directory: &str, exit_code: i32) -> Value {
+pub fn list_outcomes(workspace: &Workspace, directory: &str, exit_code: i32) -> Value {
     let report = workspace.run_json(
         &format!("carrier awards --directory {directory}"),
         exit_code,

@@ -5,6 +5,7 @@ mod awards;
 mod carrier;
 mod devices;
 mod exchange;
+mod lanes;
 mod operators;
 mod outages;
 mod rounds;

@@ -156,10 +156,7 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     workspace.run_command("carrier claim --directory A", 0);
 }
 
-#[test]
-fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
-    let (mut workspace, _) = open_round("--close +40s");
-    submit_bid(&workspace, "A");
+fn lose_key_shares(workspace: &mut Workspace) {
     // A repair needs three holders, and two are left.
     (1..=2).for_each(|node| workspace.stop_node(node));
     for node in 1..=2 {
@@ -170,24 +167,56 @@ fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
         fs::rename(lost_keys.join("identity"), keys.join("identity")).expect("an identity");
         workspace.restart_node(node);
     }
-    workspace.wait_for_status(|status| status["lacks_key_shares"] == true);
-    workspace.assert_output("round status", 0, "cancel it before the close");
+}
 
+/// Voids round 1 with `option`, after checking that the nodes refuse `other_option`.
+fn void_round(workspace: &Workspace, option: &str, other_option: &str) {
     workspace.wait_for_status(|status| {
         (status["delay_reason"].as_str()).is_some_and(|reason| reason.contains("can void"))
     });
-    let line = "exchange void --round 1 --reason Lost --timeout 1s";
-    workspace.assert_output(&format!("{line} --late"), 1, "without --late");
-    workspace.assert_output(line, 3, "tally node approve");
-    workspace.wait_for_status(|status| status["proposals"][1].is_object());
-    let report = workspace.run_json(line, 3);
+    let [line, other_line] = [option, other_option]
+        .map(|option| format!("exchange void --round 1 --reason Lost --timeout 1s{option}"));
+    workspace.assert_output(&other_line, 1, "--late");
+    workspace.assert_output(&line, 3, "tally node approve");
+    let report = workspace.wait_for_json(&line, |report| report["proposal"]["answers"].is_object());
     let digest = report["proposal"]["digest"].as_str().expect("a digest");
     for node in 1..=3 {
-        workspace.run_command(
-            &format!("node approve {digest} --config node-{node}.toml"),
-            0,
-        );
+        let line = format!("node approve {digest} --config node-{node}.toml");
+        workspace.wait_for_json(&line, |report| report["error"].is_null());
     }
+}
+
+#[test]
+fn void_after_shares_are_released_is_late_and_says_so() {
+    let (mut workspace, close_time) = open_round("--close +40s");
+    submit_bid(&workspace, "A");
+    cause_hold(&mut workspace, &close_time);
+    // The nodes state that they hold shares at the close, and so before they approve this.
+    workspace.run_command("exchange withdraw-lane L --round 1 --reason Wrong", 0);
+    lose_key_shares(&mut workspace);
+    workspace
+        .wait_for_status(|status| status["live_node_count"] == 4 && status["hold"].is_object());
+    workspace.run_command("exchange release --round 1", 0);
+    void_round(&workspace, " --late", "");
+    let audit = workspace.run_json("round archive --round 1 --wait 2m", 0)["audit"].take();
+    assert_eq!(audit["cancellation_kind"], "late_void");
+    assert_eq!(audit["defaulters"], json!([1, 2]));
+    workspace.assert_output("round result --round 1", 1, "any node may know its result");
+    for command in ["status", "verify", "awards"] {
+        let line = format!("carrier {command} --directory A");
+        workspace.assert_output(&line, 1, "any node may know its result");
+    }
+}
+
+#[test]
+fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
+    let (mut workspace, _) = open_round("--close +40s");
+    submit_bid(&workspace, "A");
+    lose_key_shares(&mut workspace);
+    workspace.wait_for_status(|status| status["lacks_key_shares"] == true);
+    workspace.assert_output("round status", 0, "cancel it before the close");
+
+    void_round(&workspace, "", " --late");
     let expected = "was voided, and no decryption share was released";
     workspace.assert_output("round archive --round 1 --wait 2m", 0, expected);
     workspace.assert_output("round result --round 1", 1, expected);

@@ -23,6 +23,8 @@ pub enum OutcomeKind {
     BidNotCounted,
     /// The bid would qualify, but has no verdict.
     BidUnknown,
+    /// The exchange withdrew the lane before the close.
+    Withdrawn,
     /// The lane has no awards.
     NoClearingPrice,
     /// The bid says no at the clearing price.
@@ -45,6 +47,7 @@ impl OutcomeKind {
             Self::LostDraw => "lost_draw",
             Self::BidNotCounted => "bid_not_counted",
             Self::BidUnknown => "bid_unknown",
+            Self::Withdrawn => "withdrawn",
             Self::NoClearingPrice => "no_clearing_price",
             Self::AboveClearingPrice => "above_clearing_price",
             Self::NotClaimed => "not_claimed",
@@ -129,6 +132,9 @@ impl LaneOutcome {
             }
             OutcomeKind::BidNotCounted => "Your bid was refused or never sent.",
             OutcomeKind::BidUnknown => "It is not yet known whether your bid was counted.",
+            OutcomeKind::Withdrawn => {
+                "The exchange withdrew this lane. Your bid was never decrypted, and does not bind you."
+            }
             OutcomeKind::NoClearingPrice if self.summary.status() == LaneStatus::Uncleared => {
                 "The bids do not meet the demand at any price, so nobody is awarded."
             }
@@ -191,6 +197,7 @@ impl CarrierAwards {
         let mut insert_outcome = |lane: LaneIndex, step, kind| {
             let summary = summaries[lane.0 as usize];
             let kind = match (kind, summary.clearing_step) {
+                _ if summary.is_withdrawn => OutcomeKind::Withdrawn,
                 (OutcomeKind::BidNotCounted | OutcomeKind::InvalidNotice(_), _) => kind,
                 (_, None) => OutcomeKind::NoClearingPrice,
                 (_, Some(clearing_step))

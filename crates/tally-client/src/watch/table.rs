@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_protocol::api::NodeStatus;
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId};
+use tally_protocol::{Committee, LaneIndex, NodeId, NodeSet, RoundId};
 
-use crate::{RoundStatus, get_median, summarize_statuses};
+use crate::{RoundStatus, get_median, list_withdrawn_lanes, summarize_statuses};
 
 /// Counts come from the statuses that are at most this much older than the newest.
 const COUNT_WINDOW: Duration = Duration::from_millis(1_400);
@@ -26,6 +26,8 @@ pub struct Activity {
     pub delay_reason: Option<String>,
     /// The earlier rounds that a weak quorum reports as cancelled.
     pub cancelled_rounds: Vec<RoundId>,
+    /// The lanes of the current round that a weak quorum reports as withdrawn.
+    pub withdrawn_lanes: Vec<LaneIndex>,
 }
 
 #[derive(Debug)]
@@ -133,6 +135,11 @@ impl StatusTable {
                 .filter(|_| is_delayed)
                 .map(|reason| reason.chars().take(300).collect()),
             cancelled_rounds: self.list_cancelled_rounds(committee),
+            withdrawn_lanes: list_withdrawn_lanes(
+                committee,
+                current.round,
+                self.list_statuses(Duration::ZERO).map(|(_, status)| status),
+            ),
         }
     }
 

@@ -58,12 +58,12 @@ fn late_void_says_that_any_node_may_know_the_result() {
         motion: Motion::LateVoid { reason },
     };
     let digest = proposal.get_digest(&committee);
-    let named = Conclusion::LateVoid {
+    let named = Conclusion::VoidedLate {
         proposal: digest,
         defaulters: NodeId(2).into(),
     };
     // The second is a void of version 2.
-    for (conclusion, suffix) in [(named, ": 2"), (Conclusion::Cancelled(digest), "result")] {
+    for (conclusion, suffix) in [(named, ": 2)"), (Conclusion::Cancelled(digest), "result")] {
         let round = ROUND;
         let ending = PublishedEnding {
             checkpoint: certify(&committee, Checkpoint { round, conclusion }),

@@ -265,6 +265,7 @@ fn six_nodes_cannot_choose_the_current_round_or_its_close() {
             phase: Phase::Bidding,
             close_time: Some(Timestamp(10)),
             is_held: false,
+            withdrawn_lane_count: 0,
             claim_deadline: None,
         };
         assert_eq!(summarize_statuses(&committee, &statuses), Some(expected));

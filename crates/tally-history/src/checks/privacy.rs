@@ -73,14 +73,19 @@ pub(super) fn check_share_order(run: &Run, check: &mut Check) {
 }
 
 /// Every share set on any disk is for the totals of the archive, whose shares the audit verifies,
-/// and covers as many lanes as have `min_bids` counted bids.
+/// and covers as many lanes as have `min_bids` counted bids and are not withdrawn.
 pub(super) fn check_share_totals(run: &Run, check: &mut Check) {
     let Some(archive) = run.archive else { return };
     let min_bids = run.history.manifest.min_bids as usize;
+    let is_withdrawn = |index: usize| {
+        let lane = (archive.result.as_ref()).and_then(|result| result.lanes.get(index));
+        lane.is_some_and(|lane| lane.is_withdrawn)
+    };
     let open_lane_count = run
         .get_plaintexts()
         .iter()
-        .filter(|steps| steps.len() >= min_bids)
+        .enumerate()
+        .filter(|(index, steps)| steps.len() >= min_bids && !is_withdrawn(*index))
         .count();
     for (StoredRecord { signer, .. }, summary) in list_shares(run) {
         let ShareSummary {

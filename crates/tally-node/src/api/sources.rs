@@ -146,7 +146,7 @@ impl Api {
     pub(super) fn check_not_cancelled(&self, round: RoundId) -> HttpResult<()> {
         let checkpoint = self.storage.get_checkpoint(round);
         match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
-            Some(Conclusion::Cancelled(_) | Conclusion::LateVoid { .. }) => Err(HttpError::new(
+            Some(Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }) => Err(HttpError::new(
                 ErrorCode::RoundEnded,
                 format!("round {round} was cancelled"),
             )),

@@ -8,6 +8,7 @@ fn list_lanes() -> impl Iterator<Item = (LaneSummary, DeclaredTotal)> {
         (1..=12).flat_map(|bid_count| (1..=bid_count).map(move |supply| (bid_count, supply)));
     sizes.flat_map(|(bid_count, supply)| {
         let summary = LaneSummary {
+            is_withdrawn: false,
             bid_count,
             clearing_step: Some(0),
             supply: Some(supply),

@@ -44,7 +44,7 @@ fn describe_statements(
     };
     let late_void = Checkpoint {
         round: ROUND,
-        conclusion: Conclusion::LateVoid {
+        conclusion: Conclusion::VoidedLate {
             proposal: digest,
             defaulters: committee.nodes(),
         },
@@ -65,6 +65,13 @@ fn describe_statements(
             },
         ),
         ("Release", Motion::Release { close_time: time }),
+        (
+            "WithdrawLanes",
+            Motion::WithdrawLanes {
+                lanes: vec![LaneIndex(0), LaneIndex(2)],
+                reason: "Wrong grid".to_owned(),
+            },
+        ),
         (
             "Void",
             Motion::Void {
@@ -184,7 +191,7 @@ fn describe_statements(
         describe_statement(committee, "ResultSummary", &summary),
         describe_statement(committee, "Checkpoint Completed", &checkpoint),
         describe_statement(committee, "Checkpoint Cancelled", &cancellation),
-        describe_statement(committee, "Checkpoint LateVoid", &late_void),
+        describe_statement(committee, "Checkpoint VoidedLate", &late_void),
     ];
     statements.extend(proposals.map(|(name, proposal)| {
         describe_statement(committee, &format!("Proposal {name}"), &proposal)

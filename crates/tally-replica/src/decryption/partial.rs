@@ -171,17 +171,19 @@ impl PartialDecryption {
         }
     }
 
-    /// Makes sure that the draft, if any, is for exactly the bids accepted so far.
+    /// Makes sure that the draft, if any, is for exactly the bids accepted and the lanes withdrawn so far.
     fn update_draft(&mut self, context: &mut Context, ledger: &Ledger, execution: &Execution) {
         let accepted_count = execution.outcomes.bids.count();
         if accepted_count != self.accepted.0 {
             (self.accepted, self.draft) = ((accepted_count, context.now.monotonic), None);
         }
+        let (Some(round), Some(terms)) = (&ledger.round, &ledger.terms) else {
+            return;
+        };
+        self.draft
+            .take_if(|draft| draft.set.withdrawn_lanes != terms.withdrawn_lanes);
         self.is_closed = execution.is_complete(ItemKind::Bid);
-        let is_past_close = ledger
-            .terms
-            .as_ref()
-            .is_some_and(|terms| context.get_time() >= terms.close_time);
+        let is_past_close = context.get_time() >= terms.close_time;
         if self.draft.is_none()
             && (self.is_closed
                 || is_past_close
@@ -190,6 +192,7 @@ impl PartialDecryption {
                         .poll_deadline(Timer::DecryptionDraft, self.accepted.1 + SETTLING_TIME))
             && let Some((set, totals)) = execution.get_accepted_set()
         {
+            let set = set.with_withdrawn_lanes(round, terms.withdrawn_lanes.clone());
             let chunks = vec![Chunk::default(); set.chunks.len()];
             self.draft = Some(Draft {
                 set: Arc::new(set),

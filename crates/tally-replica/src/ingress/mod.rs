@@ -179,7 +179,7 @@ impl Ingress {
                 .iter()
                 .rfind(|checkpoint| checkpoint.statement.round == round);
             return match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
-                Some(Conclusion::Cancelled(_) | Conclusion::LateVoid { .. }) => {
+                Some(Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }) => {
                     Ok(Some(sign_answers(
                         context,
                         round,

@@ -16,8 +16,9 @@ use std::time::Duration;
 use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
-    CertifiedRound, Conclusion, Digest, ItemKind, Manifest, Motion, NodeId, NodeSet, Record,
-    RecordBody, ResultSummary, RoundKeys, Signed, Timestamp, VerifiedRound,
+    CertifiedRound, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId, NodeSet,
+    Record, RecordBody, ResultSummary, RoundKeys, Signed, Timestamp, VerifiedRound,
+    is_valid_withdrawal,
 };
 
 pub(crate) use self::endorsements::Endorsements;
@@ -42,6 +43,8 @@ pub(crate) struct Terms {
     layout: BidLayout,
     /// The close of bidding, including extensions.
     pub close_time: Timestamp,
+    /// The lanes that are never decrypted. They are final once the set of bids is closed.
+    pub withdrawn_lanes: BTreeSet<LaneIndex>,
 }
 
 /// What the log allows at its current position. Stages only move forward.
@@ -175,10 +178,9 @@ impl Ledger {
         let is_too_long = |text: &str| text.len() > Manifest::MAX_TEXT_LENGTH;
         match (motion, &self.terms) {
             _ if self.is_cancelled() => Err("the round is cancelled"),
-            (
-                Motion::Cancel { reason } | Motion::Void { reason } | Motion::LateVoid { reason },
-                _,
-            ) if is_too_long(reason) => Err("the reason is longer than 200 bytes"),
+            _ if motion.get_reason().is_some_and(is_too_long) => {
+                Err("the reason is longer than 200 bytes")
+            }
             (Motion::Void { .. } | Motion::LateVoid { .. }, _) => match self.stage {
                 _ if !self.is_closed(ItemKind::Bid) => {
                     Err("the round's set of bids is not closed; cancel the round instead")
@@ -199,6 +201,12 @@ impl Ledger {
                     .is_none_or(|terms| terms.close_time != *close_time) =>
             {
                 Err("the release is not for the round's current close_time")
+            }
+            (Motion::WithdrawLanes { lanes, .. }, terms)
+                if (terms.as_ref())
+                    .is_none_or(|terms| !is_valid_withdrawal(&terms.manifest, lanes)) =>
+            {
+                Err("the withdrawal does not name lanes of the round's manifest in ascending order")
             }
             (Motion::Extend { .. }, None) => Err("the round has no manifest to extend"),
             (Motion::Extend { close_time }, Some(terms)) if *close_time <= terms.close_time => {
@@ -421,6 +429,7 @@ impl Ledger {
                     digest,
                     layout,
                     close_time,
+                    withdrawn_lanes: BTreeSet::new(),
                 });
             }
             Motion::Extend { close_time } => {
@@ -435,6 +444,9 @@ impl Ledger {
                 self.is_released = false;
             }
             Motion::Release { .. } => self.is_released = true,
+            Motion::WithdrawLanes { lanes, .. } => {
+                (self.terms.iter_mut()).for_each(|terms| terms.withdrawn_lanes.extend(lanes));
+            }
             Motion::Cancel { .. } => self.stage = Stage::Cancelled(*digest),
             Motion::Void { .. } | Motion::LateVoid { .. } => {
                 self.stage = Stage::Cancelled(*digest);

@@ -99,6 +99,9 @@ impl ProposalState {
                 format!("late void, after which any node may know the result: {reason:?}"),
                 None,
             ),
+            Motion::WithdrawLanes { lanes, reason } => {
+                (format!("withdraw {} lanes: {reason:?}", lanes.len()), None)
+            }
             Motion::Cancel { reason } => (format!("cancel: {reason:?}"), None),
         };
         let objections = self

@@ -57,7 +57,7 @@ impl Voiding {
 
     /// Returns what the checkpoint certifies after the late void with digest `proposal`.
     pub(super) fn get_late_conclusion(&self, proposal: Digest) -> Conclusion {
-        Conclusion::LateVoid {
+        Conclusion::VoidedLate {
             proposal,
             defaulters: self.holders.intersection(self.shareless),
         }

@@ -37,10 +37,10 @@ impl RoundRecord {
             .counted_bids
             .iter()
             .for_each(|(lane, id)| builder.add_bid(*lane, id));
-        builder.build(round)
+        (builder.build(round)).with_withdrawn_lanes(round, self.model.withdrawn_lanes.clone())
     }
 
-    /// Sums the bids of each lane that is not thin, leaving out the first `skipped_count` of each.
+    /// Sums the bids of each lane that is neither thin nor withdrawn, leaving out the first `skipped_count` of each.
     pub(crate) fn compute_totals(
         &self,
         round: &VerifiedRound,
@@ -62,6 +62,7 @@ impl RoundRecord {
         };
         lanes
             .filter(|lane| self.iterate_bids(*lane).count() >= MIN_BIDS as usize)
+            .filter(|lane| !self.model.withdrawn_lanes.contains(lane))
             .map(compute_total)
             .collect()
     }
@@ -87,7 +88,7 @@ impl RoundRecord {
         (key_set.digest() == keys.key_set.0).then_some((parameters, key_set))
     }
 
-    /// Each share of an honest node must be for the model's set, and for no thin lane.
+    /// Each share of an honest node must be for the model's set, and for no thin or withdrawn lane.
     fn check_shares(&self, round: &VerifiedRound) -> Result<(), Violation> {
         let Some((_, keys)) = self.combine_keys(round) else {
             return Err(Violation {
@@ -132,6 +133,13 @@ impl RoundRecord {
             "the result is not for the log's closed set"
         );
         for ((index, lane), actual) in (0..).zip(&round.manifest().lanes).zip(&result.lanes) {
+            let is_withdrawn = self.model.withdrawn_lanes.contains(&LaneIndex(index));
+            require!(
+                Promise::P5,
+                actual.is_withdrawn == is_withdrawn,
+                "lane {index} has is_withdrawn {}; expected {is_withdrawn}",
+                actual.is_withdrawn
+            );
             let bids = self.iterate_bids(LaneIndex(index));
             let steps = bids.map(|facts| facts.content.secret.step());
             let difference = LaneBounds::from_steps(round.manifest().step_count, steps)
@@ -199,7 +207,7 @@ impl Checker<'_> {
                         && record.shares.is_empty()
                         && record.result.is_none()
                 }
-                Conclusion::LateVoid { defaulters, .. } => {
+                Conclusion::VoidedLate { defaulters, .. } => {
                     report.defaulters.push(defaulters);
                     let model = &record.model;
                     model.is_voided_late
@@ -225,6 +233,7 @@ impl Checker<'_> {
             } else {
                 self.check_claims(round, clients, &claims)?;
                 report.result_count += 1;
+                report.withdrawn_lane_count += record.model.withdrawn_lanes.len() as u64;
                 report.counted_bid_count += record.model.counted_bids.len() as u64;
                 report.claim_count += claims.len() as u64;
             }

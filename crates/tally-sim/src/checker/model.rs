@@ -27,6 +27,7 @@ pub(crate) struct LogModel {
     pub(crate) manifest: Option<Arc<Manifest>>,
     /// The close, including extensions.
     pub(crate) close_time: Option<Timestamp>,
+    pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     seals: NodeSet,
     pub(crate) is_closed: bool,
     /// The height of the last block whose bids count.
@@ -175,6 +176,7 @@ impl LogModel {
             {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
             }
+            Motion::WithdrawLanes { lanes, .. } => self.withdrawn_lanes.extend(lanes),
             Motion::Cancel { .. } => self.is_cancelled = true,
             Motion::Release { .. }
             | Motion::Open(_)

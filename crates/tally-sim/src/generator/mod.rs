@@ -176,6 +176,16 @@ impl Generator {
             ..RoundPlan::default()
         });
         self.scenario.rounds = rounds.collect();
+        // A separate generator keeps the other draws of each seed.
+        let mut random = Random::seed_from_u64(!self.scenario.seed);
+        for plan in &mut self.scenario.rounds {
+            plan.withdrawal_ms = random.random_bool(0.2).then(|| {
+                (
+                    random.random_range(-4_000..=3_000),
+                    random.random_range(0..plan.lane_count),
+                )
+            });
+        }
     }
 
     /// Spends part of the fault bound on malicious nodes and wrong clocks. The simulation spends

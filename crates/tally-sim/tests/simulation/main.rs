@@ -13,6 +13,7 @@ mod regressions;
 mod restarts;
 mod rounds;
 mod seeds;
+mod withdrawals;
 
 use tally_protocol::NodeSet;
 use tally_sim::{Damage, Fault, FaultEnd, Milestone, Report, Scenario};

@@ -76,6 +76,7 @@ impl Fixture {
         };
         let get_pair = |index: usize| (workload.rows[index].carrier, workload.rows[index].lane);
         let create_lane = |bid_count, supply, clearing_step| LaneResult {
+            is_withdrawn: false,
             bids: LaneSet {
                 bid_count,
                 digest: Digest([0; 32]),

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use serde::Serialize;
+use tally_client::Client;
 use tally_node::admin::Command;
 use tally_node::{NodeSetup, get_wall_time};
 use tally_protocol::api::ProposalStatus;
@@ -14,6 +15,7 @@ use crate::exit::ExitStatus;
 use crate::files::write_file;
 use crate::output::{Output, escape_text};
 use crate::round::describe_proposal;
+use crate::round::{format_lanes, list_lane_ids};
 use crate::time::format_time;
 
 /// Show a proposal's terms, and what this node's policy says of it
@@ -125,6 +127,17 @@ pub async fn inspect_proposal(
             Term::new("reason", reason),
             Term::new("warning", "any node may know the result"),
         ],
+        Motion::WithdrawLanes { lanes, reason } => {
+            let round = Client::new(setup.committee.clone())?
+                .get_terms(proposal.round)
+                .await?;
+            let ids = serde_json::json!(list_lane_ids(round.manifest(), lanes));
+            vec![
+                Term::new("motion", "withdraw_lanes"),
+                Term("lanes", ids, format_lanes(round.manifest(), lanes)),
+                Term::new("reason", reason),
+            ]
+        }
         Motion::Cancel { reason } => {
             vec![Term::new("motion", "cancel"), Term::new("reason", reason)]
         }

@@ -234,6 +234,7 @@ impl Fixture {
         };
         let lanes = [(3, vec![1, 2, 2], Some(1)), (1, Vec::new(), None)].map(
             |(bid_count, supply, clearing_step)| LaneResult {
+                is_withdrawn: false,
                 bids: LaneSet { bid_count, digest },
                 supply,
                 clearing_step,

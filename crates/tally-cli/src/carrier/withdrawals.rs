@@ -1,0 +1,27 @@
+//! Tells a carrier which of its lanes the exchange has withdrawn from the running round.
+
+use tally_protocol::LaneIndex;
+
+use super::session::Session;
+use crate::output::Output;
+use crate::round::{fetch_withdrawn_lanes, format_lanes};
+
+/// Warns about the withdrawn lanes for which `is_relevant` holds, and returns them.
+pub(super) fn warn_about_withdrawals(
+    session: &Session,
+    is_relevant: impl Fn(&LaneIndex) -> bool,
+    output: &Output,
+) -> Vec<LaneIndex> {
+    let Some(status) = (session.status).filter(|status| status.round == session.round.id()) else {
+        return Vec::new();
+    };
+    let mut lanes = (session.runtime).block_on(fetch_withdrawn_lanes(&session.client, &status));
+    lanes.retain(is_relevant);
+    if !lanes.is_empty() {
+        output.print_message(&format!(
+            "Warning: the exchange has withdrawn these lanes, so a bid on them is never decrypted and wins nothing: {}.",
+            format_lanes(session.round.manifest(), &lanes)
+        ));
+    }
+    lanes
+}
