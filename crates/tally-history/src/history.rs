@@ -15,7 +15,7 @@ use tally_protocol::{
 use crate::Timeline;
 use crate::file::{Magic, read_value, write_value};
 
-const MAGIC: Magic = *b"TALLYHI\x02";
+const MAGIC: Magic = *b"TALLYHI\x03";
 
 /// One transfer of a bid to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -130,6 +130,8 @@ pub struct History {
     pub congestion_end_ms: Option<i64>,
     /// When an extension fixed the close. It makes up for any earlier outage.
     pub extension_ms: Option<i64>,
+    /// When a node first showed an outage hold of this close.
+    pub hold_ms: Option<i64>,
     /// When the exchange proposed to release an outage hold.
     pub release_ms: Option<i64>,
     /// When a node first showed that the claim period is over.
@@ -160,6 +162,7 @@ impl History {
             closed_set_ms: None,
             congestion_end_ms: None,
             extension_ms: None,
+            hold_ms: None,
             release_ms: None,
             claim_period_end_ms: None,
             result_holders: NodeSet::default(),
@@ -279,6 +282,7 @@ impl History {
         for (time_ms, other_ms) in [
             (&mut self.closed_set_ms, other.closed_set_ms),
             (&mut self.extension_ms, other.extension_ms),
+            (&mut self.hold_ms, other.hold_ms),
             (&mut self.release_ms, other.release_ms),
             (&mut self.claim_period_end_ms, other.claim_period_end_ms),
         ] {

@@ -1,14 +1,15 @@
 //! A node's time: its wall clock, corrected by its peers' (replication.md, section 5.1).
 //!
-//! Nothing here is latched. Every value is computed from the heartbeats that are fresh now, so a
-//! wrong reading has no effect once the clock has returned.
+//! The corrected time is computed from the heartbeats that are fresh now, so a wrong reading has no
+//! effect once the clock has returned. A node that hears too few peers has no such correction. It
+//! relies on the [`Floor`], so that a step back of its wall clock reopens no deadline.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_protocol::{Committee, NodeId, Timestamp};
 
-use crate::{Heartbeat, Now};
+use crate::{Heartbeat, MonotonicTime, Now};
 
 /// The clock of a peer, as one heartbeat shows it. Durations are this node's monotonic times.
 struct Sample {
@@ -22,29 +23,95 @@ struct Sample {
 }
 
 impl Sample {
+    /// Returns the lowest possible present value of the peer's clock.
+    fn get_earliest_reading(&self, now: Now) -> Timestamp {
+        self.wall_time + now.monotonic.saturating_sub(self.received_at)
+    }
+
     /// Returns the possible present value of the peer's clock that is closest to this node's. So
     /// network delay, however asymmetric, never looks like a clock offset.
     fn get_reading(&self, now: Now) -> Timestamp {
-        let earliest = self.wall_time + now.monotonic.saturating_sub(self.received_at);
         let latest = self.wall_time + now.monotonic.saturating_sub(self.sent_after);
-        now.wall.clamp(earliest, latest)
+        now.wall.clamp(self.get_earliest_reading(now), latest)
     }
 }
 
-#[derive(Default)]
+/// A lower bound on the time, which advances with the monotonic clock.
+struct Floor {
+    /// The value at one instant.
+    origin: Now,
+    /// Whether the node has heard a quorum in this run. From then on only a quorum moves the floor.
+    is_corroborated: bool,
+}
+
+impl Floor {
+    fn get_time(&self, now: Now) -> Timestamp {
+        self.origin.wall + now.monotonic.saturating_sub(self.origin.monotonic)
+    }
+
+    /// Moves the floor just far enough that no quorum of `readings` is on one side of it, but never
+    /// raises it past the wall clock. The wall clock may have been wrong at the start, so a weak
+    /// quorum suffices until the floor is corroborated.
+    fn update(&mut self, committee: &Committee, now: Now, readings: Vec<Timestamp>) {
+        let rank = match self.is_corroborated {
+            true => committee.threshold(),
+            false => committee.weak_quorum(),
+        };
+        self.is_corroborated |= readings.len() >= committee.threshold();
+        let time = self.get_time(now);
+        let wall = clamp_to_rank(time, readings, rank).min(time.max(now.wall));
+        if wall != time {
+            self.origin = Now { wall, ..now };
+        }
+    }
+}
+
 pub(crate) struct Clock {
+    run_id: u64,
     samples: BTreeMap<NodeId, Sample>,
+    floor: Floor,
 }
 
 impl Clock {
+    pub fn new(run_id: u64, now: Now) -> Self {
+        Self {
+            run_id,
+            samples: BTreeMap::new(),
+            floor: Floor {
+                origin: now,
+                is_corroborated: false,
+            },
+        }
+    }
+
+    pub fn get_monotonic_time(&self, now: Now) -> MonotonicTime {
+        MonotonicTime {
+            run_id: self.run_id,
+            elapsed_us: now.monotonic.as_micros() as u64,
+        }
+    }
+
+    /// Returns the monotonic time that `heartbeat` echoes, unless it is of another run.
+    pub fn read_echo(&self, heartbeat: &Heartbeat) -> Option<Duration> {
+        let echo = heartbeat.echo.filter(|echo| echo.run_id == self.run_id)?;
+        Some(Duration::from_micros(echo.elapsed_us))
+    }
+
     /// Takes a heartbeat, which is fresh until it may be `max_age` old.
-    pub fn add_sample(&mut self, now: Now, peer: NodeId, heartbeat: &Heartbeat, max_age: Duration) {
+    pub fn add_sample(
+        &mut self,
+        committee: &Committee,
+        now: Now,
+        peer: NodeId,
+        heartbeat: &Heartbeat,
+        max_age: Duration,
+    ) {
         let is_newest = |sent_after: &Duration| {
             let previous = self.samples.get(&peer);
             *sent_after <= now.monotonic
                 && previous.is_none_or(|sample| sample.sent_after <= *sent_after)
         };
-        if let Some(sent_after) = heartbeat.echo.map(Duration::from_micros).filter(is_newest) {
+        if let Some(sent_after) = self.read_echo(heartbeat).filter(is_newest) {
             let sample = Sample {
                 wall_time: heartbeat.time,
                 corrected_time: heartbeat.corrected_time,
@@ -53,7 +120,15 @@ impl Clock {
                 fresh_until: sent_after + max_age,
             };
             self.samples.insert(peer, sample);
+            let readings = self.list_readings(now, Sample::get_earliest_reading);
+            self.floor.update(committee, now, readings);
         }
+    }
+
+    /// Returns a reading of each peer with a fresh heartbeat, and this node's wall clock.
+    fn list_readings(&self, now: Now, read: fn(&Sample, Now) -> Timestamp) -> Vec<Timestamp> {
+        let readings = self.iterate_fresh(now).map(|sample| read(sample, now));
+        readings.chain([now.wall]).collect()
     }
 
     fn iterate_fresh(&self, now: Now) -> impl Iterator<Item = &Sample> {
@@ -68,30 +143,39 @@ impl Clock {
 
     /// Returns the wall clock, clamped between the 7th lowest and the 7th highest reading. With
     /// fewer than 7 readings, it is the wall clock.
-    pub fn get_time(&self, committee: &Committee, now: Now) -> Timestamp {
-        let readings = self
-            .iterate_fresh(now)
-            .map(|sample| sample.get_reading(now));
-        let mut readings: Vec<_> = readings.chain([now.wall]).collect();
-        let Some(high_index) = readings.len().checked_sub(committee.weak_quorum()) else {
-            return now.wall;
-        };
-        readings.sort_unstable();
-        // With fewer than 13 readings, the 7th lowest is the higher of the two.
-        let (first, second) = (readings[committee.weak_quorum() - 1], readings[high_index]);
-        now.wall.clamp(first.min(second), first.max(second))
+    pub fn get_corrected_time(&self, committee: &Committee, now: Now) -> Timestamp {
+        let readings = self.list_readings(now, Sample::get_reading);
+        clamp_to_rank(now.wall, readings, committee.weak_quorum())
     }
 
-    /// Returns the latest time that a quorum, this node included, has reached by
-    /// [`Self::get_time`], or `None` without fresh heartbeats from a quorum.
+    /// Returns the later of the corrected time and the floor.
+    pub fn get_time(&self, committee: &Committee, now: Now) -> Timestamp {
+        let corrected_time = self.get_corrected_time(committee, now);
+        corrected_time.max(self.floor.get_time(now))
+    }
+
+    /// Returns the latest corrected time that a quorum, this node included, has reached, or `None`
+    /// without fresh heartbeats from a quorum.
     pub fn get_quorum_time(&self, committee: &Committee, now: Now) -> Option<Timestamp> {
-        let own_time = self.get_time(committee, now);
+        let own_time = self.get_corrected_time(committee, now);
         let times = self
             .iterate_fresh(now)
             .map(|sample| sample.corrected_time + now.monotonic.saturating_sub(sample.received_at));
         let time = find_nth_highest(times.chain([own_time]), committee.threshold())?;
         Some(time.min(own_time))
     }
+}
+
+/// Returns `time`, clamped between the `rank`-th lowest and the `rank`-th highest of `readings`, or
+/// unchanged if there are fewer. `rank` is at least 1.
+fn clamp_to_rank(time: Timestamp, mut readings: Vec<Timestamp>, rank: usize) -> Timestamp {
+    let Some(high_index) = readings.len().checked_sub(rank) else {
+        return time;
+    };
+    readings.sort_unstable();
+    // With fewer than `2 * rank - 1` readings, the `rank`-th lowest is the higher of the two.
+    let (first, second) = (readings[rank - 1], readings[high_index]);
+    time.clamp(first.min(second), first.max(second))
 }
 
 /// Returns the highest value that at least `count` of `values` reach. `count` is at least 1.
@@ -119,33 +203,119 @@ mod tests {
     const HOUR_MS: i64 = 3_600_000;
     const TRUE_TIME_MS: i64 = 10 * HOUR_MS;
 
-    /// Returns the errors of the time and of the quorum's time. `peers` are groups of a count, the
-    /// error of their clocks, and the age of their heartbeats, all of which have just arrived.
-    fn get_errors(own_error_ms: i64, peers: &[(usize, i64, u64)]) -> (i64, Option<i64>) {
-        let committee = Harness::new(Default::default(), Default::default()).committee;
-        let now = Now {
-            monotonic: Duration::from_secs(100),
-            wall: Timestamp((TRUE_TIME_MS + own_error_ms) as u64),
-        };
-        let mut clock = Clock::default();
-        let peers = peers
-            .iter()
-            .flat_map(|group| std::iter::repeat_n(group, group.0));
-        for (number, &(_, error_ms, age_ms)) in (2..).zip(peers) {
-            let time = Timestamp((TRUE_TIME_MS + error_ms) as u64 - age_ms);
-            let heartbeat = Heartbeat {
-                echo: Some((100_000 - age_ms) * 1_000),
-                time,
-                corrected_time: time,
-                ..Heartbeat::default()
-            };
-            clock.add_sample(now, NodeId(number), &heartbeat, Duration::from_secs(2));
+    /// A count of peers, the error of their clocks, and the age of their heartbeats.
+    type PeerGroup = (usize, i64, u64);
+
+    struct Fixture {
+        committee: Committee,
+        clock: Clock,
+        elapsed_ms: u64,
+    }
+
+    fn create_now(elapsed_ms: u64, error_ms: i64) -> Now {
+        Now {
+            monotonic: Duration::from_millis(elapsed_ms),
+            wall: Timestamp((TRUE_TIME_MS + error_ms) as u64 + elapsed_ms),
         }
-        let get_error = |time: Timestamp| time.0 as i64 - TRUE_TIME_MS;
-        (
-            get_error(clock.get_time(&committee, now)),
-            clock.get_quorum_time(&committee, now).map(get_error),
-        )
+    }
+
+    impl Fixture {
+        fn new(initial_error_ms: i64) -> Self {
+            Self {
+                committee: Harness::new(Default::default(), Default::default()).committee,
+                clock: Clock::new(1, create_now(0, initial_error_ms)),
+                elapsed_ms: 0,
+            }
+        }
+
+        /// Delivers the heartbeats of `peers` after all earlier ones have expired. Returns the
+        /// errors of the time and of the quorum's time.
+        fn advance(&mut self, own_error_ms: i64, peers: &[PeerGroup]) -> (i64, Option<i64>) {
+            self.elapsed_ms += 100_000;
+            let (committee, now) = (&self.committee, create_now(self.elapsed_ms, own_error_ms));
+            let peers = peers
+                .iter()
+                .flat_map(|group| std::iter::repeat_n(group, group.0));
+            for (number, &(_, error_ms, age_ms)) in (2..).zip(peers) {
+                let sent_at = create_now(self.elapsed_ms - age_ms, error_ms);
+                let heartbeat = Heartbeat {
+                    echo: Some(self.clock.get_monotonic_time(sent_at)),
+                    time: sent_at.wall,
+                    corrected_time: sent_at.wall,
+                    ..Heartbeat::default()
+                };
+                let max_age = Duration::from_secs(2);
+                (self.clock).add_sample(committee, now, NodeId(number), &heartbeat, max_age);
+            }
+            let true_time = create_now(self.elapsed_ms, 0).wall;
+            let get_error = |time: Timestamp| time.0 as i64 - true_time.0 as i64;
+            (
+                get_error(self.clock.get_time(committee, now)),
+                self.clock.get_quorum_time(committee, now).map(get_error),
+            )
+        }
+    }
+
+    fn get_errors(own_error_ms: i64, peers: &[PeerGroup]) -> (i64, Option<i64>) {
+        Fixture::new(own_error_ms).advance(own_error_ms, peers)
+    }
+
+    #[test]
+    fn step_back_does_not_move_the_time_of_a_node_without_peers() {
+        assert_eq!(Fixture::new(0).advance(-HOUR_MS, &[]).0, 0);
+    }
+
+    #[test]
+    fn step_forward_has_no_effect_once_it_is_over() {
+        let mut fixture = Fixture::new(0);
+        assert_eq!(fixture.advance(HOUR_MS, &[(5, HOUR_MS, 0)]).0, HOUR_MS);
+        assert_eq!(fixture.advance(0, &[]).0, 0);
+    }
+
+    #[test]
+    fn seven_readings_correct_the_floor_of_a_node_that_started_with_a_wrong_clock() {
+        for error_ms in [HOUR_MS, -HOUR_MS] {
+            let mut fixture = Fixture::new(error_ms);
+            fixture.advance(0, &[(6, 0, 0)]);
+            assert_eq!(fixture.advance(-HOUR_MS, &[]).0, 0);
+        }
+    }
+
+    #[test]
+    fn seven_fast_clocks_leave_no_trace_in_the_floor() {
+        let mut fixture = Fixture::new(0);
+        assert_eq!(fixture.advance(0, &[(7, 1_000, 0)]).0, 1_000);
+        assert_eq!(fixture.advance(0, &[(9, 1_000, 0), (11, 0, 0)]).0, 0);
+    }
+
+    #[test]
+    fn only_a_quorum_lowers_a_floor_that_a_quorum_has_corroborated() {
+        let mut fixture = Fixture::new(0);
+        fixture.advance(0, &[(6, -HOUR_MS, 0), (7, 0, 0)]);
+        assert_eq!(fixture.advance(-HOUR_MS, &[(12, -HOUR_MS, 0)]).0, 0);
+        assert_eq!(fixture.advance(-HOUR_MS, &[(13, -HOUR_MS, 0)]).0, -HOUR_MS);
+    }
+
+    #[test]
+    fn echo_of_an_earlier_run_is_not_fresh() {
+        let Fixture {
+            committee,
+            mut clock,
+            ..
+        } = Fixture::new(0);
+        let now = create_now(500, 0);
+        let heartbeat = Heartbeat {
+            echo: Some(Clock::new(2, now).get_monotonic_time(now)),
+            ..Heartbeat::default()
+        };
+        clock.add_sample(
+            &committee,
+            now,
+            NodeId(2),
+            &heartbeat,
+            Duration::from_secs(2),
+        );
+        assert_eq!(clock.count_fresh_peers(now), 0);
     }
 
     #[test]

@@ -44,14 +44,19 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(config: Config, round: RoundId, rng: Box<dyn CryptoRng + Send>, now: Now) -> Self {
+    pub fn new(
+        config: Config,
+        round: RoundId,
+        mut rng: Box<dyn CryptoRng + Send>,
+        now: Now,
+    ) -> Self {
         let node = config.committee.find_node(&config.identity.public_key());
         Self {
             node: node.expect("the host checks that the identity is in the committee"),
             config,
             round,
             now,
-            clock: Clock::default(),
+            clock: Clock::new(rng.next_u64(), now),
             rng,
             actions: Vec::new(),
             records: Vec::new(),

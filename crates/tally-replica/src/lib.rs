@@ -57,7 +57,9 @@ pub use host::{
     StoredState, Write, get_current_round,
 };
 pub use job::{Job, JobOutput};
-pub use message::{Acknowledgement, Deadline, Envelope, Heartbeat, Message, UptimeReport};
+pub use message::{
+    Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, UptimeReport,
+};
 pub use replica::Replica;
 pub use tally_crypto::Backend;
 

@@ -40,13 +40,22 @@ impl Statement for Acknowledgement {
     const DOMAIN: &'static str = "tally v1 acknowledgement";
 }
 
+/// A reading of a node's monotonic clock, whose origin differs in each run.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MonotonicTime {
+    /// A random number that identifies the run.
+    pub run_id: u64,
+    /// The time since the clock's origin.
+    pub elapsed_us: u64,
+}
+
 /// A periodic summary of the sender's state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Heartbeat {
-    /// The sender's monotonic clock, in microseconds.
-    pub sent_at: u64,
+    /// The sender's monotonic clock.
+    pub sent_at: MonotonicTime,
     /// The receiver's latest `sent_at`, plus the time for which the sender has held it.
-    pub echo: Option<u64>,
+    pub echo: Option<MonotonicTime>,
     /// The sender's wall clock.
     pub time: Timestamp,
     /// The sender's wall clock, as its peers' clocks correct it.

@@ -9,7 +9,7 @@ use tally_protocol::{NodeId, NodeSet, RoundId};
 
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Deadline, Heartbeat, Message, UptimeReport};
+use crate::{Deadline, Heartbeat, Message, MonotonicTime, UptimeReport};
 
 /// The round trip time is the lowest of this many samples, which filters out pauses and queues.
 const SAMPLE_COUNT: usize = 4;
@@ -83,7 +83,7 @@ impl Peers {
     pub fn handle_heartbeat(&mut self, context: &mut Context, node: NodeId, heartbeat: Heartbeat) {
         let now = context.now;
         let peer = self.peers.entry(node).or_default();
-        let echo = heartbeat.echo.map(Duration::from_micros);
+        let echo = context.clock.read_echo(&heartbeat);
         if let Some(sample) = echo.and_then(|echo| now.monotonic.checked_sub(echo)) {
             let window = context.limits().heartbeat_interval() / 2;
             peer.add_sample(now.monotonic, window, sample.min(MAX_ROUND_TRIP));
@@ -93,7 +93,7 @@ impl Peers {
         let max_age = FRESHNESS_MARGIN
             + context.limits().heartbeat_interval() * 3
             + peer.round_trip().unwrap_or_default() * 2;
-        context.clock.add_sample(now, node, &heartbeat, max_age);
+        (context.clock).add_sample(&context.config.committee, now, node, &heartbeat, max_age);
         peer.heartbeat = Some((heartbeat, now.monotonic));
     }
 
@@ -128,18 +128,21 @@ impl Peers {
             return;
         }
         self.next_heartbeat = context.schedule(Timer::Heartbeat, interval);
-        let (now, corrected_time) = (context.now, context.get_time());
+        let now = context.now;
+        let corrected_time = context.clock.get_corrected_time(context.committee(), now);
         for node in context.peers().iter() {
             let received = self
                 .peers
                 .get(&node)
                 .and_then(|peer| peer.heartbeat.as_ref());
             let heartbeat = Heartbeat {
-                sent_at: now.monotonic.as_micros() as u64,
+                sent_at: context.clock.get_monotonic_time(now),
                 echo: received.map(|(heartbeat, time)| {
-                    heartbeat
-                        .sent_at
-                        .saturating_add((now.monotonic - *time).as_micros() as u64)
+                    let held_us = (now.monotonic - *time).as_micros() as u64;
+                    MonotonicTime {
+                        elapsed_us: heartbeat.sent_at.elapsed_us.saturating_add(held_us),
+                        ..heartbeat.sent_at
+                    }
                 }),
                 time: now.wall,
                 corrected_time,

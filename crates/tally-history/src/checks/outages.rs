@@ -79,7 +79,7 @@ pub(super) fn check_close_quorum(run: &Run, check: &mut Check) {
     }
 }
 
-/// It applies if no weak quorum can have been free of an outage.
+/// It applies if a node has shown a hold, or if no weak quorum can have been free of an outage.
 pub(super) fn check_hold(run: &Run, check: &mut Check) {
     let (history, committee) = (run.history, run.committee);
     let start_ms = history
@@ -94,7 +94,7 @@ pub(super) fn check_hold(run: &Run, check: &mut Check) {
         .iter()
         .filter(|node| !run.had_outage(*node, start_ms))
         .count();
-    if able_count < committee.weak_quorum()
+    if (history.hold_ms.is_some() || able_count < committee.weak_quorum())
         && history.manifest.outage_hold_ms > 0
         && run.list_closed_set_times_ms().next().is_some()
         && history

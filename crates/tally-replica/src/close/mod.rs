@@ -101,7 +101,7 @@ struct OpenSet {
     connected_since: Option<Duration>,
     /// The peers that have been live since before the expiry, and so have heard what was announced.
     steady_peers: NodeSet,
-    /// Whether this node has found an outage hold, and published that.
+    /// Whether an outage has held this set.
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
     frozen_batches: Vec<BatchId>,
@@ -185,23 +185,17 @@ impl Close {
         }
 
         let Some(set) = &mut self.set else { return };
-        if ledger.is_released() && ledger.deadline() == Some(set.deadline()) {
-            set.monitor.release_hold();
-        }
         let silent_peers = context.peers().difference(peers.live());
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
         set.connected_since =
             is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
-        set.monitor.update(context, peers, has_quorum);
+        (set.monitor).update(context, environment, has_quorum, set.state == State::Sealed);
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
         }
         if let (Hold::Held { remaining }, false) = (set.monitor.hold(), set.was_held) {
             tracing::warn!(round = %context.round, ?remaining, "an outage at the close holds the result");
             set.was_held = true;
-            context.publish_record(RecordBody::Hold {
-                close_time: set.deadline().time,
-            });
         }
         set.advance(context, environment);
     }

@@ -4,18 +4,24 @@
 use std::time::Duration;
 
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{ItemKind, Timestamp};
+use tally_protocol::{ItemKind, RecordBody, Timestamp};
 
-use super::uptime::{OUTAGE_WINDOW, Uptime};
+use super::Environment;
+use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION, OUTAGE_WINDOW, Uptime};
 use crate::clock::{find_nth_highest, get_interval, subtract_duration};
 use crate::context::Context;
+use crate::ledger::{HoldDecision, Ledger};
 use crate::peers::Peers;
 use crate::{UptimeReport, Write};
 
-/// An interruption of up to this length, besides one heartbeat interval, is not downtime.
-const MAX_GAP: Duration = Duration::from_secs(1);
+/// The heartbeat intervals that two nodes may need to confirm that they hear each other.
+const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
+/// The time with a quorum for which a node waits for reports that could still rule out a hold.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The shortest interval between two writes of the measurements. A crash loses as much of them.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// The same within [`FINAL_WINDOW`], where a lost second would be half an outage.
+const FINAL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WRITES_PER_PERIOD: u32 = 1_000;
 /// The claim deadline follows the measurements in steps of at least this size.
 const DEADLINE_RESOLUTION_MS: u64 = 100;
@@ -23,9 +29,9 @@ const DEADLINE_RESOLUTION_MS: u64 = 100;
 /// Whether an outage delays the seal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Hold {
-    /// The close has not come, or too few nodes have reported on it.
+    /// The close has not come, or too few nodes have reported or voted on it.
     Undecided,
-    /// There was an outage. The seal waits for this much more time with a quorum.
+    /// The log has decided that there was an outage. The seal waits for this much more time with a quorum.
     Held { remaining: Duration },
     /// There was no outage, or the hold has ended.
     Released,
@@ -38,6 +44,8 @@ pub(super) struct OutageMonitor {
     /// The ledger's deadline, which for claims is moved by the time without a quorum.
     effective_deadline: Timestamp,
     hold: Hold,
+    /// Whether this node has published `Hold`. It then seals only if the log decides against that.
+    has_voted_to_hold: bool,
     last_update: Option<Duration>,
     last_available: Option<Duration>,
     /// The monotonic time and the content of the last write.
@@ -51,6 +59,7 @@ impl OutageMonitor {
             period,
             effective_deadline: uptime.deadline.time,
             hold: Hold::Undecided,
+            has_voted_to_hold: false,
             last_update: None,
             last_available: None,
             last_write: None,
@@ -65,41 +74,49 @@ impl OutageMonitor {
         self.hold
     }
 
-    /// Ends the hold, because the log has adopted the exchange's release. The claim period stays.
-    pub fn release_hold(&mut self) {
-        if self.uptime.deadline.kind == ItemKind::Bid {
-            self.period = Duration::ZERO;
-        }
-    }
-
-    pub fn update(&mut self, context: &mut Context, peers: &Peers, has_quorum: bool) {
+    /// `has_sealed` is whether this node has published its seal in this run.
+    pub fn update(
+        &mut self,
+        context: &mut Context,
+        Environment { ledger, peers, .. }: &Environment,
+        has_quorum: bool,
+        has_sealed: bool,
+    ) {
         let (now, time) = (context.now.monotonic, context.get_time());
         let deadline = self.uptime.deadline;
-        let max_gap = MAX_GAP + context.limits().heartbeat_interval();
+        let max_gap = MAX_SHORT_INTERRUPTION + context.limits().heartbeat_interval();
         let elapsed = now - self.last_update.replace(now).unwrap_or(now);
         let had_quorum = has_quorum && elapsed <= max_gap;
-        let is_counting = match deadline.kind {
-            ItemKind::Bid => had_quorum && time >= deadline.time,
+        let counted = match deadline.kind {
+            ItemKind::Bid if had_quorum => elapsed.min(get_interval(deadline.time, time)),
             // A claim deadline that has passed stays where it is.
-            ItemKind::Claim => had_quorum || self.get_remaining().is_zero(),
+            ItemKind::Claim if had_quorum || self.get_remaining().is_zero() => elapsed,
+            _ => Duration::ZERO,
         };
         // A node that was away takes over what a weak quorum, and so an honest node, has counted.
         let reported_ms = peers
             .iterate_reports(deadline)
             .map(|report| report.quorum_uptime_ms);
         let reported_ms = find_nth_highest(reported_ms, context.committee().weak_quorum());
-        self.uptime.add_quorum_uptime(
-            if is_counting { elapsed } else { Duration::ZERO },
-            Duration::from_millis(reported_ms.unwrap_or(0)),
-        );
+        self.uptime
+            .add_quorum_uptime(counted, Duration::from_millis(reported_ms.unwrap_or(0)));
 
         let is_measuring = match deadline.kind {
             ItemKind::Bid => {
                 if can_take_bids(context, peers) {
-                    let elapsed = self.last_available.replace(now).map(|time| now - time);
-                    self.uptime.mark_available(time, elapsed, max_gap);
+                    let gap = self.last_available.replace(now).map(|time| now - time);
+                    // A running node is polled once per heartbeat interval at least.
+                    let interval_count = match gap == Some(elapsed) {
+                        true => 1,
+                        false => HANDSHAKE_INTERVAL_COUNT,
+                    };
+                    let tolerance = context.limits().heartbeat_interval() * interval_count;
+                    self.uptime.mark_available(time, gap, tolerance);
                 }
-                self.hold = self.decide_hold(context, peers);
+                // The ledger of a restarted node may still be at an earlier deadline.
+                if ledger.deadline() == Some(deadline) {
+                    self.update_hold(context, ledger, peers, has_sealed);
+                }
                 self.hold != Hold::Released && get_interval(time, deadline.time) <= OUTAGE_WINDOW
             }
             ItemKind::Claim => {
@@ -118,8 +135,40 @@ impl OutageMonitor {
         self.period.saturating_sub(self.uptime.quorum_uptime())
     }
 
-    /// The reports of any quorum decide: they include 7 without an outage, or 8 with one.
-    fn decide_hold(&self, context: &Context, peers: &Peers) -> Hold {
+    /// Follows the log's decision, and until there is one, the reports.
+    fn update_hold(
+        &mut self,
+        context: &mut Context,
+        ledger: &Ledger,
+        peers: &Peers,
+        has_sealed: bool,
+    ) {
+        if ledger.is_released() {
+            self.period = Duration::ZERO;
+        }
+        self.has_voted_to_hold |= ledger.hold.has_hold_of(context.node);
+        let has_sealed = has_sealed || ledger.get_sealers().contains(context.node);
+        let (remaining, finding) = (self.get_remaining(), self.evaluate_reports(context, peers));
+        self.hold = match ledger.hold.decision {
+            _ if remaining.is_zero() => Hold::Released,
+            HoldDecision::Held => Hold::Held { remaining },
+            HoldDecision::NotHeld => Hold::Released,
+            HoldDecision::Pending if self.has_voted_to_hold => Hold::Undecided,
+            HoldDecision::Pending if has_sealed || finding == Some(false) => Hold::Released,
+            HoldDecision::Pending => Hold::Undecided,
+        };
+        // A node that votes after the decision adds its signature to the archive's evidence.
+        let is_voting = self.hold != Hold::Released && finding == Some(true);
+        if is_voting && !std::mem::replace(&mut self.has_voted_to_hold, true) {
+            context.publish_record(RecordBody::Hold {
+                close_time: self.uptime.deadline.time,
+            });
+        }
+    }
+
+    /// Returns whether the committee had an outage. The reports of any quorum decide: they include
+    /// 7 without an outage, or 8 with one.
+    fn evaluate_reports(&self, context: &Context, peers: &Peers) -> Option<bool> {
         let count_reports = |had_outage| {
             let reports = peers.iterate_reports(self.uptime.deadline);
             let is_matching = |report: &UptimeReport| report.had_outage == Some(had_outage);
@@ -128,21 +177,23 @@ impl OutageMonitor {
                 .filter(is_matching)
                 .count()
         };
-        let (committee, remaining) = (context.committee(), self.get_remaining());
-        // The reports with an outage may merely be the first to arrive.
-        let has_waited = self.uptime.quorum_uptime() >= context.limits().heartbeat_interval() * 3;
-        if remaining.is_zero() || count_reports(false) >= committee.weak_quorum() {
-            Hold::Released
-        } else if has_waited && count_reports(true) > committee.node_count() - committee.threshold()
-        {
-            Hold::Held { remaining }
-        } else {
-            Hold::Undecided
+        let (committee, outage_count) = (context.committee(), count_reports(true));
+        if count_reports(false) >= committee.weak_quorum() {
+            return Some(false);
         }
+        // The reports with an outage may merely be the first to arrive.
+        let timeout = match committee.node_count() - outage_count < committee.weak_quorum() {
+            true => context.limits().heartbeat_interval() * HANDSHAKE_INTERVAL_COUNT,
+            false => REPORT_TIMEOUT,
+        };
+        (outage_count >= committee.blocking_minority() && self.uptime.quorum_uptime() >= timeout)
+            .then_some(true)
     }
 
     fn write_uptime(&mut self, context: &mut Context, is_measuring: bool) {
+        let time_left = get_interval(context.get_time(), self.uptime.deadline.time);
         let interval = match self.uptime.quorum_uptime() {
+            Duration::ZERO if time_left <= FINAL_WINDOW => FINAL_WRITE_INTERVAL,
             Duration::ZERO => MIN_WRITE_INTERVAL,
             _ => MIN_WRITE_INTERVAL.max(self.period / MAX_WRITES_PER_PERIOD),
         };

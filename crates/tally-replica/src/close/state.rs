@@ -71,6 +71,8 @@ impl State {
                 Self::Drained
             }
             Self::Drained if is_confirmed && observation.is_released => Self::Frozen,
+            // The log can decide on a hold although this node found no outage.
+            Self::Frozen if !observation.is_released => Self::Drained,
             Self::Frozen if is_confirmed && observation.are_frozen_batches_ordered => Self::Sealed,
             _ => self,
         }

@@ -168,16 +168,17 @@ fn drain_that_a_fast_clock_completed_is_repeated_at_the_true_close() {
     }
 }
 
-/// Returns the report of a node that is down in `intervals`, in milliseconds from the close.
+/// Returns the report of a node that is down in `intervals`, in milliseconds from the close. Its
+/// peers confirm that they hear it 300 ms after each.
 fn report_outage(intervals: &[(i64, i64)]) -> Option<bool> {
     let mut uptime = Uptime::new(DEADLINE, Timestamp(0));
-    for offset_ms in (-300_000..60_000).step_by(100) {
+    for offset_ms in (-300_000..60_000).step_by(50) {
         if !intervals
             .iter()
-            .any(|(start, end)| (*start..*end).contains(&offset_ms))
+            .any(|(start, end)| (*start..*end + 300).contains(&offset_ms))
         {
             let time = Timestamp(CLOSE_MS.saturating_add_signed(offset_ms));
-            uptime.mark_available(time, None, Duration::from_secs(1));
+            uptime.mark_available(time, None, Duration::from_millis(450));
         }
     }
     uptime.get_report().had_outage
@@ -188,14 +189,29 @@ fn outage_is_downtime_at_the_close_or_for_ten_seconds_of_the_last_two_minutes() 
     assert_eq!(report_outage(&[]), Some(false));
     assert_eq!(report_outage(&[(-32_000, -23_000)]), Some(false));
     assert_eq!(report_outage(&[(-250_000, -115_000)]), Some(false));
-    assert_eq!(report_outage(&[(-300, 300)]), Some(false));
     assert_eq!(report_outage(&[(200, 50_000)]), Some(false));
     assert_eq!(report_outage(&[(-200, 2_000)]), Some(true));
     assert_eq!(
-        report_outage(&[(-90_000, -84_000), (-10_000, -5_000)]),
+        report_outage(&[(-90_000, -84_000), (-20_000, -15_000)]),
         Some(true)
     );
     assert_eq!(report_outage(&[(-200, 60_000)]), None);
+}
+
+#[test]
+fn two_seconds_of_downtime_in_the_last_ten_are_an_outage() {
+    assert_eq!(report_outage(&[(-9_000, -700)]), Some(true));
+    assert_eq!(report_outage(&[(-9_000, -6_800)]), Some(true));
+    let stalls = [-5_000, -3_800, -2_600, -1_400].map(|start| (start, start + 700));
+    assert_eq!(report_outage(&stalls), Some(true));
+    assert_eq!(report_outage(&stalls[..3]), Some(false));
+}
+
+#[test]
+fn one_slow_second_is_no_outage() {
+    for start in (-12_000..1_000).step_by(100) {
+        assert_eq!(report_outage(&[(start, start + 1_000)]), Some(false));
+    }
 }
 
 #[test]

@@ -11,8 +11,15 @@ use crate::{Deadline, UptimeReport};
 
 /// Downtime counts from this long before the close of bidding.
 pub(super) const OUTAGE_WINDOW: Duration = Duration::from_secs(120);
-/// This much downtime within [`OUTAGE_WINDOW`] is an outage.
+/// This much weighted downtime within [`OUTAGE_WINDOW`] is an outage.
 const OUTAGE_DOWNTIME: Duration = Duration::from_secs(10);
+/// Clients have no time to make up for downtime in this last part of [`OUTAGE_WINDOW`].
+pub(super) const FINAL_WINDOW: Duration = Duration::from_secs(10);
+/// The weight of downtime within [`FINAL_WINDOW`], so that 2 s of it are an outage.
+const FINAL_WEIGHT: u32 = 5;
+/// An interruption of up to this length counts only within [`FINAL_WINDOW`], and is no outage by
+/// itself even if it spans the deadline.
+pub(super) const MAX_SHORT_INTERRUPTION: Duration = Duration::from_secs(1);
 
 /// The measurements for one deadline. They are stored in the data directory. A lost record makes
 /// the node report more downtime and less time with a quorum, which can only delay its seal.
@@ -21,6 +28,7 @@ pub(super) struct Uptime {
     pub deadline: Deadline,
     /// The latest time at which the node could take bids.
     available_at: Timestamp,
+    /// The weighted downtime.
     downtime_ms: u64,
     was_down_at_deadline: bool,
     /// The time with a quorum: for bids since the deadline, for claims since their set opened.
@@ -48,22 +56,28 @@ impl Uptime {
     }
 
     /// Notes that the node can take bids at `time`. `elapsed` is the monotonic time since the last
-    /// call in this run, which tells a step of the clock from downtime. An interval of up to
-    /// `max_gap` between two calls is not downtime.
+    /// call in this run, which tells a step of the clock from downtime. The first `tolerance` of the
+    /// interval between two calls is not downtime.
     pub fn mark_available(
         &mut self,
         time: Timestamp,
         elapsed: Option<Duration>,
-        max_gap: Duration,
+        tolerance: Duration,
     ) {
         let deadline = self.deadline.time;
         let gap = get_interval(self.available_at, time).min(elapsed.unwrap_or(Duration::MAX));
-        if gap > max_gap {
-            let start =
-                subtract_duration(time, gap).max(subtract_duration(deadline, OUTAGE_WINDOW));
-            self.downtime_ms += get_interval(start, time.min(deadline)).as_millis() as u64;
+        // The tolerance covers the detection of the return, so it is taken from the gap's end.
+        let (start, length) = (subtract_duration(time, gap), gap.saturating_sub(tolerance));
+        let measure_overlap = |window| {
+            let window_start = subtract_duration(deadline, window);
+            get_interval(start.max(window_start), (start + length).min(deadline))
+        };
+        let mut downtime = measure_overlap(FINAL_WINDOW) * FINAL_WEIGHT;
+        if length > MAX_SHORT_INTERRUPTION {
+            downtime += measure_overlap(OUTAGE_WINDOW) - measure_overlap(FINAL_WINDOW);
             self.was_down_at_deadline |= start < deadline;
         }
+        self.downtime_ms = self.downtime_ms.saturating_add(downtime.as_millis() as u64);
         self.was_down_at_deadline &= time >= deadline;
         self.available_at = time;
     }

@@ -5,6 +5,7 @@
 //! bid, so a verification backlog does not delay the close.
 
 mod endorsements;
+mod hold;
 mod key_generation;
 mod proposals;
 mod voiding;
@@ -22,6 +23,8 @@ use tally_protocol::{
 };
 
 pub(crate) use self::endorsements::Endorsements;
+use self::hold::HoldBallot;
+pub(crate) use self::hold::HoldDecision;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
 use self::voiding::Voiding;
@@ -93,8 +96,7 @@ pub(crate) struct Ledger {
     /// The seals of the open deadline.
     seals: BTreeMap<NodeId, Position>,
     sealed_set: Option<SealedSet>,
-    /// For each close that the round has had, the nodes that reported an outage hold.
-    holds: BTreeMap<Timestamp, NodeSet>,
+    pub hold: HoldBallot,
     /// Whether the exchange has released the current close from its outage hold.
     is_released: bool,
     result_endorsements: Endorsements<ResultSummary>,
@@ -361,11 +363,11 @@ impl Ledger {
                 }
             }
             RecordBody::Hold { close_time } => {
-                is_archived = !self.is_closed(ItemKind::Bid)
-                    && self
-                        .holds
-                        .get_mut(close_time)
-                        .is_some_and(|nodes| nodes.insert(node));
+                let (kind, time) = (ItemKind::Bid, *close_time);
+                if self.stage == Stage::Open(Deadline { kind, time }) {
+                    let records = self.hold.add_hold(context.committee(), node, position);
+                    self.transcript.extend(records);
+                }
             }
             RecordBody::EndorseResult {
                 summary,
@@ -423,7 +425,6 @@ impl Ledger {
                     return;
                 };
                 let (digest, close_time) = (manifest.get_digest(), manifest.close_time);
-                self.holds.insert(close_time, NodeSet::default());
                 self.terms = Some(Terms {
                     manifest: manifest.clone(),
                     digest,
@@ -440,7 +441,7 @@ impl Ledger {
                     deadline.time = *close_time;
                 }
                 self.seals.clear();
-                self.holds.insert(*close_time, NodeSet::default());
+                self.hold = HoldBallot::default();
                 self.is_released = false;
             }
             Motion::Release { .. } => self.is_released = true,
@@ -489,6 +490,7 @@ impl Ledger {
             return;
         }
         self.seals.entry(node).or_insert(position);
+        (self.hold).set_seal_count(context.committee(), self.seals.len());
         if self.seals.len() < context.committee().threshold() {
             return;
         }

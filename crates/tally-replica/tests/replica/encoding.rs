@@ -81,7 +81,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "520fb83581be231dab271beadd3475b74be136c78180c94c16c9ac36a22bc278",
+            "88bb07aaadf10eb71e05d395932b04c0bda307a4a7118469c9d72dfc0cc136c2",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );

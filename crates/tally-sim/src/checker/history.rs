@@ -186,6 +186,8 @@ impl Checker<'_> {
         history.congestion_end_ms = convert_time(record.congestion_end_time);
         history.claim_period_end_ms = convert_time(record.claim_seal_time);
         history.extension_ms = convert_time(record.extension_time);
+        let close_time = record.model.close_time.unwrap_or_default();
+        history.hold_ms = convert_time(record.hold_times.get(&close_time).copied());
         let release_ms = self.scenario.rounds[get_round_index(round)].release_ms;
         history.release_ms = release_ms.filter(|_| {
             self.get_milestone_time(round, Milestone::ExtendedClose)

@@ -22,7 +22,12 @@ impl Checker<'_> {
             (replica.round(), replica.get_round(), replica.get_result());
         let round_index = get_round_index(round_id);
         if let Some(time) = replica.get_pending_close() {
-            let times = &mut self.rounds[round_index].known_close_times;
+            let record = &mut self.rounds[round_index];
+            let can_be_held = now >= to_simulated_time(time) && !record.model.is_closed;
+            if can_be_held && replica.get_status().hold.is_some() {
+                record.hold_times.entry(time).or_insert(now);
+            }
+            let times = &mut record.known_close_times;
             times.insert(
                 node,
                 times.get(&node).map_or(time, |known| time.max(*known)),

@@ -87,6 +87,8 @@ pub(crate) struct RoundRecord {
     transfers: BTreeSet<(BatchId, NodeId)>,
     /// When the last of them arrived that took longer than `grace`.
     congestion_end_time: Option<Duration>,
+    /// When an honest node first showed an outage hold, for each close.
+    hold_times: BTreeMap<Timestamp, Duration>,
     /// When a node first committed an extension.
     extension_time: Option<Duration>,
     /// When an honest node first sealed the claims.

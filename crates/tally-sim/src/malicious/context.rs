@@ -41,7 +41,7 @@ impl Context<'_> {
     /// Splits the honest nodes in two. The accomplices are in both halves, and split alike.
     pub(super) fn split_peers(&self, parity: u64) -> [NodeSet; 2] {
         [0, 1].map(|half| {
-            let honest_nodes = self.honest_nodes.iter().zip(parity..);
+            let honest_nodes = self.honest_nodes.iter().zip(parity % 2..);
             self.peers().difference(
                 honest_nodes
                     .filter(|(_, index)| index % 2 == half)

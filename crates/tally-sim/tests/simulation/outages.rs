@@ -56,6 +56,91 @@ fn long_outage_that_ends_before_the_close_holds_the_result() {
 }
 
 #[test]
+fn short_outage_in_the_last_seconds_holds_the_result() {
+    let mut scenario = crash_committee(create_round_with_hold(17), -9_000, -700);
+    scenario.rounds[0].bidding_period_ms = 20_000;
+    assert_sealed_after(&run_to_result(&scenario), Close, HOLD_MS - 200);
+    let scenario = crash_committee(create_round_with_hold(17), -5_000, -2_000);
+    assert_sealed_after(&run_to_result(&scenario), Close, HOLD_MS - 200);
+}
+
+/// No single stall is longer than a second.
+#[test]
+fn nodes_that_are_starved_of_cpu_across_the_close_hold_the_result() {
+    let mut scenario = create_round_with_hold(18);
+    for start_ms in (-5_500..1_000).step_by(1_000) {
+        let stall = Fault::Pause(scenario.nodes());
+        scenario = scenario.with_fault(Close.offset_by(start_ms), FaultEnd::After(950), stall);
+    }
+    assert_sealed_after(&run_to_result(&scenario), Close, HOLD_MS - 200);
+}
+
+#[test]
+fn one_slow_second_causes_no_hold() {
+    for start_ms in [-3_000, -1_100, -500] {
+        let scenario = create_round_with_hold(19);
+        let stall = Fault::Pause(scenario.nodes());
+        let scenario =
+            scenario.with_fault(Close.offset_by(start_ms), FaultEnd::After(1_000), stall);
+        assert_sealed_after(&run_to_result(&scenario), Close, 2_000);
+    }
+}
+
+#[test]
+fn five_paused_and_two_slow_nodes_cause_no_hold() {
+    let slow_links = Fault::UnreliableLinks {
+        nodes: select_nodes([15, 16]),
+        probability: 0.0,
+        max_delay_ms: 3_000,
+    };
+    let scenario = [Fault::Pause(select_nodes(17..=21)), slow_links]
+        .into_iter()
+        .fold(create_round_with_hold(20), |scenario, fault| {
+            scenario.with_fault(Close.offset_by(-5_000), end_at(Result), fault)
+        });
+    assert_sealed_after(&run_to_result(&scenario), Close, 2_000);
+}
+
+/// Nodes 1 to 8 run at the close. Two of them stop, and the 13 others return at 5 s. Node 7 then
+/// restarts at `restart_ms`, with the seventh report of no outage.
+fn create_round_with_late_report(restart_ms: i64) -> Scenario {
+    let restarts = [
+        (select_nodes([7]), Close.offset_by(restart_ms)),
+        (select_nodes([8]), Checkpoint.offset_by(0)),
+    ];
+    create_round_with_hold(21)
+        .with_outage(
+            Close.offset_by(-3_000),
+            [(select_nodes(9..=21), Close.offset_by(5_000))],
+        )
+        .with_outage(Close.offset_by(2_000), restarts)
+}
+
+#[test]
+fn hold_lasts_as_shown_when_a_node_without_an_outage_returns() {
+    // Nodes 1 to 6 have heard eight reports of no outage, and so seal before the log decides.
+    let mut scenario = create_round_with_late_report(15_000);
+    assert!(get_interval_ms(&run_to_result(&scenario), Close, Shares) >= 5_000 + HOLD_MS);
+    scenario.rounds[0].extension_ms = Some((25_000, 40_000));
+    let report = run_to_result(&scenario);
+    assert!(get_interval_ms(&report, ExtendedClose, Shares) < SEAL_TIMEOUT_MS);
+}
+
+/// The checker of every run requires that a hold which a node has shown lasts.
+#[test]
+fn report_that_races_the_hold_leaves_a_whole_hold_or_none() {
+    let is_held = |restart_ms| {
+        let report = run_to_result(&create_round_with_late_report(restart_ms));
+        get_interval_ms(&report, Close, Shares) > HOLD_MS
+    };
+    let outcomes: Vec<_> = (7_600..9_600).step_by(200).map(is_held).collect();
+    assert!(
+        outcomes.contains(&true) && outcomes.contains(&false),
+        "{outcomes:?}"
+    );
+}
+
+#[test]
 fn split_into_three_parts_holds_the_result() {
     let scenario = [1..=7, 8..=14]
         .into_iter()

@@ -109,6 +109,12 @@ fn restarts_after_an_import_with_damaged_caches_give_the_right_totals() {
         let outage = [(importer, Milestone::Close.offset_by(-3_000))];
         let mut scenario = create_busy_round(seed, 4, 3)
             .with_outage(Milestone::Open.offset_by(500), outage)
+            // A block that waits 300 ms for its verdicts starts an import.
+            .with_fault(
+                Milestone::Close.offset_by(-3_000),
+                FaultEnd::After(1_800),
+                Fault::SlowWorkers(importer, 350),
+            )
             .with_fault(
                 Milestone::Close.offset_by(0),
                 end_at(Milestone::Result),

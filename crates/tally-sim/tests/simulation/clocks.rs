@@ -1,0 +1,81 @@
+//! Wrong or misread clocks must not let a late bid count.
+
+use tally_protocol::NodeId;
+use tally_sim::Milestone::Close;
+use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
+
+use crate::{create_full_committee, run_to_result};
+
+/// Sets the clocks of each group of nodes back by a minute, between two times relative to the close.
+fn step_clocks_back(scenario: Scenario, steps: &[(&[u8], i64, i64)]) -> Scenario {
+    steps
+        .iter()
+        .fold(scenario, |scenario, (nodes, start_ms, end_ms)| {
+            scenario.with_fault(
+                Close.offset_by(*start_ms),
+                FaultEnd::At(Close.offset_by(*end_ms)),
+                Fault::ClockStep(select_nodes(nodes.iter().copied()), -60_000),
+            )
+        })
+}
+
+#[test]
+fn clocks_that_step_back_in_turn_without_a_quorum_reopen_no_deadline() {
+    let restarts = [(select_nodes(8..=21), Close.offset_by(31_000))];
+    let scenario = create_full_committee(1).with_outage(Close.offset_by(-3_000), restarts);
+    let steps: [(&[u8], _, _); 2] = [
+        (&[1], -1_000, 22_000),
+        (&[2, 3, 4, 5, 6, 7], 22_000, 27_000),
+    ];
+    let report = run_to_result(&step_clocks_back(scenario, &steps));
+    assert_eq!(report.counted_late_bid_count, 0);
+}
+
+#[test]
+fn one_slow_clock_at_a_time_reopens_no_deadline() {
+    for seed in 0..4 {
+        let restarts = [(select_nodes(4..=7), Close.offset_by(31_000))];
+        let scenario = Scenario::new(seed, 7, 5).with_outage(Close.offset_by(-3_000), restarts);
+        let steps: [(&[u8], _, _); 3] = [
+            (&[1], -1_000, 10_000),
+            (&[2], 13_000, 18_000),
+            (&[3], 21_000, 26_000),
+        ];
+        let report = run_to_result(&step_clocks_back(scenario, &steps));
+        assert_eq!(report.counted_late_bid_count, 0);
+    }
+}
+
+/// From seed 1016535. The three nodes that run are a weak quorum, and each is slow for a while.
+#[test]
+fn nodes_that_admit_one_late_bid_in_turn_do_not_certify_it() {
+    for seed in 0..4 {
+        let restarts = [(select_nodes([1, 2, 4, 7]), Close.offset_by(13_000))];
+        let scenario = Scenario::new(seed, 7, 5).with_outage(Close.offset_by(-1_400), restarts);
+        let steps: [(&[u8], _, _); 2] = [(&[6, 7], -5_000, 6_000), (&[3, 5], 9_000, 11_000)];
+        let report = run_to_result(&step_clocks_back(scenario, &steps));
+        assert_eq!(report.counted_late_bid_count, 0);
+    }
+}
+
+/// From seed 7706432. Nodes 2, 6 and 8 resume with heartbeats that were queued during their pause.
+/// Two of them had just restarted, so those heartbeats echo a later time than their clocks show.
+#[test]
+fn heartbeats_that_echo_an_earlier_run_do_not_turn_the_time_back() {
+    for seed in 0..12 {
+        let mut scenario = Scenario::new(seed, 9, 6);
+        (scenario.grace_ms, scenario.delay_ms) = (1_000, 0..=2);
+        scenario.malicious = vec![(NodeId(3), MaliciousBehaviour::LateBidInjection)];
+        scenario.rounds[0].bidding_period_ms = 7_500;
+        let (restart, pause) = (select_nodes([2, 6, 7, 9]), select_nodes([2, 5, 6, 8]));
+        let resumption = FaultEnd::At(Close.offset_by(7_700 + 50 * seed as i64));
+        let scenario = scenario
+            .with_fault(
+                Close.offset_by(-235),
+                FaultEnd::After(127),
+                Fault::crash(restart),
+            )
+            .with_fault(Close.offset_by(-850), resumption, Fault::Pause(pause));
+        run_to_result(&scenario);
+    }
+}
