@@ -7,9 +7,9 @@ use std::sync::LazyLock;
 
 use crate::header::{is_listed, split_words};
 
-/// Each currency with the marks other than its code, which are recognized in any case. The last
-/// ones are shared by the currencies in [`SHARED_MARKS`].
-const MARKS: [(&str, &str); 20] = [
+/// Each currency with the marks other than its code, which are recognized in any case. Those in
+/// lowercase are shared by the currencies in [`SHARED_MARKS`], or are the subunit of any.
+const MARKS: &[(&str, &str)] = &[
     (
         "USD",
         "US$,$US,US $,$ US,US dollars,US dollar,U.S. dollars,American dollars",
@@ -20,37 +20,84 @@ const MARKS: [(&str, &str); 20] = [
     ),
     ("MXN", "MX$,Mex$,MXP,Mexican pesos"),
     ("AUD", "AU$,A$,Australian dollars"),
-    ("NZD", "NZ$"),
-    ("HKD", "HK$"),
-    ("SGD", "S$"),
-    ("BRL", "R$,reais"),
+    ("NZD", "NZ$,New Zealand dollars"),
+    ("HKD", "HK$,Hong Kong dollars"),
+    ("SGD", "S$,Singapore dollars"),
+    ("TWD", "NT$,Taiwan dollars"),
+    ("BRL", "R$,reais,Brazilian real"),
     ("EUR", "€,euros,euro"),
-    ("GBP", "£,pounds sterling,British pounds"),
-    ("CHF", "Swiss francs"),
-    ("INR", "₹,rupees"),
-    ("PLN", "zł"),
-    ("CZK", "Kč"),
-    ("CNY", "RMB,yuan"),
-    ("KRW", "₩"),
-    ("$", "$,dollars"),
+    ("GBP", "£,￡,sterling,pounds sterling,British pounds"),
+    ("CHF", "Swiss francs,SFr,SFr."),
+    ("INR", "₹"),
+    ("PLN", "zł,zl,złoty,zloty,zlotys"),
+    ("CZK", "Kč,koruna,korunas"),
+    ("HUF", "Ft,forint,forints"),
+    ("RON", "lei"),
+    ("BGN", "лв,лв.,leva"),
+    ("RUB", "₽,руб,руб.,р.,rubles,roubles"),
+    ("UAH", "₴,грн,грн.,hryvnia,hryvnias"),
+    ("TRY", "₺,TL,lira,liras"),
+    ("ILS", "₪,NIS,shekels"),
+    ("ZAR", "R,rand"),
+    ("CNY", "RMB,yuan,renminbi,元"),
+    ("JPY", "円,yen"),
+    ("KRW", "₩,￦,원,won"),
+    ("THB", "฿,baht"),
+    ("VND", "₫,dong"),
+    ("IDR", "Rp,Rp.,rupiah"),
+    ("MYR", "RM,ringgit"),
+    ("PEN", "S/,S/.,soles"),
+    ("PHP", "₱"),
+    ("NGN", "₦,naira"),
+    ("KES", "KSh"),
+    ("KZT", "₸,tenge"),
+    ("CRC", "₡"),
+    ("PYG", "₲"),
+    ("GHS", "₵,GH₵"),
+    ("LAK", "₭"),
+    ("MNT", "₮"),
+    ("AZN", "₼"),
+    ("GEL", "₾"),
+    ("AMD", "֏"),
+    ("BDT", "৳"),
+    ("KHR", "៛"),
+    ("AFN", "؋"),
+    ("$", "$,＄,dollars"),
     ("pesos", "pesos"),
-    ("¥", "¥"),
-    ("kr", "kr"),
+    ("¥", "¥,￥"),
+    ("kr", "kr,kr.,kroner,kronor"),
+    ("rupees", "rupees,₨,Rs,Rs."),
+    ("francs", "francs,Fr,Fr.,CFA,FCFA"),
+    ("dirhams", "dirhams,Dhs,د.إ"),
+    ("rials", "rials,riyals,﷼,ر.س"),
+    ("dinars", "dinars"),
+    ("cents", "cents,¢,￠"),
 ];
-/// The ISO 4217 codes that are recognized beside an amount or in a title. Others could be words.
+/// The ISO 4217 codes that are recognized anywhere in a title or note.
 const CODES: &str = "USD CAD MXN EUR GBP CHF AUD NZD BRL JPY CNY INR PLN CZK HUF SEK NOK DKK SGD ZAR HKD KRW TWD THB MYR IDR VND AED ILS UAH BGN ISK CLP ARS RON TRY COP RUB PEN";
-/// These marks are also words or names. In a text, they count only in uppercase or after `in`.
-const WORD_MARKS: &str = "RON TRY COP RUB PEN euro kr yuan";
+/// The other codes, which may be an airport or a firm. `ALL`, `CUP` and `TOP` are left out.
+const RARE_CODES: &str = "AFN AMD AOA AWG AZN BAM BBD BDT BHD BIF BMD BND BOB BSD BTN BWP BYN BZD CDF CRC CVE DJF DOP DZD EGP ERN ETB FJD FKP GEL GHS GIP GMD GNF GTQ GYD HNL HTG IQD IRR JMD JOD KES KGS KHR KMF KPW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MZN NAD NGN NIO NPR OMR PAB PGK PHP PKR PYG QAR RSD RWF SAR SBD SCR SDG SHP SLE SOS SRD SSP STN SVC SYP SZL TJS TMT TND TTD TZS UGX UYU UZS VES VUV WST XAF XCD XCG XOF XPF YER ZMW ZWG";
+/// These marks are also words, names or abbreviations.
+const WORD_MARKS: &str = "RON TRY COP RUB PEN euro kr kr. yuan yen sterling Ft lei leva TL lira R rand won dong Rp Rp. RM S/ S/. soles Rs Rs. Fr Fr. CFA NIS zl Dhs cents ¢ ￠ р. 元 원";
 /// How many characters of a title or note are searched for a currency.
 const MAX_SEARCHED_LENGTH: usize = 500;
-const SHARED_MARKS: [(&str, &str); 4] = [
-    ("$", "USD CAD AUD NZD SGD HKD TWD MXN ARS CLP COP pesos"),
-    ("pesos", "MXN ARS CLP COP PHP"),
+const SHARED_MARKS: [(&str, &str); 9] = [
+    (
+        "$",
+        "USD CAD AUD NZD SGD HKD TWD BBD BMD BND BSD BZD FJD GYD JMD KYD LRD NAD SBD SRD TTD XCD MXN ARS CLP COP DOP UYU pesos",
+    ),
+    ("pesos", "MXN ARS CLP COP DOP UYU PHP"),
     ("¥", "JPY CNY"),
     ("kr", "SEK NOK DKK ISK"),
+    ("rupees", "INR PKR LKR NPR MUR SCR"),
+    ("francs", "CHF XAF XOF XPF BIF CDF DJF GNF KMF RWF"),
+    ("dirhams", "AED MAD"),
+    ("rials", "SAR QAR OMR IRR YER"),
+    ("dinars", "KWD BHD JOD IQD DZD TND LYD RSD"),
 ];
 
-/// An ISO 4217 code, or a mark such as `$`, which several currencies share.
+/// An ISO 4217 code, or a mark such as `$`, which several currencies share. A mark that is not
+/// recognized equals no other currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Currency(String);
 
@@ -63,7 +110,8 @@ fn list_marks() -> &'static [Mark] {
         let others = MARKS
             .iter()
             .flat_map(|(code, marks)| marks.split(',').map(|mark| (mark, *code)));
-        let mut marks = Vec::from_iter(CODES.split(' ').map(|code| (code, code)).chain(others));
+        let codes = CODES.split(' ').chain(RARE_CODES.split(' '));
+        let mut marks = Vec::from_iter(codes.map(|code| (code, code)).chain(others));
         marks.sort_by_key(|(mark, _)| Reverse(mark.len()));
         marks
     });
@@ -82,50 +130,108 @@ fn list_marks_starting_with(byte: u8) -> &'static [Mark] {
     &GROUPS[usize::from(byte)]
 }
 
-/// Returns the currencies that `text` names, each with whether it follows the word `in`.
-fn list_mentions(text: &str) -> Vec<(Currency, bool)> {
+/// Returns the longest mark that `text` starts with in any case, and its currency. Capitals
+/// before `$`, as in `RD$`, are a mark in any case.
+fn find_leading_mark(text: &str) -> Option<(&str, &str)> {
+    let is_match = |&(mark, code): &Mark| {
+        let (word, after) = text.split_at_checked(mark.len())?;
+        let is_prefix = mark.ends_with(|last: char| last.is_alphabetic() && last.len_utf8() < 3)
+            && after
+                .starts_with(|next: char| next.is_alphabetic() || (next == '$' && mark.len() < 3));
+        (word.eq_ignore_ascii_case(mark) && !is_prefix).then_some((mark, code))
+    };
+    let mut marks = list_marks_starting_with(*text.as_bytes().first()?).iter();
+    marks.find_map(is_match).or_else(|| {
+        let length = text
+            .bytes()
+            .take(4)
+            .position(|byte| !byte.is_ascii_uppercase())?;
+        let word = text.get(..=length).filter(|word| word.ends_with('$'))?;
+        Some((word, word))
+    })
+}
+
+/// Returns whether `mark`, as it is written, may be something else than a currency.
+fn is_ambiguous(mark: &str) -> bool {
+    is_listed(mark, RARE_CODES)
+        || (is_listed(mark, WORD_MARKS) && !CODES.split(' ').any(|code| code == mark))
+}
+
+/// Returns the currencies that `text` names, each with whether it follows the word `in`. Unless the
+/// text `is_about_amount`, an ambiguous mark counts only there, alone, or alone in brackets.
+fn list_mentions(text: &str, is_about_amount: bool) -> Vec<(Currency, bool)> {
     let (mut mentions, mut end) = (Vec::new(), 0);
     for (start, _) in text.char_indices().take(MAX_SEARCHED_LENGTH) {
         let (before, rest) = text.split_at(start);
-        if start < end || before.ends_with(char::is_alphabetic) {
+        let is_in_word =
+            before.ends_with(char::is_alphabetic) && rest.starts_with(char::is_alphabetic);
+        if start < end || is_in_word {
             continue;
         }
-        let found = list_marks_starting_with(rest.as_bytes()[0])
-            .iter()
-            .find_map(|&(mark, code)| {
-                let (word, after) = rest.split_at_checked(mark.len())?;
-                let is_prefix =
-                    mark.ends_with(char::is_alphabetic) && after.starts_with(char::is_alphabetic);
-                (word.eq_ignore_ascii_case(mark) && !is_prefix).then_some((word, code))
-            });
-        let Some((word, code)) = found else { continue };
-        end = start + word.len();
+        let Some((mark, code)) = find_leading_mark(rest) else {
+            continue;
+        };
+        end = start + mark.len();
+        let word = &text[start..end];
         let follows = |expected| {
             split_words(before)
                 .next_back()
                 .is_some_and(|last| is_listed(last, expected))
         };
-        let is_stated = follows("in en");
-        let is_word = is_listed(word, WORD_MARKS)
-            && !CODES.contains(word)
-            && word != text
-            && !is_stated
-            && !before.ends_with('(');
-        if !is_word && !follows("not") {
-            mentions.push((Currency(code.to_owned()), is_stated));
+        let is_last = !text[end..]
+            .trim_start_matches(['.', ' '])
+            .starts_with(char::is_alphanumeric);
+        let is_stated = follows("in en currency");
+        // A truckload and a reefer.
+        let is_equipment = is_listed(word, "TL R");
+        let is_alone = (word == text && word == mark && !is_equipment)
+            || (before.ends_with(['(', '[']) && is_last);
+        let is_unit = follows("per") || before.ends_with('/');
+        // `in Ft. Worth` and `in TL lanes` name no currency.
+        let is_name = !is_last && word.len() < 3;
+        let is_currency = !is_ambiguous(word)
+            || (!is_unit
+                && ((is_about_amount && !is_equipment) || is_alone || (is_stated && !is_name)));
+        if is_currency && !follows("not") {
+            mentions.push((Currency(code.to_owned()), follows("in en")));
         }
     }
     mentions
 }
 
+/// Returns the one currency of `mentions`. Those after the word `in` take precedence.
+fn select_mention(mut mentions: Vec<(Currency, bool)>) -> Option<Currency> {
+    let is_stated = |(currency, is_stated): &(Currency, bool)| *is_stated && currency.0 != "$";
+    if mentions.iter().any(is_stated) {
+        mentions.retain(is_stated);
+    }
+    let mut currencies = mentions.into_iter().map(|(currency, _)| currency);
+    let first = currencies.next()?;
+    currencies.try_fold(first, |first, other| first.unify(&other))
+}
+
 impl Currency {
+    /// Returns the currency of `mark`, which need not be recognized.
+    pub(crate) fn from_mark(mark: &str) -> Self {
+        Self::parse_mark(mark).unwrap_or_else(|| Self(mark.to_owned()))
+    }
+
+    fn parse_mark(text: &str) -> Option<Self> {
+        let (mark, code) = find_leading_mark(text)?;
+        (mark.len() == text.len()).then(|| Self(code.to_owned()))
+    }
+
+    /// Returns whether this is a code or a shared mark, and not other text of a number format.
+    pub(crate) fn is_recognized(&self) -> bool {
+        self.0.parse().as_ref() == Ok(self)
+    }
+
     /// Returns the more specific of two marks, or `None` if they cannot name the same currency.
     pub(crate) fn unify(&self, other: &Self) -> Option<Self> {
         let includes = |shared: &Self, code: &Self| {
-            (shared.0 == "$" && code.0.ends_with('D'))
-                || SHARED_MARKS
-                    .iter()
-                    .any(|(mark, codes)| *mark == shared.0 && is_listed(&code.0, codes))
+            SHARED_MARKS
+                .iter()
+                .any(|(mark, codes)| *mark == shared.0 && is_listed(&code.0, codes))
         };
         if self == other || includes(other, self) {
             return Some(self.clone());
@@ -133,23 +239,65 @@ impl Currency {
         includes(self, other).then(|| other.clone())
     }
 
-    /// Returns the currency of a number format's `[$symbol-locale]`, whatever the symbol is.
-    pub(crate) fn from_format(symbol: &str, locale: &str) -> Option<Self> {
-        // `[$$-409]`, for the United States, is what several writers give any `$`.
-        const DOLLAR_LOCALES: [(&str, &str); 4] = [
+    /// Returns the currency of a number format with these `literals` before and after the digits,
+    /// and this `locale`. Any text but a unit such as `/mi` is taken for a mark.
+    pub(crate) fn from_format(literals: [&str; 2], locale: &str) -> Option<Self> {
+        let mut marks = literals.into_iter().filter_map(|literal| {
+            let is_padding = |character: char| {
+                character.is_whitespace()
+                    || (character.is_ascii_punctuation() && character != '$')
+                    || matches!(character, '–' | '—' | '\u{200e}' | '\u{200f}')
+            };
+            let unit = ["/", "per "].map(|start| literal.find(start).unwrap_or(literal.len()));
+            let (mark, unit) = literal.split_at(unit[0].min(unit[1]));
+            let mark = mark.trim_matches(is_padding);
+            Self::parse_mark(literal.trim())
+                .or_else(|| Self::find_in_texts([unit]).map(|_| Self(literal.trim().to_owned())))
+                .or_else(|| (!mark.is_empty()).then(|| Self::from_marks(mark)))
+        });
+        let mut currency = marks.next()?;
+        if let Some(other) = marks.next() {
+            currency =
+                (currency.unify(&other)).unwrap_or_else(|| Self(format!("{currency} {other}")));
+        }
+        Some(match currency.0 == "$" {
+            true => Self::from_dollar_locale(locale),
+            false => currency,
+        })
+    }
+
+    /// As [`Self::from_mark`], but also for two marks that agree, as in `USD $`.
+    fn from_marks(text: &str) -> Self {
+        let both =
+            Self::split_mark(text).and_then(|(first, rest)| first.unify(&Self::parse_mark(rest)?));
+        both.unwrap_or_else(|| Self::from_mark(text))
+    }
+
+    fn from_dollar_locale(locale: &str) -> Self {
+        const LOCALES: [(&str, &str); 11] = [
+            // Several writers give any `$` the locale of the United States.
+            (
+                "$",
+                "409 en-US 540A es-US 500A es-PR 440A es-SV 300A es-EC 45C 475",
+            ),
             ("CAD", "1009 C0C en-CA fr-CA"),
             ("MXN", "80A es-MX"),
             ("AUD", "C09 en-AU"),
             ("NZD", "1409 en-NZ"),
+            ("SGD", "1004 4809 zh-SG en-SG"),
+            ("HKD", "3C09 C04 en-HK zh-HK"),
+            ("TWD", "404 zh-TW"),
+            ("ARS", "2C0A es-AR"),
+            ("CLP", "340A es-CL"),
+            ("COP", "240A es-CO"),
         ];
-        let is_match = |(_, locales): &&(&str, &str)| {
-            symbol == "$" && is_listed(locale.trim_start_matches('0'), locales)
+        let name = if locale.is_empty() {
+            "409"
+        } else {
+            locale.trim_start_matches('0')
         };
-        let symbol = DOLLAR_LOCALES
-            .iter()
-            .find(is_match)
-            .map_or(symbol, |(code, _)| code);
-        (!symbol.is_empty()).then(|| symbol.parse().unwrap_or_else(|_| Self(symbol.to_owned())))
+        let found = LOCALES.iter().find(|(_, names)| is_listed(name, names));
+        Self(found.map_or_else(|| format!("[$$-{locale}]"), |(code, _)| (*code).to_owned()))
     }
 
     /// Splits one mark from the start or the end of `text`.
@@ -168,24 +316,28 @@ impl Currency {
     /// Returns the currency that `texts` name, as `Price (CAD)` does, unless they name several.
     /// `Prices in CAD, 1 USD = 1.35 CAD` names one.
     pub(crate) fn find_in_texts<'a>(texts: impl IntoIterator<Item = &'a str>) -> Option<Self> {
-        let mut mentions = Vec::from_iter(texts.into_iter().flat_map(list_mentions));
-        let is_stated = |(currency, is_stated): &(Self, bool)| *is_stated && currency.0 != "$";
-        if mentions.iter().any(is_stated) {
-            mentions.retain(is_stated);
-        }
-        let mut currencies = mentions.into_iter().map(|(currency, _)| currency);
-        let first = currencies.next()?;
-        currencies.try_fold(first, |first, other| first.unify(&other))
+        let mentions = texts
+            .into_iter()
+            .flat_map(|text| list_mentions(text, false));
+        select_mention(mentions.collect())
+    }
+
+    /// As [`Self::find_in_texts`], for the title of a column of amounts, such as `Price kr`.
+    pub(crate) fn find_in_title(title: &str) -> Option<Self> {
+        select_mention(list_mentions(title, true))
     }
 
     /// Returns the currency that a cell outside the currency column gives its row: `CAD`, or
-    /// `quoted in CAD`, but not `tolls are paid in CAD`.
-    pub(crate) fn find_in_remark(text: &str) -> Option<Self> {
+    /// `quoted in CAD`, but not `tolls are paid in CAD`. An ambiguous mark alone counts only in a
+    /// column that `is_for_units`.
+    pub(crate) fn find_in_remark(text: &str, is_for_units: bool) -> Option<Self> {
         const FILLER_WORDS: &str = "all price prices rate rates amount amounts quoted is are in";
         let is_filler = |word: &&str| is_listed(word, FILLER_WORDS);
         let mark = Vec::from_iter(text.split_whitespace().skip_while(is_filler)).join(" ");
-        let (currency, rest) = Self::split_mark(mark.trim_end_matches('.'))?;
-        (rest.is_empty() && !is_listed(text, WORD_MARKS)).then_some(currency)
+        let currency =
+            Self::parse_mark(&mark).or_else(|| Self::parse_mark(mark.trim_end_matches('.')))?;
+        let is_word = is_listed(text, WORD_MARKS) || is_listed(text, RARE_CODES);
+        (is_for_units || !is_word).then_some(currency)
     }
 }
 
@@ -193,8 +345,8 @@ impl FromStr for Currency {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        match Self::split_mark(text) {
-            Some((currency, "")) => Ok(currency),
+        match Self::parse_mark(text) {
+            Some(currency) => Ok(currency),
             _ if text.len() == 3 && text.bytes().all(|byte| byte.is_ascii_alphabetic()) => {
                 Ok(Self(text.to_ascii_uppercase()))
             }

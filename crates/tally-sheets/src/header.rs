@@ -146,7 +146,7 @@ impl Header {
     /// Returns the currency that the title names.
     pub fn get_currency(&self) -> Option<&Currency> {
         self.currency
-            .get_or_init(|| Currency::find_in_texts([self.title.as_str()]))
+            .get_or_init(|| Currency::find_in_title(&self.title))
             .as_ref()
     }
 

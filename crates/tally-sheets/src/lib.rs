@@ -43,7 +43,7 @@ pub use identifiers::SimilarIds;
 pub use lanes::{LaneOptions, LaneSheet, read_lanes};
 pub use money::{DecimalSeparator, MoneyError, parse_money};
 pub use prices::{
-    DECOY, Offer, OfferError, parse_offer, read_offers, write_lane_sheet, write_lanes,
+    DECOY, Offer, OfferError, OtherRound, parse_offer, read_offers, write_lane_sheet, write_lanes,
 };
 pub use receipts::{read_receipts, write_receipts};
 pub use results::{write_awards, write_curves, write_results};

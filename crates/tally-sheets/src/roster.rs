@@ -1,5 +1,7 @@
 //! The exchange's list of carriers.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
@@ -8,7 +10,8 @@ use crate::header::{Header, filter_headers};
 use crate::identifiers::{
     SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
 };
-use crate::{Column, Errors, Format, Row, SheetError, Table, WriteError, write_table};
+use crate::write::write_rows;
+use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError};
 
 const ID: Column = Column::required("carrier_id", &["carrier", "id"]);
 const KEY: Column = Column::required("public_key", &["key"]);
@@ -23,6 +26,7 @@ const STATUS: Column = Column::optional(
     ],
 )
 .with_selector(|column, headers| filter_headers(headers, |header| column.is_named_by(header)));
+const REVOKED_KEYS: Column = Column::optional("revoked_keys", &[]);
 /// A title with one of these parts, as `IsSuspended` or `Deactivated on`, may exclude carriers.
 const STATUS_STEMS: &str = "statu standing active activat suspen blocked banned blacklist enabled disabled revoked terminat eligib approved";
 
@@ -54,15 +58,22 @@ pub struct RosterEntry {
     pub carrier: Carrier,
     /// Whether it can bid in new rounds.
     pub status: CarrierStatus,
+    /// The keys that it had before. They may be stolen, so no carrier can have them again.
+    pub revoked_keys: Vec<PublicKey>,
 }
 
 /// Reads a roster in the order of its rows. Without a `status` column, every carrier is active.
 pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
-    let table = Table::read(bytes, &[ID, KEY, STATUS])?;
+    let table = Table::read(bytes, &[ID, KEY, STATUS, REVOKED_KEYS])?;
     check_row_count(&table, Manifest::MAX_CARRIERS)?;
     let (mut entries, mut errors) = (Vec::new(), Errors::default());
     check_other_status_columns(&table)?;
     let (mut ids, mut keys) = (SimilarIds::default(), UniqueColumn::new(KEY));
+    let list_revocations = |row: Row| {
+        let (keys, number) = (get_revoked_keys(row).unwrap_or_default(), row.number());
+        keys.into_iter().map(move |key| (key, number))
+    };
+    let revocations: HashMap<_, _> = table.rows().flat_map(list_revocations).collect();
     for row in table.rows() {
         if errors.is_full() || errors.record(check_not_subtitle(row)).is_none() {
             continue;
@@ -77,11 +88,19 @@ pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
             errors.add(row.create_error(ID, message));
         }
         let key = errors.record(get_key(row).and_then(|key| keys.insert(row, key)));
+        if let Some(number) = key.and_then(|key| revocations.get(&key)) {
+            let message = format!(
+                "public_key is among the revoked_keys of row {number}; ask the carrier for a new key"
+            );
+            errors.add(row.create_error(KEY, message));
+        }
         let status = errors.record(get_status(row));
+        let revoked_keys = errors.record(get_revoked_keys(row)).unwrap_or_default();
         if let (Some(id), Some(public_key), Some(status)) = (id, key, status) {
             entries.push(RosterEntry {
                 carrier: Carrier { id, public_key },
                 status,
+                revoked_keys,
             });
         }
     }
@@ -118,6 +137,20 @@ fn get_key(row: Row) -> Result<PublicKey, SheetError> {
     }
 }
 
+fn get_revoked_keys(row: Row) -> Result<Vec<PublicKey>, SheetError> {
+    if row.is_blank(REVOKED_KEYS) {
+        return Ok(Vec::new());
+    }
+    let message =
+        "revoked_keys is not a list of keys of 64 hexadecimal digits, separated by spaces";
+    (row.get_text(REVOKED_KEYS)?.split_whitespace())
+        .map(|key| {
+            key.parse()
+                .map_err(|_| row.create_error(REVOKED_KEYS, message))
+        })
+        .collect()
+}
+
 fn get_status(row: Row) -> Result<CarrierStatus, SheetError> {
     if row.is_blank(STATUS) {
         CARRIER_EXCLUSION.check_cells(row, row.list_other_cells())?;
@@ -137,18 +170,20 @@ fn get_status(row: Row) -> Result<CarrierStatus, SheetError> {
 
 /// Returns the file that [`read_roster`] reads as `entries`.
 pub fn write_roster(format: Format, entries: &[RosterEntry]) -> Result<Vec<u8>, WriteError> {
-    let convert_row = |RosterEntry { carrier, status }: &RosterEntry| {
-        [
-            carrier.id.as_str().into(),
-            carrier.public_key.to_string().as_str().into(),
-            status.code().into(),
-        ]
+    let has_revoked_keys = entries.iter().any(|entry| !entry.revoked_keys.is_empty());
+    let header = [ID, KEY, STATUS, REVOKED_KEYS].map(|column| column.name);
+    let header = &header[..header.len() - usize::from(!has_revoked_keys)];
+    let convert_row = |entry: &RosterEntry| {
+        let revoked_keys = Vec::from_iter(entry.revoked_keys.iter().map(PublicKey::to_string));
+        let cells = [
+            entry.carrier.id.clone(),
+            entry.carrier.public_key.to_string(),
+            entry.status.code().to_owned(),
+            revoked_keys.join(" "),
+        ];
+        cells.into_iter().take(header.len()).map(Value::Text)
     };
-    write_table(
-        format,
-        ["carrier_id", "public_key", "status"],
-        entries.iter().map(convert_row),
-    )
+    write_rows(format, header, entries.iter().map(convert_row))
 }
 
 #[cfg(test)]
@@ -170,6 +205,7 @@ mod tests {
                 public_key: derive_key(index),
             },
             status: [CarrierStatus::Active, CarrierStatus::Suspended][usize::from(index % 2)],
+            revoked_keys: Vec::from_iter((0..index).map(|other| derive_key(10 * index + other))),
         };
         let entries: Vec<_> = ids.into_iter().zip(0..).map(create_entry).collect();
         for format in [Format::Csv, Format::Xlsx] {

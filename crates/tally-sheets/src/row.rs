@@ -9,6 +9,9 @@ use crate::header::Header;
 use crate::money::{Amount, parse_amount};
 use crate::{Column, Currency, DecimalSeparator, SheetError, Table};
 
+/// A column with one of these words may give the currency of its row.
+const UNIT_WORDS: &str = "unit units uom currency cur devise moneda moeda valuta waluta Währung";
+
 /// One row of a [`Table`]. Its getters treat a blank cell as an error; see [`Self::is_blank`].
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
@@ -263,13 +266,19 @@ impl<'a> Row<'a> {
         let stated = (!self.is_blank(currency_column))
             .then(|| self.convert_cell(currency_column, |_, text| text.parse()));
         let find_remark = || {
-            self.list_other_cells()
-                .find_map(|(_, cell)| Currency::find_in_remark(cell.as_text()?))
+            self.list_other_cells().find_map(|(header, cell)| {
+                let is_for_units = header.is_none_or(|header| header.has_word(UNIT_WORDS));
+                Currency::find_in_remark(cell.as_text()?, is_for_units)
+            })
         };
         let mut currency: Option<Currency> = stated.transpose()?.or_else(find_remark);
         for (column, own) in marks {
             let in_title = self.table.get_header(column).and_then(Header::get_currency);
             for mark in in_title.into_iter().chain(&own) {
+                if !mark.is_recognized() {
+                    let (name, mark) = (column.name, mark.to_string());
+                    return Err(self.create_error(column, format!("{name} is marked {mark:?}, which may be another currency or unit; format it as a plain number")));
+                }
                 let expected = currency.get_or_insert_with(|| mark.clone());
                 *expected = expected.unify(mark).ok_or_else(|| {
                     let name = column.name;

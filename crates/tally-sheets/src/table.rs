@@ -18,7 +18,7 @@ pub struct Table {
     columns: Vec<(&'static str, Header)>,
     other_headers: Vec<Header>,
     rows: Vec<GridRow>,
-    /// The currency that the titles above the table and the footnotes below it name.
+    /// The currency that the titles above the table, the footnotes and the worksheet's name state.
     stated_currency: Option<Currency>,
     /// The last title above the table that is one cell, such as `Week 12`.
     pub(crate) title: Option<String>,
@@ -268,7 +268,11 @@ impl Table {
             .rev()
             .max_by_key(|(_, frequency)| *frequency);
         errors.into_result(Self {
-            stated_currency: Currency::find_in_texts(note_cells.filter_map(Cell::as_text)),
+            stated_currency: Currency::find_in_texts(
+                note_cells
+                    .filter_map(Cell::as_text)
+                    .chain([grid.name.as_str()]),
+            ),
             title: title_rows
                 .iter()
                 .rev()

@@ -156,7 +156,7 @@ impl Round {
     fn export_table(&self, kind: ExportKind, format: Format) -> Result<Vec<u8>, JsError> {
         let manifest = self.verified.manifest();
         Ok(match kind {
-            ExportKind::Lanes => write_lane_sheet(manifest, format),
+            ExportKind::Lanes => write_lane_sheet(manifest, self.verified.id(), format),
             ExportKind::Results => {
                 write_results(format, list_results(manifest, &self.get_result()?.lanes))
             }

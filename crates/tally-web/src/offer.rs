@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use tally_protocol::{LaneIndex, Price};
-use tally_sheets::{DecimalSeparator, Offer, parse_offer, read_offers};
+use tally_sheets::{DecimalSeparator, Offer, OtherRound, parse_offer, read_offers};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -56,6 +56,9 @@ define_views! {
     pub struct SheetView {
         offers: Vec<OfferView>,
         errors: Vec<String>,
+        /// A warning that the carrier has to confirm: see [`OtherRound`].
+        #[serde(skip_serializing_if = "Option::is_none")]
+        other_round: Option<String>,
     }
 }
 
@@ -101,15 +104,18 @@ impl Round {
         let mut view = SheetView {
             offers: Vec::new(),
             errors: Vec::new(),
+            other_round: None,
         };
         match read_offers(
             self.verified.manifest(),
             bytes,
             notation.to_rust()?.separator(),
         ) {
-            Ok(offers) => view
-                .offers
-                .extend(offers.into_iter().map(|offer| self.describe_offer(offer))),
+            Ok(offers) => {
+                let other_round = OtherRound::find(&offers, self.verified.id());
+                view.other_round = other_round.map(|other| other.to_string());
+                (view.offers).extend(offers.into_iter().map(|offer| self.describe_offer(offer)));
+            }
             Err(errors) => view.errors.extend(errors.0.iter().map(ToString::to_string)),
         }
         Ok(view.into_ts()?)

@@ -263,7 +263,8 @@ export class PricesCard extends Observable {
   /** Replaces the entries with those of a sheet, unless it has any error. */
   #readSheet(bytes: Uint8Array, name: string): void {
     const { core, lanes } = this.session.round;
-    const { offers, errors } = core.readOffers(bytes, this.#notation.value as Notation);
+    const { offers, errors, otherRound } = core.readOffers(bytes, this.#notation.value as Notation);
+    if (otherRound && !confirm(`Warning: ${otherRound}. Use them?`)) errors.push(otherRound);
     const newOffers: OfferView[] = [];
     for (const offer of offers) {
       const saved = this.#savedLanes.get(offer.lane);

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, bail, ensure};
 use tally_client::{BidPlan, SavedLane, Verdict, prepare_bid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, Timestamp};
-use tally_sheets::{DecimalSeparator, Format, Offer, read_offers, write_lane_sheet};
+use tally_protocol::{ItemKind, RoundId, Timestamp};
+use tally_sheets::{DecimalSeparator, Format, Offer, OtherRound, read_offers, write_lane_sheet};
 
 use super::preview::Preview;
 use super::recover::recover_items;
@@ -45,6 +45,10 @@ struct SheetOptions {
     /// prices are written, or the only reading on the lane's grid].
     #[arg(long, value_name = "SEPARATOR")]
     decimal_separator: Option<DecimalSeparator>,
+    /// Take the prices of a sheet that was downloaded for this other round. Otherwise only a
+    /// terminal is asked.
+    #[arg(long, value_name = "NUMBER")]
+    from_round: Option<u64>,
 }
 
 /// Check a sheet and show the prices that would be bid, after rounding up to the grid
@@ -126,7 +130,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     // This saves the roster entry for an offline `prepare`. The lanes are public, so it may fail.
     _ = session.read_carrier();
     let manifest = session.round.manifest();
-    let bytes = write_lane_sheet(manifest, format)?;
+    let bytes = write_lane_sheet(manifest, session.round.id(), format)?;
     write_private_file(&arguments.sheet, |file| file.write_all(&bytes))?;
     let withdrawn_lanes = warn_about_withdrawals(&session, |_| true, output);
     let value = serde_json::json!({
@@ -150,6 +154,26 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     Ok(ExitStatus::Success)
 }
 
+/// Fails if the sheet was downloaded for another round, unless the carrier confirms that.
+fn confirm_sheet_round(
+    session: &Session,
+    offers: &[Offer],
+    options: &SheetOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let mut offers = offers.to_vec();
+    offers.retain(|offer| offer.sheet_round != options.from_round.map(RoundId));
+    let Some(other) = OtherRound::find(&offers, session.round.id()) else {
+        return Ok(());
+    };
+    ensure!(
+        output.ask_confirmation(&format!("Warning: {other}. Use them?")) == Some(true),
+        "{other}; run `tally carrier lanes` for a new sheet, or pass --from-round {}",
+        other.sheet_round
+    );
+    Ok(())
+}
+
 /// Reads the sheet, and refuses it if it would change a bid that has been sent.
 fn read_sheet(
     session: &Session,
@@ -168,6 +192,8 @@ fn read_sheet(
         |lane| offers.iter().any(|offer| offer.lane == *lane),
         output,
     );
+    confirm_sheet_round(session, &offers, options, output)
+        .with_context(|| format!("cannot use {}", path.display()))?;
     let hidden_count = offers.iter().filter(|offer| offer.is_hidden).count();
     if hidden_count > 0 {
         output.print_message(&format!(

@@ -32,8 +32,8 @@ const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
   tally exchange create --lanes lanes.xlsx --close \"2027-03-04 17:00 America/Chicago\" --dry-run
   tally exchange create --lanes lanes.csv --close +10m --claim-period 5m --title \"Trial\"")]
 pub struct Arguments {
-    /// CSV or xlsx with lane_id, origin, destination, min_price, price_step and demand. Further
-    /// columns, such as equipment and miles, are published with the lanes.
+    /// CSV or xlsx with lane_id, origin, destination, min_price, price_step and demand. Known
+    /// lane details, such as equipment and miles, are published too. Other columns are not.
     #[arg(long, value_name = "FILE")]
     lanes: PathBuf,
     #[command(flatten)]
@@ -41,7 +41,7 @@ pub struct Arguments {
     /// When bidding ends: a date and time with a time zone or UTC offset, or +DURATION.
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     close: Timestamp,
-    /// A public name for the round [default: the lane sheet's file name].
+    /// A public name for the round [default: the number of lanes].
     #[arg(long, value_name = "TEXT")]
     title: Option<String>,
     /// How long winners can claim after the result. The next round can be created only after it.
@@ -66,7 +66,7 @@ pub struct Arguments {
     /// Do not publish this further column of the lane sheet. Repeat the option for several.
     #[arg(long = "omit-column", value_name = "TITLE")]
     omitted_columns: Vec<String>,
-    /// Publish this column although it is hidden, or its title suggests confidential content.
+    /// Publish this column although it is hidden, or is not a known lane detail. Repeat it for several.
     #[arg(long = "publish-column", value_name = "TITLE")]
     published_columns: Vec<String>,
     /// A lane with fewer bids is never decrypted.
@@ -134,16 +134,12 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         carrier_count >= min_bids as usize,
         "the roster has {carrier_count} active carriers, so no lane could reach --min-bids {min_bids}"
     );
-    let file_name = arguments
-        .lanes
-        .file_stem()
-        .unwrap_or_default()
-        .to_string_lossy();
+    let default_title = match sheet.lanes.len() {
+        1 => "1 lane".to_owned(),
+        count => format!("{count} lanes"),
+    };
     let manifest = Manifest {
-        title: arguments
-            .title
-            .clone()
-            .unwrap_or_else(|| file_name.into_owned()),
+        title: arguments.title.clone().unwrap_or(default_title),
         close_time: close,
         grace_ms,
         outage_hold_ms: arguments.outage_hold.as_millis().try_into()?,
@@ -232,6 +228,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "claim_period_ms": manifest.claim_period_ms,
         "award_rule": manifest.award_rule,
         "min_bids": manifest.min_bids,
+        "detail_names": manifest.detail_names,
         "lane_count": manifest.lanes.len(),
         "carrier_count": manifest.carriers.len(),
         "suspended_count": suspended_count,

@@ -52,7 +52,7 @@ enum Command {
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     match arguments.command {
-        Command::Status(arguments) => status::print_status(&arguments, output),
+        Command::Status(arguments) => return status::print_status(&arguments, output),
         Command::Result(arguments) => tables::print_results(&arguments, output),
         Command::Curves(arguments) => tables::print_curves(&arguments, output),
         Command::Awards(arguments) => awards::print_awards(&arguments, output),

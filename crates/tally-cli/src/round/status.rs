@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use anyhow::anyhow;
 use tally_client::{Client, RoundStatus, summarize_statuses};
 use tally_protocol::api::{NodeStatus, Phase, ProposalStatus};
 use tally_protocol::{Committee, Digest};
@@ -123,30 +122,100 @@ pub fn format_answers(committee: &Committee, proposal: &ProposalStatus) -> Strin
     )
 }
 
-pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()> {
+/// Prints what the nodes that answer report, although they are too few to include an honest one.
+fn print_unconfirmed_status(
+    committee: &Committee,
+    statuses: &[NodeStatus],
+    output: &Output,
+) -> ExitStatus {
+    let live_nodes = statuses.iter().map(|status| status.node).collect();
+    let absent_nodes: Vec<_> = committee.nodes().difference(live_nodes).iter().collect();
+    let (live_count, node_count, threshold) = (
+        statuses.len(),
+        committee.node_count(),
+        committee.threshold(),
+    );
+    let message = format!(
+        "{live_count} of {node_count} nodes answer; {} are needed to confirm the round's state, and {threshold} for receipts and results",
+        committee.weak_quorum()
+    );
+    let describe_report = |status: &NodeStatus| {
+        let mut report = serde_json::json!(RoundStatus::from(status));
+        report["node"] = serde_json::json!(status.node);
+        report["accepted_bid_count"] = status.accepted_bid_count.into();
+        report
+    };
+    let value = serde_json::json!({
+        "error": { "code": ExitStatus::Unavailable, "message": message },
+        "node_count": node_count,
+        "threshold": threshold,
+        "live_node_count": live_count,
+        "absent_nodes": absent_nodes,
+        "unconfirmed_reports": Vec::from_iter(statuses.iter().map(describe_report)),
+    });
+    output.print_result(&value, || {
+        let mut reporters = BTreeMap::<_, Vec<_>>::new();
+        for status in statuses {
+            let (round, phase) = (status.round, describe_phase(&status.into()));
+            let report = format!(
+                "round {round} {phase}; accepted bids: {}",
+                status.accepted_bid_count
+            );
+            reporters.entry(report).or_default().push(status.node);
+        }
+        let reports = reporters.into_iter().map(|(report, nodes)| {
+            (
+                "Unconfirmed",
+                format_nodes(nodes).map(|nodes| format!("{nodes}: {report}")),
+            )
+        });
+        let fields = format_fields(reports.chain([("No answer", format_nodes(absent_nodes))]));
+        format!("Only {message}.\n{fields}")
+    });
+    ExitStatus::Unavailable
+}
+
+pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let committee = arguments.committee.load()?;
-    let (mut statuses, withdrawn_lanes) = block_on(async {
+    let (statuses, withdrawn_lanes) = block_on(async {
         let client = Client::new(committee.clone())?;
         // This outlasts a change of round, and its error says why the nodes fail.
-        let round = client.get_current_round().await?.round;
+        let result = client.get_current_round().await;
         let statuses = collect_statuses(&client, Duration::from_millis(500)).await;
-        let withdrawn_lanes = name_withdrawn_lanes(&client, round, &statuses).await;
+        let withdrawn_lanes = match (summarize_statuses(&committee, &statuses), result) {
+            (Some(summary), _) => name_withdrawn_lanes(&client, summary.round, &statuses).await,
+            (None, Err(error)) if statuses.is_empty() => return Err(error.into()),
+            (None, _) => Vec::new(),
+        };
         Ok((statuses, withdrawn_lanes))
     })?;
-    let summary = summarize_statuses(&committee, &statuses);
-    let summary =
-        summary.ok_or_else(|| ExitStatus::Unavailable.attach(anyhow!("too few nodes answer")))?;
+    Ok(match summarize_statuses(&committee, &statuses) {
+        Some(summary) => {
+            print_summary(&committee, summary, statuses, withdrawn_lanes, output);
+            ExitStatus::Success
+        }
+        None => print_unconfirmed_status(&committee, &statuses, output),
+    })
+}
+
+fn print_summary(
+    committee: &Committee,
+    summary: RoundStatus,
+    mut statuses: Vec<NodeStatus>,
+    withdrawn_lanes: Vec<String>,
+    output: &Output,
+) {
     let live_nodes = statuses.iter().map(|status| status.node).collect();
     let absent_nodes: Vec<_> = committee.nodes().difference(live_nodes).iter().collect();
     statuses.retain(|status| status.round == summary.round);
 
     let select_count = |get_count: fn(&NodeStatus) -> u64| {
-        select_by_weak_quorum(&committee, statuses.iter().map(get_count), |count| *count)
+        select_by_weak_quorum(committee, statuses.iter().map(get_count), |count| *count)
     };
     let bid_count = select_count(|status| status.accepted_bid_count).unwrap_or(0);
     let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
     let holds = statuses.iter().filter_map(|status| status.hold);
-    let hold = select_by_weak_quorum(&committee, holds, |hold| hold.end_time);
+    let hold = select_by_weak_quorum(committee, holds, |hold| hold.end_time);
     let alarms = statuses.iter().map(|status| &status.key_share_alarm);
     let lacks_key_shares = alarms.flatten().count() >= committee.weak_quorum();
     let key_holder_count = statuses
@@ -176,7 +245,7 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         .collect();
     let proposals: Vec<_> = digests
         .into_iter()
-        .filter_map(|digest| find_proposal(&committee, &statuses, digest))
+        .filter_map(|digest| find_proposal(committee, &statuses, digest))
         .collect();
 
     let (node_count, threshold) = (committee.node_count(), committee.threshold());
@@ -252,9 +321,8 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<()
                 proposal.digest,
                 describe_proposal(proposal)
             );
-            text += &format_answers(&committee, proposal);
+            text += &format_answers(committee, proposal);
         }
         text
     });
-    Ok(())
 }

@@ -193,7 +193,7 @@ fn key_backup_alone_restores_bids_prices_receipts_and_awards() {
         workspace.assert_output(
             &format!("carrier verify --directory {directory}"),
             0,
-            "(lanes): 4.",
+            "(2 lanes): 4.",
         );
     }
 }

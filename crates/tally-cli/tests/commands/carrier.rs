@@ -109,7 +109,12 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
         accepted["id"]
     );
 
-    (1..=4).for_each(|node| workspace.stop_node(node));
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    workspace.assert_output("round status", 3, "node 1: round 1 takes bids");
+    let status = workspace.run_json("round status", 3);
+    assert_eq!(status["absent_nodes"], json!([2, 3, 4]));
+    assert_eq!(status["unconfirmed_reports"][0]["phase"], "bidding");
+    workspace.stop_node(1);
     workspace.write_file("second.csv", "lane,price\nTIE,120\n");
     let report = workspace.run_json("carrier submit second.csv --round 1 --timeout 1s", 3);
     assert_eq!(
@@ -118,7 +123,7 @@ fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     );
     workspace.write_file("second.csv", "lane,price\nTIE,130\n");
     workspace.assert_output("carrier prepare second.csv --round 1", 2, "120.00 was sent");
-    workspace.assert_output("carrier verify", 0, "checked in round 1 (lanes): 1.");
+    workspace.assert_output("carrier verify", 0, "checked in round 1 (2 lanes): 1.");
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod workbook;
 use std::sync::Arc;
 
 pub(crate) use self::delimited::{decode_text, read_delimited};
+use self::number_format::FormatCode;
 pub(crate) use self::number_format::NumberFormat;
 pub(crate) use self::workbook::read_workbook;
 use crate::SheetError;

@@ -1,8 +1,29 @@
 //! The parts of a workbook's number format that change what a person reads in a cell.
 
+use std::cmp::Ordering;
+use std::sync::Arc;
+
 use crate::Currency;
 
-/// A format code such as `00000`, `"MC-"000000` or `[$€-407] #,##0.00`.
+/// A format code, whose sections apply to different values: `[=0]"-";#,##0.00`.
+#[derive(Debug, Default)]
+pub(crate) struct FormatCode {
+    /// The first section whose condition holds applies.
+    sections: Vec<(Option<Condition>, Arc<NumberFormat>)>,
+    general: Arc<NumberFormat>,
+    /// The section for text, unless that is shown unchanged.
+    pub text_format: Option<NumberFormat>,
+}
+
+/// A comparison such as `[>=1000]`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Condition {
+    /// Whether it holds for a value below, at and above `bound`.
+    results: [bool; 3],
+    bound: f64,
+}
+
+/// One section of a format code, such as `00000`, `"MC-"000000` or `[$€-407] #,##0.00`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct NumberFormat {
     prefix: String,
@@ -17,7 +38,7 @@ pub(crate) struct NumberFormat {
     pub is_percent: bool,
     /// Whether 0 is shown as a dash or as nothing, as in the accounting formats.
     pub hides_zero: bool,
-    /// Whether no digit of a positive number is shown.
+    /// Whether no digit is shown.
     pub hides_value: bool,
 }
 
@@ -27,37 +48,89 @@ enum Token {
     OptionalDigit,
     Point,
     Percent,
-    /// `General` or `@`.
     General,
-    SectionEnd,
+    /// `@`.
+    Text,
     Literal(char),
 }
 
 impl Token {
     fn is_digit(&self) -> bool {
-        matches!(self, Self::Zero | Self::OptionalDigit | Self::General)
+        matches!(
+            self,
+            Self::Zero | Self::OptionalDigit | Self::General | Self::Text
+        )
     }
 }
 
 /// Excel's limit.
 const MAX_CODE_LENGTH: usize = 255;
 
-fn split_tokens(code: &str) -> Vec<Token> {
-    let code = code.replace("General", "@").replace("GENERAL", "@");
-    let (mut characters, mut tokens) = (code.chars().take(MAX_CODE_LENGTH), Vec::new());
-    while let Some(character) = characters.next() {
+impl Condition {
+    fn parse(text: &str) -> Option<Self> {
+        let bound = text.trim_start_matches(['<', '=', '>']);
+        let operator = &text[..text.len() - bound.len()];
+        Some(Self {
+            results: ['<', '=', '>'].map(|relation| operator.contains(relation)),
+            bound: bound.trim().parse().ok().filter(|_| !operator.is_empty())?,
+        })
+    }
+
+    fn is_met_by(&self, value: f64) -> bool {
+        let [below, at, above] = self.results;
+        value
+            .partial_cmp(&self.bound)
+            .is_some_and(|ordering| match ordering {
+                Ordering::Less => below,
+                Ordering::Equal => at,
+                Ordering::Greater => above,
+            })
+    }
+}
+
+#[derive(Default)]
+struct Section {
+    tokens: Vec<Token>,
+    condition: Option<Condition>,
+    locale: String,
+}
+
+impl Section {
+    /// Reads a colour, a condition, or a currency with a locale.
+    fn add_bracket(&mut self, text: &str) {
+        if let Some(mark) = text.strip_prefix('$') {
+            let (symbol, locale) = mark.split_once('-').unwrap_or((mark, ""));
+            self.tokens.extend(symbol.chars().map(Token::Literal));
+            if !symbol.is_empty() {
+                self.locale = locale.to_owned();
+            }
+        }
+        self.condition = self.condition.or_else(|| Condition::parse(text));
+    }
+}
+
+fn split_sections(code: &str) -> Vec<Section> {
+    const GENERAL: &str = "General";
+    let code = String::from_iter(code.chars().take(MAX_CODE_LENGTH));
+    let (mut characters, mut sections, mut section) =
+        (code.chars(), Vec::new(), Section::default());
+    loop {
+        if let Some((word, rest)) = characters.as_str().split_at_checked(GENERAL.len())
+            && word.eq_ignore_ascii_case(GENERAL)
+        {
+            section.tokens.push(Token::General);
+            characters = rest.chars();
+        }
+        let Some(character) = characters.next() else {
+            sections.push(section);
+            return sections;
+        };
         let mut read_until =
             |end| String::from_iter(characters.by_ref().take_while(|other| *other != end));
+        let tokens = &mut section.tokens;
         match character {
             '"' => tokens.extend(read_until('"').chars().map(Token::Literal)),
-            // A colour, a condition, or a currency with a locale.
-            '[' => {
-                let text = read_until(']');
-                let mark = text
-                    .strip_prefix('$')
-                    .and_then(|text| text.split('-').next());
-                tokens.extend(mark.unwrap_or_default().chars().map(Token::Literal));
-            }
+            '[' => section.add_bracket(&read_until(']')),
             '\\' => tokens.extend(characters.next().map(Token::Literal)),
             // Padding.
             '_' | '*' => _ = characters.next(),
@@ -66,12 +139,11 @@ fn split_tokens(code: &str) -> Vec<Token> {
             '#' | '?' => tokens.push(Token::OptionalDigit),
             '.' => tokens.push(Token::Point),
             '%' => tokens.push(Token::Percent),
-            '@' => tokens.push(Token::General),
-            ';' => tokens.push(Token::SectionEnd),
+            '@' => tokens.push(Token::Text),
+            ';' => sections.push(std::mem::take(&mut section)),
             _ => tokens.push(Token::Literal(character)),
         }
     }
-    tokens
 }
 
 fn join_literals(tokens: &[Token]) -> String {
@@ -83,40 +155,77 @@ fn join_literals(tokens: &[Token]) -> String {
     tokens.iter().filter_map(convert_token).collect()
 }
 
-fn find_locale_currency(code: &str) -> Option<Currency> {
-    let (mark, _) = code.split_once("[$")?.1.split_once(']')?;
-    let (symbol, locale) = mark.split_once('-').unwrap_or((mark, ""));
-    Currency::from_format(symbol, locale)
-}
-
-impl NumberFormat {
-    pub fn parse(code: &str) -> Self {
+impl FormatCode {
+    /// Parses `code`. In one that `is_built_in`, a plain `$` stands for the viewer's own currency.
+    pub fn parse(code: &str, is_built_in: bool) -> Self {
         if code.is_empty() {
             return Self::default();
         }
-        let tokens = split_tokens(code);
-        let mut sections = tokens.split(|token| *token == Token::SectionEnd);
-        let positive = sections.next().unwrap_or_default();
-        let start = positive.iter().position(Token::is_digit).unwrap_or(0);
-        let end = positive
+        let mut sections = split_sections(code);
+        let is_for_text = |section: &Section| section.tokens.contains(&Token::Text);
+        let text_index = sections.iter().position(is_for_text).unwrap_or(3).min(3);
+        let text_format = (sections.get(text_index).map(NumberFormat::new)).filter(|format| {
+            format.hides_value
+                || !(format.prefix.trim().is_empty() && format.suffix.trim().is_empty())
+        });
+        sections.truncate(text_index.max(1));
+        let defaults: &[&str] = match sections.len() {
+            2 => &[">=0"],
+            3 => &[">0", "<0"],
+            _ => &[],
+        };
+        let convert_section = |(index, section): (usize, &Section)| {
+            let mut format = NumberFormat::new(section);
+            let is_plain_dollar = |currency: &mut Currency| *currency == Currency::from_mark("$");
+            if is_built_in && section.locale.is_empty() {
+                format.currency.take_if(is_plain_dollar);
+            }
+            let default = defaults.get(index).and_then(|text| Condition::parse(text));
+            (section.condition.or(default), Arc::new(format))
+        };
+        Self {
+            sections: sections.iter().enumerate().map(convert_section).collect(),
+            general: Arc::default(),
+            text_format,
+        }
+    }
+
+    /// Returns the section that shows `value`.
+    pub fn select_section(&self, value: f64) -> &Arc<NumberFormat> {
+        let applies = |(condition, _): &&(Option<Condition>, _)| {
+            condition.is_none_or(|condition| condition.is_met_by(value))
+        };
+        let section = self.sections.iter().find(applies);
+        section.map_or(&self.general, |(_, format)| format)
+    }
+}
+
+impl NumberFormat {
+    fn new(section: &Section) -> Self {
+        let tokens = &section.tokens[..];
+        let start = tokens.iter().position(Token::is_digit).unwrap_or(0);
+        let end = tokens
             .iter()
             .rposition(Token::is_digit)
             .map_or(0, |index| index + 1);
-        let mut parts = positive[start..end].split(|token| *token == Token::Point);
+        let mut parts = tokens[start..end].split(|token| *token == Token::Point);
         let whole_pattern = parts.next().unwrap_or_default().to_vec();
         let fraction_pattern = parts.next().unwrap_or_default();
         let (prefix, suffix) = (
-            join_literals(&positive[..start]),
-            join_literals(&positive[end..]),
+            join_literals(&tokens[..start]),
+            join_literals(&tokens[end..]),
         );
         // Exponents and fractions are read by their value.
-        let is_general = positive[start..end]
-            .iter()
-            .any(|token| matches!(token, Token::General | Token::Literal('E' | 'e' | '/')));
-        let shows_zero = |token: &Token| matches!(token, Token::Zero | Token::General);
+        let is_general = tokens[start..end].iter().any(|token| {
+            matches!(
+                token,
+                Token::General | Token::Text | Token::Literal('E' | 'e' | '/')
+            )
+        });
+        let shows_zero =
+            |token: &Token| matches!(token, Token::Zero | Token::General | Token::Text);
         Self {
-            currency: find_locale_currency(code)
-                .or_else(|| Currency::find_in_texts([prefix.trim(), suffix.trim()])),
+            currency: Currency::from_format([&prefix, &suffix], &section.locale),
             prefix,
             suffix,
             min_decimal_places: match is_general {
@@ -132,12 +241,15 @@ impl NumberFormat {
                 whole_pattern
             },
             decimal_places: (!is_general).then_some(fraction_pattern.len()),
-            is_percent: positive.contains(&Token::Percent),
-            hides_zero: sections
-                .nth(1)
-                .is_some_and(|zero| !zero.iter().any(shows_zero)),
+            is_percent: tokens.contains(&Token::Percent),
+            hides_zero: !tokens.iter().any(shows_zero),
             hides_value: end == 0,
         }
+    }
+
+    /// Returns `text` with the literals around it.
+    pub fn format_text(&self, text: &str) -> String {
+        format!("{}{text}{}", self.prefix, self.suffix)
     }
 
     /// Returns `value` rounded as it is shown, without binary floating-point noise.
@@ -177,7 +289,8 @@ impl NumberFormat {
             });
         }
         let whole: String = reversed.into_iter().chain(digits).rev().collect();
-        let sign = if value < 0.0 { "-" } else { "" };
+        let has_sign = self.prefix.contains(['-', '(']) || self.suffix.contains('-');
+        let sign = if value < 0.0 && !has_sign { "-" } else { "" };
         format!(
             "{sign}{}{whole}{point}{fraction}{}",
             self.prefix.trim_start(),
@@ -213,7 +326,9 @@ mod tests {
         ];
         for (code, value, expected) in cases {
             assert_eq!(
-                NumberFormat::parse(code).format_value(value),
+                FormatCode::parse(code, false)
+                    .select_section(value)
+                    .format_value(value),
                 expected,
                 "{code}"
             );

@@ -6,32 +6,25 @@ use std::sync::Arc;
 use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Style, Xlsx};
 
 use super::package::{Package, Position, create_unreadable_error};
-use super::{Budget, Cell, Content, Grid, GridRow, NumberFormat, check_limit};
+use super::{Budget, Cell, Content, FormatCode, Grid, GridRow, check_limit};
 use crate::SheetError;
 
 const MAX_SHEET_COUNT: usize = 1_000;
 
 #[derive(Default)]
 struct CellStyle {
-    format: Arc<NumberFormat>,
+    format: FormatCode,
     is_struck_through: bool,
 }
 
 impl From<&Style> for CellStyle {
     fn from(style: &Style) -> Self {
-        let code = match &style.number_format {
-            // The built-in currency formats show the currency of the viewer's system.
-            Some(format)
-                if matches!(format.format_id, Some(5..=8 | 42 | 44))
-                    && !format.format_code.contains('[') =>
-            {
-                format.format_code.replace('$', "")
-            }
-            Some(format) => format.format_code.clone(),
-            None => String::new(),
-        };
+        let format = style.number_format.as_ref().map(|format| {
+            let is_built_in = matches!(format.format_id, Some(5..=8 | 42 | 44));
+            FormatCode::parse(&format.format_code, is_built_in)
+        });
         Self {
-            format: Arc::new(NumberFormat::parse(&code)),
+            format: format.unwrap_or_default(),
             is_struck_through: style.font.as_ref().is_some_and(|font| font.strikethrough),
         }
     }
@@ -127,18 +120,23 @@ fn is_placeholder(value: &DataRef, needs_calculation: bool) -> bool {
 }
 
 fn convert_value(value: &DataRef, style: &CellStyle) -> Option<Content> {
-    let convert_number = |value: f64| match &*style.format {
+    const HIDDEN: Content =
+        Content::Unusable("hidden by its number format; change the format, or clear the cell");
+    let convert_number = |value: f64| match style.format.select_section(value) {
         format if value == 0.0 && format.hides_zero => Content::Text("-".into()),
-        format if format.hides_value => {
-            Content::Unusable("hidden by its number format; change the format, or clear the cell")
-        }
-        _ => Content::Number(value, Arc::clone(&style.format)),
+        format if format.hides_value => HIDDEN,
+        format => Content::Number(value, Arc::clone(format)),
+    };
+    let convert_text = |text: &str| match (Content::from_text(text)?, &style.format.text_format) {
+        (Content::Text(_), Some(format)) if format.hides_value => Some(HIDDEN),
+        (Content::Text(text), Some(format)) => Content::from_text(&format.format_text(&text)),
+        (content, _) => Some(content),
     };
     let content = match value {
         DataRef::Int(value) => convert_number(*value as f64),
         DataRef::Float(value) => convert_number(*value),
-        DataRef::String(text) => Content::from_text(text)?,
-        DataRef::SharedString(text) => Content::from_text(text)?,
+        DataRef::String(text) => convert_text(text)?,
+        DataRef::SharedString(text) => convert_text(text)?,
         DataRef::Bool(value) => Content::Boolean(*value),
         DataRef::DateTime(time) => Content::Date(format_date(time).into()),
         DataRef::DateTimeIso(text) | DataRef::DurationIso(text) => {

@@ -3,19 +3,36 @@
 use tally_protocol::Manifest;
 
 use super::LaneOptions;
-use crate::header::{Header, normalize_name};
-use crate::prices::PRICE;
+use crate::header::{Header, is_listed, normalize_name, split_words};
+use crate::prices::{PRICE, ROUND};
 use crate::{Errors, SheetError, Table};
 
-/// A column with one of these words may show what the exchange expects to pay, or who hauls today.
-const CONFIDENTIAL_WORDS: &str = "budget target reserve incumbent internal confidential private margin cost spend paid savings benchmark revenue";
-const MONEY_WORDS: &str = "price prices rate rates bid bids offer quote rpm";
-/// With one of these words, a title with a money word says how prices are to be read.
-const BASIS_WORDS: &str = "basis type unit uom";
+/// The details that carriers need and that say nothing about money or other firms, in lowercase and
+/// without spaces. Any other column is published only on request.
+const KNOWN_DETAILS: &str = "equipment equipmenttype trailer trailertype trailerlength mode servicetype servicelevel miles mileage distance totalmiles loadedmiles weight averageweight avgweight maxweight commodity hazmat temperature temp pallets stops stopcount loadtype loads volume weeklyvolume weeklyloads annualvolume annualloads frequency transitdays transittime leadtime teamrequired droptrailer start end startdate enddate effectivedate ratebasis pricebasis ratetype";
+/// A title may also be one of these ends of a lane, followed by one of the attributes.
+const LANE_ENDS: &str = "origin destination dest pickup delivery";
+const END_ATTRIBUTES: &str = "city state province country region zip zipcode zip3 postalcode postcode date day days time window hours";
+/// These words may follow a title, as in `Weight (lbs)` or `Loads per week`.
+const UNIT_WORDS: &str =
+    "mi miles km lb lbs kg t ft m f c days hours loads per week month year y n";
 
-fn is_confidential(header: &Header) -> bool {
-    header.has_word(CONFIDENTIAL_WORDS)
-        || (header.has_word(MONEY_WORDS) && !header.has_word(BASIS_WORDS))
+fn is_known_detail(header: &Header) -> bool {
+    let is_known = |words: &[&str]| {
+        is_listed(&words.concat(), KNOWN_DETAILS)
+            || matches!(words, [end, rest @ ..] if is_listed(end, LANE_ENDS) && is_listed(&rest.concat(), END_ATTRIBUTES))
+    };
+    let words = Vec::from_iter(split_words(&header.title));
+    let unit_count = words
+        .iter()
+        .rev()
+        .take_while(|word| is_listed(word, UNIT_WORDS))
+        .count();
+    // `Miles ($)` is an amount.
+    let has_symbol = header.title.contains(|character: char| {
+        !character.is_ascii_alphanumeric() && !" _-/.?#()[]°".contains(character)
+    });
+    !has_symbol && (0..=unit_count).any(|count| is_known(&words[..words.len() - count]))
 }
 
 fn has_title(header: &Header, title: &str) -> bool {
@@ -51,13 +68,13 @@ pub(super) fn select_details<'a>(
         if is_among(&options.omitted_columns) || !used_indices.contains(&header.column_index) {
             continue;
         }
-        if (header.is_hidden || is_confidential(header)) && !is_among(&options.published_columns) {
+        if (header.is_hidden || !is_known_detail(header)) && !is_among(&options.published_columns) {
             let cause = if header.is_hidden {
                 "is hidden"
             } else {
-                "may be confidential"
+                "is not a known lane detail"
             };
-            warnings.push(format!("column {title:?} {cause}, so carriers will not see it; --publish-column includes it"));
+            warnings.push(format!("column {title:?} {cause}, so it stays private; --publish-column shows it to everyone"));
             continue;
         }
         let fault = if selected.len() == Manifest::MAX_DETAILS {
@@ -72,6 +89,8 @@ pub(super) fn select_details<'a>(
             )
         } else if selected.iter().any(|other| has_title(other, title)) {
             "appears twice; rename it".to_owned()
+        } else if ROUND.is_named_by(header) {
+            "has the name of a column of the carriers' sheet; rename it".to_owned()
         } else if PRICE
             .select_headers(&[PRICE.name, title].map(Header::from_title))
             .len()

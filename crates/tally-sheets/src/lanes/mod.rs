@@ -75,7 +75,7 @@ pub struct LaneOptions {
     pub separator: Option<DecimalSeparator>,
     /// The currency of every lane. The sheet must not name another.
     pub currency: Option<Currency>,
-    /// The titles of further columns to publish although they are hidden or may be confidential.
+    /// The titles of further columns to publish although they are hidden or not known lane details.
     pub published_columns: Vec<String>,
     /// The titles of further columns to leave out.
     pub omitted_columns: Vec<String>,
@@ -92,7 +92,7 @@ pub struct LaneSheet {
     pub warnings: Vec<String>,
 }
 
-/// Reads the lanes of a round with `step_count` steps. Further columns become the lanes' details.
+/// Reads the lanes of a round with `step_count` steps. Known further columns become the lanes' details.
 ///
 /// The grid fixes the highest price. If the sheet states one, as a carrier's sheet does, it must agree.
 pub fn read_lanes(
@@ -281,7 +281,7 @@ mod tests {
 
     #[test]
     fn european_sheet_with_a_title_is_read_exactly() {
-        let text = "\u{feff}Week 7;;\r\n\r\nLane;From;To;Min price (€);Step;Demand;Note\r\n007;Köln;Lyon;1.850,10 €;2,50;3;x\r\n";
+        let text = "\u{feff}Week 7;;\r\n\r\nLane;From;To;Min price (€);Step;Demand;Mode\r\n007;Köln;Lyon;1.850,10 €;2,50;3;x\r\n";
         let expected = Lane {
             id: "007".to_owned(),
             origin: "Köln".to_owned(),

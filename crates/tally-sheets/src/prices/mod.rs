@@ -2,16 +2,18 @@
 
 mod column;
 mod comparison;
+mod download;
 mod echo;
 mod finder;
 mod route;
 
 use std::collections::HashMap;
 
-use tally_protocol::{Lane, LaneIndex, Manifest, Price};
+use tally_protocol::{Lane, LaneIndex, Manifest, Price, RoundId};
 
 pub(crate) use self::column::PRICE;
 use self::column::{AlternativeFinder, check_repeated_header};
+pub use self::download::{write_lane_sheet, write_lanes};
 use self::echo::{ECHOED_COLUMNS, EchoChecker};
 use self::finder::LaneFinder;
 use crate::exclusion::PRICE_EXCLUSION;
@@ -20,14 +22,13 @@ use crate::header::{is_listed, is_past_period, normalize_name};
 use crate::lanes::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
 use crate::table::is_total_label;
-use crate::write::write_rows;
-use crate::{
-    Currency, DecimalSeparator, Errors, Format, MoneyError, Row, SheetError, Table, Value,
-    WriteError,
-};
+use crate::{Column, Currency, DecimalSeparator, Errors, MoneyError, Row, SheetError, Table};
 
 /// In place of a price, this word bids no at every step, which hides the lanes that a carrier wants.
 pub const DECOY: &str = "decoy";
+
+/// The column in which a download names its round.
+pub(crate) const ROUND: Column = Column::optional("round_id", &[]);
 
 /// What carriers write for no bid, without spaces and punctuation.
 const NO_BID_WORDS: &str = "nobid nb dnb na no none nil null blank pass skip decline declined noquote nq nooffer norate noprice notbidding donotbid dontbid notoffered notinterested nothanks nocapacity noservice notavailable notapplicable unavailable";
@@ -43,6 +44,29 @@ pub struct Offer {
     pub step: Option<u16>,
     /// Whether the price is in a hidden row or column of a workbook.
     pub is_hidden: bool,
+    /// The round for which the price's row was downloaded, if the sheet says so.
+    pub sheet_round: Option<RoundId>,
+}
+
+/// The prices of a sheet that was downloaded for another round. They need the carrier's confirmation.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the sheet was downloaded for round {sheet_round}, not for round {round}, so its prices may be outdated"
+)]
+pub struct OtherRound {
+    /// The round that the first such row names.
+    pub sheet_round: RoundId,
+    /// The round in which they would be bid.
+    pub round: RoundId,
+}
+
+impl OtherRound {
+    /// Returns the first of `offers` that was not downloaded for `round`.
+    pub fn find(offers: &[Offer], round: RoundId) -> Option<Self> {
+        let mut sheet_rounds = offers.iter().filter_map(|offer| offer.sheet_round);
+        let sheet_round = sheet_rounds.find(|other| *other != round)?;
+        Some(Self { sheet_round, round })
+    }
 }
 
 /// Why a price cannot be bid.
@@ -104,6 +128,7 @@ fn create_offer(
         price,
         step: price.map(round_up).transpose()?,
         is_hidden: false,
+        sheet_round: None,
     })
 }
 
@@ -131,11 +156,13 @@ fn choose_separator(manifest: &Manifest, lane: LaneIndex, text: &str) -> Option<
 }
 
 fn check_currency(lane: &Lane, actual: Option<&Currency>) -> Result<(), OfferError> {
-    match actual.and_then(|actual| Some((actual.clone(), lane.currency.parse().ok()?))) {
-        Some((actual, expected)) if actual.unify(&expected).is_none() => {
-            Err(OfferError::Currency { actual, expected })
-        }
-        _ => Ok(()),
+    let expected = Currency::from_mark(&lane.currency);
+    match actual.filter(|actual| !lane.currency.is_empty() && actual.unify(&expected).is_none()) {
+        Some(actual) => Err(OfferError::Currency {
+            actual: actual.clone(),
+            expected,
+        }),
+        None => Ok(()),
     }
 }
 
@@ -164,61 +191,6 @@ pub fn parse_offer(
     create_offer(manifest, lane, price).map(Some)
 }
 
-/// Returns the round's lanes with an empty `price` column, which is the last.
-pub fn write_lane_sheet(manifest: &Manifest, format: Format) -> Result<Vec<u8>, WriteError> {
-    write_lane_rows(manifest, &manifest.lanes, Some("price"), format)
-}
-
-/// Returns a sheet of `lanes`, which have the grid and details of `manifest`, for
-/// [`read_lanes`](crate::read_lanes).
-pub fn write_lanes(
-    manifest: &Manifest,
-    lanes: &[Lane],
-    format: Format,
-) -> Result<Vec<u8>, WriteError> {
-    write_lane_rows(manifest, lanes, None, format)
-}
-
-fn write_lane_rows(
-    manifest: &Manifest,
-    lanes: &[Lane],
-    blank_column: Option<&str>,
-    format: Format,
-) -> Result<Vec<u8>, WriteError> {
-    let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
-    let mut header = vec![
-        "lane_id",
-        "origin",
-        "destination",
-        "demand",
-        "min_price",
-        "max_price",
-        "price_step",
-    ];
-    header.extend(manifest.detail_names.iter().map(String::as_str));
-    header.extend(has_currency.then_some("currency"));
-    header.extend(blank_column);
-    let create_row = |lane: &Lane| {
-        let mut row: Vec<Value> = vec![
-            lane.id.as_str().into(),
-            lane.origin.as_str().into(),
-            lane.destination.as_str().into(),
-            lane.demand.into(),
-            lane.min_price.into(),
-            get_max_price(manifest, lane).into(),
-            lane.price_step.into(),
-        ];
-        let texts = lane
-            .details
-            .iter()
-            .chain(has_currency.then_some(&lane.currency));
-        row.extend(texts.map(|text| text.as_str().into()));
-        row.extend(blank_column.map(|_| Value::Blank));
-        row
-    };
-    write_rows(format, &header, lanes.iter().map(create_row))
-}
-
 /// Reads the offers of a sheet with the columns `lane_id` and `price`, in the order of its rows.
 /// A blank price means no bid. The terms that a row with a price repeats must be its lane's.
 ///
@@ -231,7 +203,7 @@ pub fn read_offers(
 ) -> Result<Vec<Offer>, Errors> {
     let table = Table::read(
         bytes,
-        &[&[LANE, PRICE, CURRENCY][..], &ECHOED_COLUMNS].concat(),
+        &[&[LANE, PRICE, CURRENCY, ROUND][..], &ECHOED_COLUMNS].concat(),
     )?;
     let (finder, echo_checker) = (
         LaneFinder::new(manifest),
@@ -360,6 +332,12 @@ impl<'a> PriceReader<'a> {
             .map_err(|error| row.create_error(PRICE, error))?;
         Ok(Offer {
             is_hidden: row.is_hidden(PRICE),
+            sheet_round: (!row.is_blank(ROUND))
+                .then(|| {
+                    row.get_count(ROUND, None)
+                        .map(|number| RoundId(number.into()))
+                })
+                .transpose()?,
             ..offer
         })
     }

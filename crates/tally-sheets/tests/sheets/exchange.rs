@@ -101,7 +101,7 @@ fn workbook_is_read_as_it_is_displayed() -> TestResult {
             0,
             HEADER
                 .split(',')
-                .chain(["Start", "Hazmat", "Notes", "Score"]),
+                .chain(["Start", "Hazmat", "Equipment", "Miles"]),
         )?;
         let cells = [
             (42.0, "0000"),
@@ -144,12 +144,12 @@ fn workbook_is_read_as_it_is_displayed() -> TestResult {
     );
     assert_eq!(lane.details, ["2027-03-04", "TRUE", "Team drivers"]);
     assert_eq!(sheet.lanes[1].origin, "Reno");
-    assert!(sheet.warnings[0].starts_with("column \"Score\" is hidden"));
+    assert!(sheet.warnings[0].starts_with("column \"Miles\" is hidden"));
     Ok(())
 }
 
 #[test]
-fn further_columns_are_published_unless_they_may_be_confidential() -> TestResult {
+fn only_known_details_are_published_by_default() -> TestResult {
     let text = format!(
         "{HEADER},Equipment,Rate basis,Target rate,Incumbent,Empty,Currency\nA,x,y,\"$1,850\",2.50,3,Reefer,Flat,1900,Acme,,usd"
     );
@@ -163,6 +163,30 @@ fn further_columns_are_published_unless_they_may_be_confidential() -> TestResult
         ["USD", "1850.00"]
     );
     assert_eq!(sheet.warnings.len(), 2);
+    let is_published = |title: &str| {
+        let sheet = read_sheet(format!("{HEADER},{title}\nA,x,y,900,5,3,abc"));
+        sheet.map(|sheet| !sheet.detail_names.is_empty())
+    };
+    for title in [
+        "Weight (lbs)",
+        "Loads per week",
+        "ORIGIN_ZIP",
+        "Pickup date",
+        "Hazmat?",
+    ] {
+        assert!(is_published(title)?, "{title}");
+    }
+    for title in [
+        "Notes",
+        "Limit",
+        "Miles ($)",
+        "Volume (Acme)",
+        "Origin customer",
+        "Per week",
+        "Цена",
+    ] {
+        assert!(!is_published(title)?, "{title}");
+    }
     let mut options = LaneOptions {
         published_columns: vec!["target_rate".to_owned()],
         omitted_columns: vec!["equipment".to_owned()],

@@ -325,7 +325,10 @@ fn exports_round_trip_and_contain_no_formula() -> Result<(), Box<dyn std::error:
         .iter_mut()
         .for_each(|lane| lane.price_step = Price(1_125_000));
     for format in [Format::Csv, Format::Xlsx] {
-        let table = Table::read(&write_lane_sheet(&manifest, format)?, &[ID, STEP, DEMAND])?;
+        let table = Table::read(
+            &write_lane_sheet(&manifest, tally_protocol::RoundId(1), format)?,
+            &[ID, STEP, DEMAND],
+        )?;
         assert_eq!(
             table
                 .rows()
@@ -340,7 +343,11 @@ fn exports_round_trip_and_contain_no_formula() -> Result<(), Box<dyn std::error:
             );
         }
     }
-    let text = String::from_utf8(write_lane_sheet(&manifest, Format::Csv)?)?;
+    let text = String::from_utf8(write_lane_sheet(
+        &manifest,
+        tally_protocol::RoundId(1),
+        Format::Csv,
+    )?)?;
     assert!(
         text.split([',', ';', '\n'])
             .all(|field| !field.starts_with(['=', '+', '-', '@']))

@@ -51,8 +51,12 @@ fn route_of_another_round_is_refused() {
 #[test]
 fn download_is_accepted_as_spreadsheets_save_it_but_not_with_other_terms() -> TestResult {
     let manifest = create_detailed_manifest();
-    let download = String::from_utf8(write_lane_sheet(&manifest, Format::Csv)?)?
-        .replace("USD,\n", "USD,1850\n");
+    let download = String::from_utf8(write_lane_sheet(
+        &manifest,
+        tally_protocol::RoundId(1),
+        Format::Csv,
+    )?)?
+    .replace("USD,\n", "USD,1850\n");
     for (original, saved) in [
         ("07102", "7102"),
         ("\"1,200\"", "1200"),
@@ -134,7 +138,7 @@ fn another_currency_is_refused_wherever_it_is_named() {
 }
 
 #[test]
-fn currency_is_recognized_by_name_symbol_or_number_format() -> TestResult {
+fn currency_is_recognized_by_name_or_symbol() {
     let manifest = create_detailed_manifest();
     for (mark, code) in [
         ("Canadian dollars", "CAD"),
@@ -149,26 +153,92 @@ fn currency_is_recognized_by_name_symbol_or_number_format() -> TestResult {
     }
     let text = "Euro Freight, by Ron\nlane,price,Memo\nA,1850 US dollars,tolls are paid in CAD";
     assert_eq!(count_offers(&manifest, text), Ok(1));
-    for (code, expected) in [
-        ("[$$-409]0", Ok(1)),
-        ("[$$-1009]0", Err(())),
-        ("[$₴-422]0", Err(())),
-        ("0 \"kr\"", Err(())),
+}
+
+#[test]
+fn unusual_mark_is_refused_in_a_title_a_note_and_a_cell() {
+    let manifest = create_detailed_manifest();
+    for mark in [
+        "₽", "Ft", "₺", "฿", "lei", "kr", "Rs", "PHP", "NT$", "RD$", "руб.", "円", "rubles", "¢",
     ] {
+        for template in [
+            "lane,price\nA,1850 XXX",
+            "lane,Price (XXX)\nA,1850",
+            "lane,Price XXX\nA,1850",
+            "All prices in XXX\nlane,price\nA,1850",
+            "lane,price\nA,1850\n\nCurrency: XXX",
+            "lane,price\n,XXX\nA,1850",
+            "lane,price,Unit\nA,1850,XXX",
+        ] {
+            let text = template.replace("XXX", mark);
+            assert!(count_offers(&manifest, &text).is_err(), "{text}");
+        }
+    }
+    for text in [
+        "Lanes in Ft. Worth, by Bob\nlane,Price (all in)\nA,1850",
+        "TL rates that we won\nlane,Price (per ft),Airport,Trailer\nA,1850,MAD,R",
+        "Carrier,Sterling\nContact,Bob\nMode,TL\nlane,price\nA,1850",
+        "lane,Price (TL dry van)\nA,1850",
+    ] {
+        assert_eq!(count_offers(&manifest, text), Ok(1), "{text}");
+    }
+}
+
+#[test]
+fn number_format_is_read_in_the_section_that_shows_the_price() -> TestResult {
+    let read_price = |code: &str, is_text: bool| {
         let format = rust_xlsxwriter::Format::new().set_num_format(code);
         let bytes = create_workbook(|sheet| {
-            sheet
-                .write_row(0, 0, ["lane", "price"])?
-                .write(1, 0, "A")?
-                .write_with_format(1, 1, 1850, &format)
+            sheet.write_row(0, 0, ["lane", "price"])?.write(1, 0, "A")?;
+            match is_text {
+                true => sheet.write_with_format(1, 1, "1850", &format),
+                false => sheet.write_with_format(1, 1, 1850, &format),
+            }
         })?;
-        let result = read_offers(&manifest, &bytes, None);
-        assert_eq!(
-            result.map(|offers| offers.len()).map_err(|_| ()),
-            expected,
-            "{code}"
-        );
+        TestResult::Ok(
+            read_offers(&create_detailed_manifest(), &bytes, None).map(|offers| offers[0].step),
+        )
+    };
+    for code in [
+        "[$$-409]0",
+        "[$USD] 0",
+        "\"USD $\"0",
+        "$0.00\"/mi\"",
+        "0\" per load\"",
+        "0.00\\-",
+        "[=0]\"-\";#,##0.00",
+        "[=0]\"\";General",
+        "[Red][<=0]\"n/a\";[Blue]$0",
+        "[>5000]\"€\"0;[<1]\"\";0",
+        "[<1000]\"\"",
+        "0;[$€-407]0;;@",
+    ] {
+        assert_eq!(read_price(code, false)?, Ok(Some(85)), "{code}");
     }
+    for (code, expected) in [
+        ("[$$-1009]0", "is in CAD"),
+        ("[$$-2C0A]0", "is in ARS"),
+        ("[$$-2009]0", "is marked"),
+        ("[$₴-422]0", "is in UAH"),
+        ("0 \"kr\"", "is in kr"),
+        ("0\\ ₽", "is in RUB"),
+        ("0\" Ft\"", "is in HUF"),
+        ("\"R\"0", "is in ZAR"),
+        ("\"S/\"0", "is in PEN"),
+        ("\"Gs.\"0", "is marked \"Gs\""),
+        ("\"TT$\"0", "is in TT$"),
+        ("$0\" €\"", "is marked"),
+        ("0\"/load CAD\"", "is marked"),
+        ("0.0,\"k\"", "is marked \"k\""),
+        ("[<1000]$0;\"R$\"0", "is in BRL"),
+        ("[>=1000]\"\";0", "hidden by its number format"),
+        ("[<>0]\"call\";0", "hidden by its number format"),
+    ] {
+        assert_error_contains(read_price(code, false)?, expected);
+    }
+    assert_error_contains(read_price("@\" CAD\"", true)?, "is in CAD");
+    assert_error_contains(read_price("0;0;0;", true)?, "hidden");
+    assert_eq!(read_price("[$€-407]0", true)?, Ok(Some(85)));
     Ok(())
 }
 

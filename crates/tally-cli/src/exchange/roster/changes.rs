@@ -1,6 +1,6 @@
 //! The rules for changing a roster. Repeating a change has no effect and is no error.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tally_protocol::{Carrier, Manifest, PublicKey};
 use tally_sheets::{CarrierStatus, RosterEntry, SimilarIds};
@@ -11,7 +11,8 @@ pub struct Roster {
     id_indices: HashMap<String, usize>,
     similar_ids: SimilarIds,
     key_indices: HashMap<PublicKey, usize>,
-    changed_indices: HashSet<usize>,
+    revoked_keys: HashSet<PublicKey>,
+    changed_indices: BTreeSet<usize>,
 }
 
 impl Roster {
@@ -32,7 +33,11 @@ impl Roster {
                 .map(|carrier| carrier.public_key)
                 .zip(0..)
                 .collect(),
-            changed_indices: HashSet::new(),
+            revoked_keys: entries
+                .iter()
+                .flat_map(|entry| entry.revoked_keys.clone())
+                .collect(),
+            changed_indices: BTreeSet::new(),
             entries,
         }
     }
@@ -41,9 +46,21 @@ impl Roster {
         &self.entries
     }
 
-    /// The number of carriers that were added or changed.
-    pub fn changed_count(&self) -> usize {
-        self.changed_indices.len()
+    /// Returns the carriers that were added or changed.
+    pub fn list_changed_ids(&self) -> Vec<&str> {
+        let get_id = |index: &usize| self.entries[*index].carrier.id.as_str();
+        self.changed_indices.iter().map(get_id).collect()
+    }
+
+    /// Fails if the key of `carrier` has been replaced.
+    pub fn check_not_revoked(&self, carrier: &Carrier) -> Result<(), String> {
+        match self.revoked_keys.contains(&carrier.public_key) {
+            true => Err(format!(
+                "this key of carrier {:?} was replaced, and stays revoked",
+                carrier.id
+            )),
+            false => Ok(()),
+        }
     }
 
     fn find_index(&self, id: &str) -> Result<usize, String> {
@@ -53,8 +70,9 @@ impl Roster {
             .ok_or_else(|| format!("carrier {id:?} is not on the roster"))
     }
 
-    /// Returns whether `carrier` already has its key, or an error if another carrier has it.
+    /// Returns whether `carrier` already has its key, or an error if it is revoked or another carrier's.
     fn is_enrolled(&self, carrier: &Carrier) -> Result<bool, String> {
+        self.check_not_revoked(carrier)?;
         match self
             .key_indices
             .get(&carrier.public_key)
@@ -93,11 +111,12 @@ impl Roster {
         self.entries.push(RosterEntry {
             carrier,
             status: CarrierStatus::Active,
+            revoked_keys: Vec::new(),
         });
         Ok(())
     }
 
-    /// Gives an enrolled carrier a new key, and keeps its status.
+    /// Gives an enrolled carrier a new key, revokes the old one, and keeps its status.
     pub fn replace_key(&mut self, carrier: Carrier) -> Result<(), String> {
         let index = self.find_index(&carrier.id)?;
         if self.is_enrolled(&carrier)? {
@@ -110,7 +129,10 @@ impl Roster {
             ));
         }
         self.key_indices.insert(carrier.public_key, index);
-        self.entries[index].carrier = carrier;
+        let entry = &mut self.entries[index];
+        let old_key = std::mem::replace(&mut entry.carrier, carrier).public_key;
+        entry.revoked_keys.push(old_key);
+        self.revoked_keys.insert(old_key);
         Ok(())
     }
 

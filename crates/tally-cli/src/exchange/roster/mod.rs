@@ -19,6 +19,8 @@ use crate::sheets::InputErrors;
 
 /// Far above the 500 bytes of the longest request.
 const MAX_REQUEST_SIZE: u64 = 16 << 10;
+/// The number of changed carriers that are named as text.
+const PRINTED_ID_COUNT: usize = 50;
 
 /// The `--roster` option.
 #[derive(clap::Args)]
@@ -52,7 +54,7 @@ enum Command {
         after_help = "Example:\n  tally exchange roster enrol acme.toml requests/"
     )]
     Enrol(RequestArguments),
-    /// Replace the keys of enrolled carriers with those of their new requests
+    /// Replace the keys of enrolled carriers with those of their new requests. The old keys stay revoked
     #[command(after_help = "Example:\n  tally exchange roster rekey acme-new.toml")]
     Rekey(RequestArguments),
     /// Leave carriers out of new rounds
@@ -179,6 +181,15 @@ fn apply_requests(
         output,
         |roster| {
             for (path, request) in requests {
+                // A directory may still hold the request that a later one has replaced.
+                if let Ok(Err(cause)) = request
+                    .as_ref()
+                    .map(|carrier| roster.check_not_revoked(carrier))
+                    && !arguments.paths.contains(path)
+                {
+                    output.print_message(&format!("Skipped {}: {cause}.", path.display()));
+                    continue;
+                }
                 let request = request.map_err(|error| error.to_string());
                 if let Err(message) = request.and_then(|carrier| apply(roster, carrier)) {
                     errors.add_error(path, message);
@@ -220,7 +231,8 @@ fn edit_roster(
     let file = RosterFile::open(path)?;
     let mut roster = Roster::new(file.entries().to_vec());
     edit(&mut roster).into_result()?;
-    let (entries, changed_count) = (roster.entries(), roster.changed_count());
+    let (entries, changed_ids) = (roster.entries(), roster.list_changed_ids());
+    let changed_count = changed_ids.len();
     let backup = if changed_count > 0 {
         file.save(entries)?
     } else {
@@ -229,6 +241,7 @@ fn edit_roster(
     let (unchanged_count, active_count) = (input_count - changed_count, count_active(entries));
     let value = serde_json::json!({
         "changed_count": changed_count,
+        "changed_ids": changed_ids,
         "unchanged_count": unchanged_count,
         "active_count": active_count,
         "suspended_count": entries.len() - active_count,
@@ -242,8 +255,16 @@ fn edit_roster(
             )
         });
         let totals = describe_totals(path, entries);
+        let changes = match changed_count {
+            0 => String::new(),
+            1..=PRINTED_ID_COUNT => format!("{verb}: {}\n", changed_ids.join(", ")),
+            _ => format!(
+                "{verb}: {} and more; --json lists all\n",
+                changed_ids[..PRINTED_ID_COUNT].join(", ")
+            ),
+        };
         format!(
-            "{verb} {changed_count}, unchanged {unchanged_count}. {totals}\n{}",
+            "{changes}{verb} {changed_count}, unchanged {unchanged_count}. {totals}\n{}",
             note.unwrap_or_default()
         )
     });
@@ -276,7 +297,9 @@ fn list_carriers(path: &Path, export_path: Option<&Path>, output: &Output) -> an
         let value = serde_json::json!({ "output": export_path.display().to_string(), "row_count": entries.len() });
         output.print_result(&value, || describe_totals(export_path, &entries));
     } else {
-        let format_row = |RosterEntry { carrier, status }: &RosterEntry| {
+        let format_row = |RosterEntry {
+                              carrier, status, ..
+                          }: &RosterEntry| {
             [
                 carrier.id.clone(),
                 status.code().to_owned(),
