@@ -105,3 +105,22 @@ a number format with a condition.
 
 Searching every title for currency names made a 24 MB file of headers take 89 s in a debug build.
 Currencies are now found only for the columns that are used, by the first byte of each mark.
+
+## From lists of bad words to lists of good ones
+
+Three weeks of use found the same mistake three times: a list of what is dangerous, with everything else allowed.
+
+| Subject | The list missed | Now |
+|---|---|---|
+| Columns to publish | `Walk-away`, `Max we will pay`, `Customer` | Only known titles. Single known words were not enough: `Max` and `rate` are both needed, for `Max weight` and `Rate basis`. `Notes` is left out, since it can hold anything. |
+| Marks in a number format | `₽`, `Ft`, and `R$` in built-in format 44, whose `$` was deleted | Any text in the format that is not a known mark or a unit such as `/mi` is refused. |
+| Last week's download | A round with the same lanes | The download has a `round_id` column. A title row or a file property would not survive copying rows or saving as CSV. |
+
+Titles and notes are prose, so they cannot be refused for an unknown word. Their list now has every current ISO 4217 code but
+`ALL`, `CUP` and `TOP`, and the usual symbols and names. Many are also words: a first version read a title cell `Mode, TL` as
+Turkish lira, and a contact `Bob` as bolivianos. Such a mark counts only in the price's own title, alone in brackets, after `in`,
+or alone in a cell with its exact case.
+
+A format was read by its first section, so `[=0]"-";#,##0.00` seemed to hide every price. It also missed the reverse, a mark that
+only a later section shows. Each cell now gets the section that its value selects. Two more faults turned up on the way: `$`
+fitted every code that ends in `D`, such as `AED`, and a lane whose own currency was not recognized accepted any.

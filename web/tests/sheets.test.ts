@@ -36,7 +36,7 @@ let page: Page;
 
 before(async () => {
   await committee.start(4);
-  await committee.openRound(LANES, "--close +1h --currency USD");
+  await committee.openRound(LANES, "--close +1h --currency USD --publish-column Notes");
   browser = await launchBrowser();
   page = await openPage(browser, `${committee.pageUrl}#bid`);
   await importKey(page, committee.readFile("carrier/secret.key"));
@@ -86,6 +86,17 @@ test("a sheet with another route, equipment or currency is refused", async () =>
   ])
     await waitForText(page, text);
   assert.deepEqual(await findLayoutFaults(page, "details"), []);
+});
+
+test("a sheet that was downloaded for another round needs confirming", async () => {
+  page.once("dialog", (dialog) => void dialog.dismiss());
+  const sheet = "lane_id,round_id,price\n007,9,1850";
+  await uploadFile(page, "Upload a filled-in sheet", "old.csv", sheet);
+  await waitForText(page, "downloaded for round 9, not for round 1");
+  page.once("dialog", (dialog) => void dialog.accept());
+  await uploadFile(page, "Upload a filled-in sheet", "confirmed.csv", sheet);
+  await waitForText(page, "confirmed.csv");
+  assert.equal(await page.getByText("No price was taken").count(), 0);
 });
 
 test("the review shows each lane's details and marks hidden rows", async () => {

@@ -54,7 +54,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
 
     workspace.run_command("round result --wait 2m --output results.csv", 0);
     for id in ["A", "B", "C"] {
-        workspace.run_command(&format!("carrier claim --reveal-price --directory {id}"), 0);
+        workspace.run_command(&format!("carrier claim --directory {id}"), 0);
     }
     assert_eq!(
         workspace.read_text("results.csv"),
@@ -66,7 +66,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
     workspace.assert_output(
         "carrier claim --directory D",
         1,
-        "the claim period of round 1 (lanes) is over",
+        "the claim period of round 1 (3 lanes) is over",
     );
     let archive = workspace.run_json("round archive --require-checkpoint", 0);
     assert_eq!(
