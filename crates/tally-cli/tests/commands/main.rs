@@ -4,6 +4,8 @@ mod audit;
 mod awards;
 mod carrier;
 mod devices;
+#[cfg(unix)]
+mod example;
 mod exchange;
 mod lanes;
 mod operators;
