@@ -85,9 +85,26 @@ async function decodeStoredDocument<T>(
   }
 }
 
+/** Returns how round `id` ended, if that is stored. */
+export function readEnding(
+  network: Network,
+  store: DocumentStore,
+  id: number,
+): Promise<EndingView | undefined> {
+  return decodeStoredDocument(store, id, "ending", (bytes) => network.decodeEnding(id, bytes));
+}
+
 /** Loads how round `id` ended. A round that was cancelled early has this, but no terms. */
-export function downloadEnding(network: Network, id: number): Promise<EndingView> {
-  return downloadDocument(network, id, "ending", (bytes) => network.decodeEnding(id, bytes));
+export function downloadEnding(
+  network: Network,
+  store: DocumentStore,
+  id: number,
+): Promise<EndingView> {
+  return downloadDocument(network, id, "ending", (bytes) => {
+    const ending = network.decodeEnding(id, bytes);
+    if (store.rounds.includes(id)) store.writeDocument(id, "ending", bytes);
+    return ending;
+  });
 }
 
 export class LoadedRound {

@@ -74,7 +74,7 @@ async function startPage(): Promise<void> {
   });
   await initializeModule({ module_or_path: module });
   const network = new Network(committeeText, loadNodeSeed());
-  const monitor = new Monitor(network, await DocumentStore.open(network.describe().fingerprint));
+  const monitor = new Monitor(network, await DocumentStore.open(network));
   const jobs = new JobRunner(module, committeeText);
   const roundGuard = createChangeGuard();
   monitor.subscribe(() => roundGuard([monitor.selectedRound], closeRoundDialogs));

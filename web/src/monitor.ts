@@ -16,6 +16,7 @@ import {
   RETRY_INTERVAL_MS,
   UnpublishedDocumentError,
   downloadEnding,
+  readEnding,
 } from "./loaded-round";
 import { Observable, Wakeup } from "./signal";
 import { formatError } from "./ui/dom";
@@ -89,8 +90,8 @@ export class Monitor extends Observable {
   get phase(): RoundPhase | undefined {
     const { progress, cancelledRounds } = this.overview;
     const round = this.selectedRound;
-    if (!progress || round === undefined) return undefined;
     if (this.ending) return this.ending.closeTime === undefined ? "cancelled" : "completed";
+    if (!progress || round === undefined) return undefined;
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";
     return cancelledRounds.includes(round) ? "cancelled" : "completed";
@@ -158,10 +159,10 @@ export class Monitor extends Observable {
   async #loadEnding(): Promise<void> {
     const id = this.selectedRound;
     if (id === undefined || id >= (this.overview.progress?.round ?? id)) return;
-    if (this.#requestedEndings.has(id)) return;
+    if (this.#requestedEndings.has(id) || this.#endings.has(id)) return;
     this.#requestedEndings.add(id);
     try {
-      this.#endings.set(id, await downloadEnding(this.network, id));
+      this.#endings.set(id, await downloadEnding(this.network, this.store, id));
       this.#update();
     } catch {
       setTimeout(() => this.#requestedEndings.delete(id), ENDING_RETRY_INTERVAL_MS);
@@ -193,6 +194,9 @@ export class Monitor extends Observable {
 
   /** Loads what the phase of round `id` has published. */
   async #loadRound(id: number): Promise<void> {
+    const ending = !this.#rounds.has(id) && (await readEnding(this.network, this.store, id));
+    if (ending) this.#endings.set(id, ending);
+    if (id !== this.selectedRound) return;
     const { phase } = this;
     if (phase === "awaiting_manifest" || phase === "key_generation") return;
     if (phase ? this.#roundsWithoutTerms.has(id) : !this.store.rounds.includes(id)) return;

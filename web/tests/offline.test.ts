@@ -134,8 +134,19 @@ test("an award stays in the browser", async () => {
   await page.unrouteAll();
 });
 
-test("the terms of a round that was cancelled before its keys are requested once", async () => {
+test("offline, a cancelled round is not shown as open", async () => {
+  await page.goto(`${committee.pageUrl}#bid`);
+  await reviewPrice(page, "WON", "1100");
+  await waitForBid(page, "WON", "Accepted");
+  await waitForText(page, "A bid wins nothing unless you claim it.");
   await committee.run("exchange cancel --round 2 --reason storm");
+  await waitForText(page, "The exchange's reason: storm");
+  await reloadOffline();
+  await waitForBid(page, "WON", "Cancelled");
+  assert.equal(await getCard(page, "Prices").count(), 0);
+});
+
+test("the terms of a round that was cancelled before its keys are requested once", async () => {
   await committee.stopNodes(committee.nodes.slice(3), "SIGKILL");
   await assert.rejects(
     committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10s"),

@@ -19,6 +19,7 @@ define_views! {
         fingerprint: String,
         threshold: usize,
         weak_quorum: usize,
+        /// That of the earliest committee in the chain.
         first_round: u64,
         nodes: Vec<NodeView>,
     }
@@ -66,10 +67,18 @@ impl Network {
             fingerprint: self.committee.id().to_string(),
             threshold: file.threshold,
             weak_quorum: self.committee.weak_quorum(),
-            first_round: file.first_round.0,
+            first_round: self.committee.get_earliest_round().0,
             nodes: nodes.collect(),
         };
         Ok(view.into_ts()?)
+    }
+
+    /// Returns the fingerprint of the committee that runs `round`. It names what is stored about the
+    /// round, which therefore also opens in the page of a later committee.
+    #[wasm_bindgen(js_name = getRoundFingerprint)]
+    pub fn get_round_fingerprint(&self, round: f64) -> String {
+        let committee = self.committee.get_round_committee(RoundId(round as u64));
+        committee.id().to_string()
     }
 
     /// Verifies that `bytes` show how `round` ended.

@@ -113,6 +113,13 @@ function renderSummary(session: Session, actions: Actions): Child[] {
         STOLEN_KEY_ADVICE,
       ),
     ...createNextSteps(session, actions),
+    !session.round.results &&
+      lanes.some(({ bid }) => bid.status === "accepted") &&
+      createElement(
+        "p",
+        {},
+        "A bid wins nothing unless you claim it. Come back here after the close.",
+      ),
   ];
 }
 

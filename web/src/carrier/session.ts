@@ -90,7 +90,8 @@ export class Session extends Observable {
     monitor: Monitor,
     jobs: JobRunner,
   ): Promise<Session> {
-    const vault = await BookVault.open(identity, monitor.committee.fingerprint, round.terms.id);
+    const { id } = round.terms;
+    const vault = await BookVault.open(identity, monitor.network.getRoundFingerprint(id), id);
     const session = new Session(round, identity, monitor, jobs, vault);
     session.#savedBytes = await vault.load();
     session.#revertBook();
@@ -152,7 +153,8 @@ export class Session extends Observable {
 
   /** The name that the saved bids have in the directory of `tally carrier`. */
   get bookFileName(): string {
-    return `${this.monitor.committee.fingerprint.slice(0, 12)}-${this.round.terms.id}.bids`;
+    const { id } = this.round.terms;
+    return `${this.monitor.network.getRoundFingerprint(id).slice(0, 12)}-${id}.bids`;
   }
 
   /** Returns the saved bids as a file. It reveals the prices. */
