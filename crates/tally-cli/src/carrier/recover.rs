@@ -27,8 +27,8 @@ pub struct Arguments {
     options: Options,
 }
 
-/// Adds the accepted items that the locked book of `carrier` lacks, with their receipts. It sends
-/// nothing that the key had not sent before. See [`Recovery::new`] for `is_thorough`.
+/// Adds the accepted items that the book of `carrier` lacks, with their receipts. It sends nothing
+/// that the key had not sent before. See [`Recovery::new`] for `is_thorough`.
 pub fn recover_items(
     session: &Session,
     carrier: &mut Carrier,
@@ -44,6 +44,11 @@ pub fn recover_items(
             RecoveryStep::FetchCopy => {
                 let copy = session.runtime.block_on(reader.read_copy(round));
                 recovery.add_copy(copy.map_err(attach_status)?);
+            }
+            // A command that only reads takes the lock this late, so that it does not fail a `submit`.
+            RecoveryStep::OpenBids(_) | RecoveryStep::FetchVerdicts(_) if !carrier.is_locked() => {
+                *carrier = session.lock_carrier()?;
+                return recover_items(session, carrier, is_thorough, options, output);
             }
             RecoveryStep::OpenBids(items) => {
                 let open_bid = |item: &_| Ok(recover_bid(round, &carrier.key, item));
@@ -68,25 +73,22 @@ pub fn recover_items(
 /// Loads the carrier's state, with the bids of its other devices. If that fails and some bids are
 /// saved, it warns and returns those.
 pub fn read_or_recover_carrier(session: &Session, output: &Output) -> anyhow::Result<Carrier> {
-    let is_empty = session.read_carrier()?.book.lanes().is_empty();
-    let result = session.lock_carrier().and_then(|mut carrier| {
-        recover_items(
-            session,
-            &mut carrier,
-            is_empty,
-            &SendOptions::default(),
-            output,
-        )?;
-        Ok(carrier)
-    });
-    match result {
+    let mut carrier = session.read_carrier()?;
+    let is_empty = carrier.book.lanes().is_empty();
+    match recover_items(
+        session,
+        &mut carrier,
+        is_empty,
+        &SendOptions::default(),
+        output,
+    ) {
         Err(error) if !is_empty => {
             output.print_message(&format!(
                 "Warning: bids from other devices may be missing: {error:#}."
             ));
             session.read_carrier()
         }
-        result => result,
+        result => result.map(|()| carrier),
     }
 }
 

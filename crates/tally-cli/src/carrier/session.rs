@@ -54,7 +54,14 @@ pub struct Carrier {
     pub key: SigningKey,
     pub index: CarrierIndex,
     pub book: BidBook,
-    _lock: Option<File>,
+    lock: Option<File>,
+}
+
+impl Carrier {
+    /// Whether no other command can change the saved bids.
+    pub fn is_locked(&self) -> bool {
+        self.lock.is_some()
+    }
 }
 
 /// Chooses and loads the round of a [`Session`].
@@ -200,7 +207,7 @@ impl Session {
             book: self.directory.read_book(&self.round, public_key)?,
             key,
             index,
-            _lock: None,
+            lock: None,
         })
     }
 
@@ -210,7 +217,7 @@ impl Session {
         self.directory.read_key()?;
         let lock = self.directory.lock()?;
         Ok(Carrier {
-            _lock: Some(lock),
+            lock: Some(lock),
             ..self.read_carrier()?
         })
     }

@@ -1,8 +1,94 @@
 //! One key on several devices, one of which may be a thief's.
 
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use axum::body::Bytes;
+use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::json;
+use tally_protocol::Committee;
+use tally_protocol::archive::ArchivedSubmission;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
 
 use crate::carrier::{list_field, open_round};
+
+/// Starts a proxy for the node at `api_url`, and returns its URL. If `should_omit` is set, it clears
+/// that and lists only the carrier's first submission.
+async fn start_proxy(api_url: String, should_omit: Arc<AtomicBool>) -> anyhow::Result<String> {
+    _ = tally_node::get_crypto_provider().install_default();
+    let client = reqwest::Client::builder()
+        .no_proxy()
+        .tls_certs_only([])
+        .build()?;
+    let forward = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        let target = uri.path_and_query().map_or("", |target| target.as_str());
+        let request = client.request(method, format!("{api_url}{target}"));
+        let response = request.headers(headers).body(body).send().await;
+        let response = response.map_err(|_| StatusCode::BAD_GATEWAY)?;
+        let (status, mut headers) = (response.status(), response.headers().clone());
+        let mut body = response
+            .bytes()
+            .await
+            .map_err(|_| StatusCode::BAD_GATEWAY)?;
+        if uri.path().contains("/carriers/")
+            && let Ok(list) = decode_versioned::<Vec<ArchivedSubmission>>(&body)
+            && should_omit.swap(false, Ordering::Relaxed)
+        {
+            body = encode_versioned(&&list[..1]).into();
+            headers.remove("content-length");
+        }
+        Ok::<_, StatusCode>((status, headers, body))
+    };
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(forward)).into_future());
+    Ok(url)
+}
+
+#[test]
+fn node_that_lists_only_this_devices_bids_costs_no_declaration() {
+    let ids = ["A", "B", "C", "D", "E"];
+    let workspace = open_round(&ids, "--close +40s");
+    workspace.run_command("carrier restore A/secret.key --directory second", 0);
+    workspace.write_file("first.csv", "lane_id,price\nTIE,110\n");
+    workspace.write_file("both.csv", "lane_id,price\n007,120\nTIE,120\n");
+    workspace.run_command("carrier submit first.csv --directory A", 0);
+    let lanes = &workspace.run_json("carrier submit both.csv --directory second", 1)["lanes"];
+    assert_eq!(
+        list_field(lanes, "counted_bid"),
+        json!([null, { "bid_price": "110.00" }])
+    );
+    for id in &ids[1..] {
+        workspace.run_command(&format!("carrier submit both.csv --directory {id}"), 0);
+    }
+    let lock = File::create(workspace.get_path("B/lock")).unwrap();
+    lock.lock().unwrap();
+    assert_eq!(
+        workspace.run_command("carrier status --directory B", 0)[1]
+            .matches("Warning")
+            .count(),
+        0
+    );
+
+    let (runtime, should_omit) = (Runtime::new().unwrap(), Arc::new(AtomicBool::new(true)));
+    let mut text = workspace.read_text("committee.toml");
+    for member in &Committee::from_toml(&text).unwrap().file().members {
+        let proxy = start_proxy(member.api_url.clone(), should_omit.clone());
+        let url = runtime.block_on(proxy).unwrap();
+        text = text.replace(&format!("{:?}", member.api_url), &format!("{url:?}"));
+    }
+    workspace.write_file("proxies.toml", text);
+    let line = "carrier claim --wait 2m --confirm-recovered --directory A --committee proxies.toml";
+    let report = workspace.run_json(line, 0);
+    assert!(!should_omit.load(Ordering::Relaxed));
+    assert_eq!(
+        list_field(&report["claims"]["lanes"], "lane_id"),
+        json!(["007", "TIE"])
+    );
+}
 
 #[test]
 fn bids_of_a_copied_key_are_shown_and_need_confirming_and_the_exchange_is_warned() {
