@@ -32,7 +32,8 @@ def build_parser() -> argparse.ArgumentParser:
         "--output",
         type=Path,
         metavar="DIRECTORY",
-        help="write bids.csv, results.csv, curves.csv and, if final, declarers.csv or winners.csv",
+        help="write results.csv and curves.csv; for a full archive also bids.csv and, if final, "
+        "declarers.csv or winners.csv",
     )
     parser.add_argument(
         "--require-checkpoint",
@@ -67,12 +68,18 @@ def main(command_line: list[str] | None = None) -> ExitCode:
         if report.cancellation.kind == "late_void":
             print("  Warning    Decryption could start, so any node may know the result.")
             print(f"  Defaulters {report.cancellation.defaulters}, which may only have lost a disk")
-    if report.tally:
-        print(f"  Lanes      {len(report.tally.result.lanes)}")
-        if withdrawn_count := sum(lane.is_withdrawn for lane in report.tally.result.lanes):
+    if tally := report.tally:
+        print(f"  Lanes      {len(tally.result.lanes)}")
+        if withdrawn_count := sum(lane.is_withdrawn for lane in tally.result.lanes):
             print(f"  Withdrawn  {withdrawn_count}")
-        print(f"  Bids       {len(report.tally.bids)}")
-        print(f"  Claims     {len(report.tally.claims)}")
+        print(f"  Bids       {sum(lane.bids.bid_count for lane in tally.result.lanes)}")
+        print(f"  Claims     {tally.certified_claim_count or len(tally.claims)}")
+        if tally.is_public:
+            print(
+                "This is the public archive. It takes the committee's word that a lane's "
+                "ciphertexts are valid bids\nof distinct carriers of the roster, and that the "
+                "claims are valid."
+            )
     if arguments.require_checkpoint and not report.has_checkpoint:
         print("error: the archive has no checkpoint", file=sys.stderr)
         return ExitCode.NO_CHECKPOINT

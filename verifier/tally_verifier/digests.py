@@ -6,6 +6,7 @@ from .borsh import U32, U64, encode
 from .messages import (
     Claim,
     Clearing,
+    Digest,
     Item,
     ItemKind,
     LaneResult,
@@ -67,8 +68,20 @@ def derive_item_context(
     return compute_hash(domain, round_digest, carrier_key, encode(lane, U32))
 
 
-def build_lane_set(bid_ids: list[bytes]) -> LaneSet:
-    return LaneSet(len(bid_ids), compute_hash("tally v1 lane set", *bid_ids))
+def hash_bid_ids(bid_ids: list[bytes]) -> bytes:
+    return compute_hash("tally v1 lane set", *bid_ids)
+
+
+def hash_ciphertext(ciphertext: bytes) -> bytes:
+    return compute_hash("tally v3 ciphertext", encode(ciphertext))
+
+
+def build_lane_set(manifest: Manifest, id_digest: bytes, ciphertexts: list[bytes]) -> LaneSet:
+    """protocol.md 9.1. `ciphertexts` are in any order."""
+    if not isinstance(manifest, TermsV3):
+        return LaneSet(len(ciphertexts), id_digest)
+    digests = encode(sorted(map(hash_ciphertext, ciphertexts)), list[Digest])
+    return LaneSet(len(ciphertexts), compute_hash("tally v3 lane set", id_digest, digests))
 
 
 def hash_closed_set(round_digest: bytes, lanes: list[LaneSet], withdrawn: list[int]) -> bytes:

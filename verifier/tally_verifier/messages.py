@@ -330,6 +330,28 @@ class ClearingSteps:
 
 
 @dataclass(frozen=True)
+class IdDigests:
+    digests: list[Digest]
+
+
+@dataclass(frozen=True)
+class Ciphertexts:
+    lane: U32
+    data: bytes
+
+
+@dataclass(frozen=True)
+class DeclaredTotal:
+    declarer_count: U32
+    sum: Annotated[bytes, 64]
+
+
+@dataclass(frozen=True)
+class DeclaredTotals:
+    totals: list[DeclaredTotal]
+
+
+@dataclass(frozen=True)
 class Checkpoint:
     DOMAIN: ClassVar[str] = "tally v1 checkpoint"
     round: U64
@@ -497,4 +519,7 @@ Entry = (
     | PublishedResult
     | Certificate[Checkpoint]
     | ClearingSteps
+    | IdDigests
+    | Ciphertexts
+    | DeclaredTotals
 )

@@ -11,19 +11,25 @@ from .messages import Claim, Manifest, PublishedResult
 
 @dataclass(frozen=True)
 class Tally:
+    """Declarations are in `claims` by lane, and then by rank.
+
+    A public archive has neither `bids` nor `claims`, and only it has a `certified_claim_count`.
+    """
+
     manifest: Manifest
     bids: list[AcceptedItem]
     result: PublishedResult
     claims: list[Claim]
+    certified_claim_count: int | None = None
 
-    def rank_claims(self) -> list[Claim]:
-        """awards.md 6.2: the claims, by lane and then by rank."""
-        seed = self.result.certificate.statement.seed
-        return sorted(self.claims, key=lambda each: (each.lane, compute_award_rank(seed, each)))
+    @property
+    def is_public(self) -> bool:
+        return self.certified_claim_count is not None
 
     def draw_winners(self) -> list[Claim]:
         """protocol.md 12: the winning claims of a version 1 round."""
-        ranked = self.rank_claims()
+        seed = self.result.certificate.statement.seed
+        ranked = sorted(self.claims, key=lambda each: (each.lane, compute_award_rank(seed, each)))
         return [
             claim
             for lane, claims in itertools.groupby(ranked, key=lambda each: each.lane)

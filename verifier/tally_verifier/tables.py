@@ -13,7 +13,9 @@ Rows = Iterator[tuple[str | int | None, ...]]
 def write_tables(tally: Tally, has_checkpoint: bool, output_directory: Path) -> None:
     """Write the tables. That of the claims needs a checkpoint, before which they are not final."""
     tables = {"bids": _list_bids, "results": _list_results, "curves": _list_curves}
-    if has_checkpoint and isinstance(tally.manifest, ManifestV1):
+    if tally.is_public:
+        del tables["bids"]
+    elif has_checkpoint and isinstance(tally.manifest, ManifestV1):
         tables["winners"] = _list_winners
     elif has_checkpoint:
         tables["declarers"] = _list_declarers
@@ -65,7 +67,7 @@ def _list_winners(tally: Tally) -> Rows:
 
 
 def _list_declarers(tally: Tally) -> Rows:
-    return _list_claims(tally, tally.rank_claims())
+    return _list_claims(tally, tally.claims)
 
 
 def _list_claims(tally: Tally, claims: list[Claim]) -> Rows:

@@ -2,17 +2,23 @@
 
 from typing import BinaryIO
 
-from .checks.bids import check_bids
-from .checks.checkpoint import check_checkpoint
+from .checks.bids import check_bids, check_ciphertexts
+from .checks.checkpoint import check_checkpoint, check_public_checkpoint
 from .checks.claims import check_public_claims
-from .checks.declarations import check_clearing_steps, check_declarations, summarize_declarations
+from .checks.declarations import (
+    check_clearing_steps,
+    check_declarations,
+    rank_declarers,
+    summarize_declarations,
+)
 from .checks.key_generation import check_key_generation, check_round_keys
 from .checks.proposals import check_close, check_proposals
 from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
 from .checks.result import check_result
-from .checks.structure import group_entries, read_entries
+from .checks.structure import Archive, group_entries, read_entries
 from .checks.voiding import check_cancellation
 from .committee import Committee
+from .crypto.dkg import KeySet
 from .digests import hash_claims
 from .errors import attribute_errors, require
 from .messages import Checkpoint, Completed, Conclusion, Declared, ManifestV1
@@ -47,6 +53,8 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         assert round_ is not None
         assert key_set is not None
         assert archive.result is not None
+        if archive.id_digests is not None:
+            return _verify_public_sections(round_, key_set, terms.withdrawn_lanes, archive)
         counted = check_bids(round_, archive.bids)
         check_result(
             round_, key_set, counted, terms.withdrawn_lanes, archive.shares, archive.result
@@ -59,8 +67,26 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         else:
             answers = check_declarations(round_, manifest, counted, archive, result)
             summary = summarize_declarations(manifest, counted, result, answers)
-            claims, conclusion = sorted(answers), Declared(result.certificate.statement, summary)
+            claims = rank_declarers(manifest, result.certificate.statement.seed, answers)
+            conclusion = Declared(result.certificate.statement, summary)
         tally = Tally(manifest, list(counted.bids.values()), result, claims)
     if archive.checkpoint is not None:
         check_checkpoint(committee, archive.checkpoint, Checkpoint(round_id, conclusion))
     return Report(round_id, archive.checkpoint is not None, tally, cancellation)
+
+
+def _verify_public_sections(
+    round_: VerifiedRound, key_set: KeySet, withdrawn_lanes: set[int], archive: Archive
+) -> Report:
+    """archive.md 10."""
+    assert archive.id_digests is not None
+    assert archive.result is not None
+    counted = check_ciphertexts(round_, archive.id_digests, archive.ciphertexts)
+    check_result(round_, key_set, counted, withdrawn_lanes, archive.shares, archive.result)
+    claim_count, summary = 0, archive.result.certificate.statement
+    if archive.checkpoint is not None:
+        claim_count = check_public_checkpoint(
+            round_.committee, archive.checkpoint, summary, archive.declared_totals
+        )
+    tally = Tally(round_.manifest, [], archive.result, [], certified_claim_count=claim_count)
+    return Report(round_.id, archive.checkpoint is not None, tally, None)

@@ -58,7 +58,8 @@ class Sample:
     def encode(self):
         archive = self.archive
         entries = [archive.round, *archive.setup, archive.clearing_steps, *archive.bids]
-        entries += [*archive.shares, archive.result, *archive.claims, archive.checkpoint]
+        entries += [archive.id_digests, *archive.ciphertexts, *archive.shares, archive.result]
+        entries += [*archive.claims, archive.declared_totals, archive.checkpoint]
         return MAGIC + b"".join(encode(encode(entry, messages.Entry)) for entry in entries if entry)
 
     def find_record(self, body_type, node):

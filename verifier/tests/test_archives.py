@@ -8,6 +8,7 @@ import subprocess
 import pytest
 
 from archive_cases import CASES
+from public_cases import PUBLIC_CASES
 from sample import COMMITTEE, COMMITTEE_PATH, Sample
 from tally_verifier.__main__ import main
 from tally_verifier.borsh import encode
@@ -19,7 +20,9 @@ from vectors import SAMPLE_DIRECTORY
 
 COMPLETED_PATH = SAMPLE_DIRECTORY / "completed.archive"
 COMPLETED = COMPLETED_PATH.read_bytes()
-for_each_case = pytest.mark.parametrize("case", CASES, ids=lambda case: case.edit.__name__)
+for_each_case = pytest.mark.parametrize(
+    "case", CASES + PUBLIC_CASES, ids=lambda case: case.edit.__name__
+)
 
 
 def run_verifier(archive_path, *options, committee_path=COMMITTEE_PATH):
@@ -32,11 +35,11 @@ def assert_failure(data, check, pattern):
     assert failure.value.check == check
 
 
-@pytest.mark.parametrize("name", ["completed", "cancelled", "voided", "voided-late"])
+@pytest.mark.parametrize("name", ["completed", "public", "cancelled", "voided", "voided-late"])
 def test_sample_passes_and_encodes_to_the_same_bytes(name, capsys):
     path = SAMPLE_DIRECTORY / f"{name}.archive"
     assert run_verifier(path, "--require-checkpoint") == 0
-    state = "cancelled" if name.startswith("voided") else name
+    state = "cancelled" if name.startswith("voided") else name.replace("public", "completed")
     output = capsys.readouterr().out
     assert f"round 7 is in the state {state}." in output
     assert ("any node may know the result" in output) == (name == "voided-late")
@@ -69,6 +72,14 @@ def test_withdrawn_lanes_have_no_curve(tmp_path):
         "withdrawn",
     ]
     assert "L0," not in (tmp_path / "curves.csv").read_text()
+
+
+def test_public_archive_gives_the_same_prices_and_names_no_carrier(tmp_path, capsys):
+    assert run_verifier(SAMPLE_DIRECTORY / "public.archive", "--output", tmp_path) == 0
+    assert {path.name for path in tmp_path.iterdir()} == {"results.csv", "curves.csv"}
+    for path in tmp_path.iterdir():
+        assert path.read_bytes() == (SAMPLE_DIRECTORY / path.name).read_bytes()
+    assert "Bids       10\n  Claims     4\nThis is the public archive" in capsys.readouterr().out
 
 
 @for_each_case
@@ -113,7 +124,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
         (b"", "1.1", "header"),
         (b"TALLYAR\x04", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
-        (MAGIC + encode(b"\x06"), "1.2", "variant 6"),
+        (MAGIC + encode(b"\x09"), "1.2", "variant 9"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),
         (MAGIC + encode(b"\x03" + b"\xff" * 4), "1.2", "truncated"),
         (MAGIC + encode(b"\x04" + bytes(8) + b"\x01" + bytes(37)), "1.2", "1 trailing bytes"),

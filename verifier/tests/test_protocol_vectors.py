@@ -198,9 +198,12 @@ def test_reasons_are_numbered_as_in_the_specification():
 
 def test_result():
     verify_published_result(ROUND, RESULT)
-    lane_sets = [
-        digests.build_lane_set([bytes([16 * lane + index]) * 32 for index in range(bid_count)])
+    lanes = [
+        [bytes([16 * lane + index]) * 32 for index in range(bid_count)]
         for lane, bid_count in enumerate([4, 3, 2, 0])
+    ]
+    lane_sets = [
+        digests.build_lane_set(ROUND.manifest, digests.hash_bid_ids(ids), ids) for ids in lanes
     ]
     closed_set = digests.hash_closed_set(ROUND.digest, lane_sets, [])
     assert closed_set.hex() == VECTORS["result"]["closed_set"]

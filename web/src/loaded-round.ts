@@ -37,14 +37,20 @@ export class UnpublishedDocumentError extends Error {}
 /** A weak quorum also says that the document will never exist. */
 class AbsentDocumentError extends UnpublishedDocumentError {}
 
-/** Yields what `decode` makes of each node's copy of `resource` for which it does not throw. */
+/**
+ * Yields what `decode` makes of each node's copy of `resource` for which it does not throw.
+ * A carrier's own documents need its `signer`.
+ */
 async function* downloadCopies<T>(
   network: Network,
   round: number,
   resource: string,
   decode: (bytes: Uint8Array) => T,
+  signer?: Identity,
 ): AsyncGenerator<T, void> {
-  using download = new Download(network, round, resource, performance.now());
+  using download = signer
+    ? Download.createSigned(network, round, resource, signer, performance.now(), Date.now())
+    : new Download(network, round, resource, performance.now());
   for (;;) {
     await runOperation(download, network);
     const { body } = download;
@@ -174,8 +180,12 @@ export class LoadedRound {
   }
 
   /** Yields what `decode` makes of the copies of `resource`, each from another node. */
-  downloadCopies<T>(resource: string, decode: (bytes: Uint8Array) => T): AsyncGenerator<T, void> {
-    return downloadCopies(this.network, this.terms.id, resource, decode);
+  downloadCopies<T>(
+    resource: string,
+    decode: (bytes: Uint8Array) => T,
+    signer?: Identity,
+  ): AsyncGenerator<T, void> {
+    return downloadCopies(this.network, this.terms.id, resource, decode, signer);
   }
 
   /** Loads the curve of `lane`, unless the whole result is loaded. */
@@ -201,21 +211,32 @@ export class LoadedRound {
     }
   }
 
-  loadResource(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
+  loadResource(
+    resource: string,
+    addBytes: (bytes: Uint8Array) => void,
+    signer?: Identity,
+  ): Promise<void> {
     let download = this.#downloads.get(resource);
     if (!download) {
-      download = this.#readOrDownload(resource, addBytes);
+      download = this.#readOrDownload(resource, addBytes, signer);
       this.#downloads.set(resource, download);
       download.catch(() => this.#downloads.delete(resource));
     }
     return download;
   }
 
-  async #readOrDownload(resource: string, addBytes: (bytes: Uint8Array) => void): Promise<void> {
+  async #readOrDownload(
+    resource: string,
+    addBytes: (bytes: Uint8Array) => void,
+    signer?: Identity,
+  ): Promise<void> {
     const { id } = this.terms;
     const decode = (bytes: Uint8Array) => (addBytes(bytes), bytes);
     if (await decodeStoredDocument(this.store, id, resource, decode)) return;
-    this.#unstored.set(resource, await downloadDocument(this.network, id, resource, decode));
+    this.#unstored.set(
+      resource,
+      await downloadDocument(this.network, id, resource, decode, signer),
+    );
     this.#storeDocuments();
   }
 

@@ -8,7 +8,7 @@ use tally_crypto::bid::{BidInput, LaneTotal, verify_bids};
 use tally_crypto::threshold::EncodedTotal;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::{
-    CarrierIndex, ClosedSet, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, VerifiedRound,
+    CarrierIndex, ClosedSet, ClosedSetBuilder, Digest, ItemId, ItemKind, LaneIndex, VerifiedRound,
 };
 
 use crate::declarations::{FoldedBid, FoldedBids, fold_batch};
@@ -66,25 +66,27 @@ impl CountedBids {
 
 /// The encrypted total of each lane, allocated at its first bid. Addition commutes, so threads add
 /// in any order.
-struct Totals(Vec<Mutex<Option<LaneTotal>>>);
+pub(crate) struct Totals(Vec<Mutex<Option<LaneTotal>>>);
 
 impl Totals {
-    fn lock_lane(&self, lane: LaneIndex) -> MutexGuard<'_, Option<LaneTotal>> {
+    pub(crate) fn new(lane_count: usize) -> Self {
+        Self((0..lane_count).map(|_| Mutex::default()).collect())
+    }
+
+    pub(crate) fn lock_lane(&self, lane: LaneIndex) -> MutexGuard<'_, Option<LaneTotal>> {
         self.0[lane.0 as usize]
             .lock()
             .unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-/// Everything that follows from the archive's bids.
-pub(crate) struct VerifiedSet {
-    pub(crate) bids: CountedBids,
+/// What the shares and the result are checked against.
+pub(crate) struct SummedSet {
     pub(crate) closed_set: ClosedSet,
-    pub(crate) folded_bids: FoldedBids,
-    totals: Totals,
+    pub(crate) totals: Totals,
 }
 
-impl VerifiedSet {
+impl SummedSet {
     /// Returns the total of a lane in [`ClosedSet::chunks`].
     pub(crate) fn encode_total(&self, lane: LaneIndex) -> EncodedTotal {
         let ciphertext = self
@@ -104,9 +106,9 @@ pub(crate) fn check_bids(
     pool: &ThreadPool,
     round: &VerifiedRound,
     reader: &mut EntryReader<impl Read>,
-) -> Result<VerifiedSet, AuditError> {
+) -> Result<(SummedSet, CountedBids, FoldedBids), AuditError> {
     let lane_count = round.manifest().lanes.len();
-    let totals = Totals((0..lane_count).map(|_| Mutex::default()).collect());
+    let totals = Totals::new(lane_count);
     let mut builder = ClosedSetBuilder::new(lane_count);
     let mut lanes = vec![Vec::new(); lane_count];
     let clearing_steps = reader.take_clearing_steps()?;
@@ -123,10 +125,16 @@ pub(crate) fn check_bids(
             )
         },
         |output| {
-            let (bids, folded) = output?;
+            let VerifiedBatch {
+                bids,
+                ciphertexts,
+                folded,
+            } = output?;
             folded_bids.extend(folded);
-            for CountedBid { carrier, lane, id } in bids {
+            for (CountedBid { carrier, lane, id }, ciphertext) in bids.into_iter().zip(ciphertexts)
+            {
                 builder.add_bid(lane, &id);
+                builder.add_ciphertext(lane, carrier, ciphertext);
                 lanes[lane.0 as usize].push((carrier, id));
             }
             Ok(())
@@ -141,12 +149,19 @@ pub(crate) fn check_bids(
             return Err(report_item(round, ItemKind::Bid, *id, key, lane, cause).into());
         }
     }
-    Ok(VerifiedSet {
-        bids: CountedBids { lanes },
-        closed_set: builder.build(round),
-        folded_bids: FoldedBids::new(clearing_steps, folded_bids),
-        totals,
-    })
+    let closed_set = builder.build(round);
+    Ok((
+        SummedSet { closed_set, totals },
+        CountedBids { lanes },
+        FoldedBids::new(clearing_steps, folded_bids),
+    ))
+}
+
+struct VerifiedBatch {
+    bids: Vec<CountedBid>,
+    /// The digest of each bid's ciphertext.
+    ciphertexts: Vec<Digest>,
+    folded: Vec<FoldedBid>,
 }
 
 fn verify_batch(
@@ -154,7 +169,7 @@ fn verify_batch(
     totals: &Totals,
     clearing_steps: &[Option<u16>],
     batch: &[ArchivedSubmission],
-) -> Result<(Vec<CountedBid>, Vec<FoldedBid>), Finding> {
+) -> Result<VerifiedBatch, Finding> {
     let items = authenticate_batch(round, batch)?;
     let inputs = items.iter().map(|item| BidInput {
         context: round.get_bid_context(item.carrier_key, item.lane),
@@ -181,6 +196,9 @@ fn verify_batch(
             id: item.id,
         });
     }
-    let folded_bids = fold_batch(round, clearing_steps, &bids, &verified)?;
-    Ok((bids, folded_bids))
+    Ok(VerifiedBatch {
+        folded: fold_batch(round, clearing_steps, &bids, &verified)?,
+        ciphertexts: round.hash_ciphertexts(items.iter().map(|item| item.bytes)),
+        bids,
+    })
 }

@@ -9,6 +9,7 @@ use tally_crypto::bid::award::{
 };
 use tally_protocol::{
     CarrierIndex, Claim, Declarations, Format, LaneIndex, PublishedResult, VerifiedRound,
+    derive_blinding,
 };
 
 use crate::claims::take_claims;
@@ -19,7 +20,7 @@ use crate::{AuditError, CountedBid, CountedBids, Finding};
 pub(crate) type FoldedBid = ((CarrierIndex, LaneIndex), Ciphertext);
 
 fn report_wrong_steps() -> Finding {
-    let cause = "the clearing steps before the bids are not those of a version 2 result".to_owned();
+    let cause = "the clearing steps before the bids are not those of the result".to_owned();
     Finding::Result { cause }
 }
 
@@ -84,6 +85,7 @@ impl FoldedBids {
         })?;
         let declarations = Declarations::new(
             result,
+            derive_blinding(round, bids.iter().map(|bid| bid.id)),
             bids.iter().map(|bid| (bid.lane, bid.carrier)),
             (claims.iter().zip(answers)).map(|(claim, answer)| (claim.lane, claim.carrier, answer)),
         );

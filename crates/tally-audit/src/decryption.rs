@@ -11,7 +11,7 @@ use tally_protocol::{
     Signed, VerifiedRound,
 };
 
-use crate::bids::VerifiedSet;
+use crate::bids::SummedSet;
 use crate::error::describe_lane;
 use crate::pipeline::run_pipeline;
 use crate::reader::EntryReader;
@@ -23,7 +23,7 @@ pub(crate) fn check_result(
     pool: &ThreadPool,
     round: &VerifiedRound,
     keys: &PublicKeySet,
-    set: &VerifiedSet,
+    set: &SummedSet,
     reader: &mut EntryReader<impl Read>,
 ) -> Result<Arc<PublishedResult>, AuditError> {
     // One missing bid invalidates the shares of every node. Their verdict is therefore held back
@@ -146,7 +146,7 @@ fn decrypt_chunks(
     pool: &ThreadPool,
     round: &VerifiedRound,
     keys: &PublicKeySet,
-    set: &VerifiedSet,
+    set: &SummedSet,
     reader: &mut EntryReader<impl Read>,
 ) -> Result<Result<Vec<Decryption>, Finding>, AuditError> {
     let decoder = Decoder::new(round.layout());
@@ -184,7 +184,7 @@ fn decrypt_chunk(
     round: &VerifiedRound,
     keys: &PublicKeySet,
     decoder: &Decoder,
-    set: &VerifiedSet,
+    set: &SummedSet,
     chunk: u32,
     records: &[Arc<Signed<Record>>],
 ) -> Result<Decryption, Finding> {

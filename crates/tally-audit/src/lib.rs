@@ -11,28 +11,36 @@ mod decryption;
 mod error;
 mod export;
 mod pipeline;
+mod public;
 mod reader;
 mod records;
 mod report;
 mod submissions;
 mod voiding;
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 
-use tally_protocol::{Checkpoint, Committee, Conclusion, Format, Ranking, VerifiedRound};
+use rayon::ThreadPool;
+use tally_crypto::threshold::PublicKeySet;
+use tally_protocol::{
+    Checkpoint, Committee, Conclusion, DeclaredTotal, Format, LaneIndex, Ranking, VerifiedRound,
+};
 
 pub use bids::{CountedBid, CountedBids};
 pub use close::{HoldEnd, OutageHold};
 pub use error::{AuditError, Finding};
 pub use export::{write_bids_csv, write_curves_csv, write_results_csv};
+pub use public::CountedCiphertexts;
 pub use report::{ArchiveState, Report};
 
 use crate::reader::EntryReader;
 
 /// Checks everything in `archive` on `thread_count` threads, or on one per core if that is 0.
 ///
-/// A valid archive can end before its round does, so look at [`Report::state`].
+/// A valid archive can end before its round does, so look at [`Report::state`]. A public one names
+/// no carrier, so look at [`Report::is_public`].
 pub fn audit_archive(
     committee: &Committee,
     archive: impl Read,
@@ -57,46 +65,39 @@ pub fn audit_archive(
         disqualified_dealers: transcript.disqualified_dealers,
         cancellation: None,
         bids: CountedBids::default(),
+        ciphertexts: None,
         result: None,
         claims: Vec::new(),
         declarations: None,
+        declared_totals: None,
         checkpoint: None,
     };
 
     let conclusion = match (transcript.cancellation, &report.round, transcript.keys) {
         (Some((cancellation, conclusion)), _, _) => {
             report.cancellation = Some(cancellation);
-            conclusion
+            Some(conclusion)
         }
         (None, Some(round), Some(keys)) => {
-            let mut set = bids::check_bids(&pool, round, &mut reader)?;
-            set.closed_set =
-                (set.closed_set).with_withdrawn_lanes(round, transcript.withdrawn_lanes);
-            let result = decryption::check_result(&pool, round, &keys, &set, &mut reader)?;
-            let summary = result.certificate.statement;
-            set.folded_bids.check_steps(round, &result)?;
-            let conclusion = if round.manifest().format == Format::V1 {
-                report.claims =
-                    claims::check_claims(&pool, round, &set.bids, &result, &mut reader)?;
-                Conclusion::completed(summary, &report.claims)
+            let (round, withdrawn_lanes) = (&round.clone(), transcript.withdrawn_lanes);
+            let (reader, report) = (&mut reader, &mut report);
+            if let Some(id_digests) = reader.take_id_digests()? {
+                let (set, ciphertexts) =
+                    public::check_ciphertexts(&pool, round, id_digests, withdrawn_lanes, reader)?;
+                let result = decryption::check_result(&pool, round, &keys, &set, reader)?;
+                (report.ciphertexts, report.result) = (Some(ciphertexts), Some(result));
+                report.declared_totals = reader.take_declared_totals()?;
+                None
             } else {
-                let (claims, ranked) = set.folded_bids.check_declarations(
+                Some(check_full_set(
                     &pool,
                     round,
-                    &set.bids,
-                    &result,
-                    &mut reader,
-                )?;
-                let declarations = Ranking::new(round, &ranked).summarize();
-                (report.claims, report.declarations) =
-                    (claims, Some((declarations, Arc::new(ranked))));
-                Conclusion::Declared {
-                    result: summary,
-                    declarations,
-                }
-            };
-            (report.bids, report.result) = (set.bids, Some(result));
-            conclusion
+                    &keys,
+                    withdrawn_lanes,
+                    reader,
+                    report,
+                )?)
+            }
         }
         _ => {
             let cause = "the archive has neither certified keys nor a cancellation".to_owned();
@@ -106,27 +107,86 @@ pub fn audit_archive(
 
     report.checkpoint = reader.take_checkpoint()?;
     reader.expect_end()?;
-    if let Some(certificate) = &report.checkpoint {
-        let fail = |cause| Finding::Checkpoint { cause };
-        certificate
-            .verify(committee)
-            .map_err(|error| fail(error.to_string()))?;
-        if certificate.statement
-            != (Checkpoint {
-                round: report.round_id,
-                conclusion,
-            })
-        {
-            let content = match conclusion {
-                Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. } => {
-                    "cancellation".to_owned()
-                }
-                Conclusion::Completed { .. } | Conclusion::Declared { .. } => {
-                    format!("result and {} claims", report.claims.len())
-                }
-            };
-            return Err(fail(format!("it does not certify the archive's {content}")).into());
-        }
-    }
+    check_checkpoint(committee, &report, conclusion)?;
+    report
+        .declared_totals
+        .take_if(|_| report.checkpoint.is_none());
     Ok(report)
+}
+
+/// Takes the bids, the result and the claims of a full archive into `report`, and returns the
+/// conclusion that certifies them.
+fn check_full_set(
+    pool: &ThreadPool,
+    round: &VerifiedRound,
+    keys: &PublicKeySet,
+    withdrawn_lanes: BTreeSet<LaneIndex>,
+    reader: &mut EntryReader<impl Read>,
+    report: &mut Report,
+) -> Result<Conclusion, AuditError> {
+    let (mut set, bids, folded_bids) = bids::check_bids(pool, round, reader)?;
+    set.closed_set = set.closed_set.with_withdrawn_lanes(round, withdrawn_lanes);
+    let result = decryption::check_result(pool, round, keys, &set, reader)?;
+    let summary = result.certificate.statement;
+    folded_bids.check_steps(round, &result)?;
+    let conclusion = if round.manifest().format == Format::V1 {
+        report.claims = claims::check_claims(pool, round, &bids, &result, reader)?;
+        Conclusion::completed(summary, &report.claims)
+    } else {
+        let (claims, ranked) =
+            folded_bids.check_declarations(pool, round, &bids, &result, reader)?;
+        let ranking = Ranking::new(round, &ranked);
+        let declarations = ranking.summarize();
+        report.declared_totals = Some(ranking.list_totals());
+        (report.claims, report.declarations) = (claims, Some((declarations, Arc::new(ranked))));
+        Conclusion::Declared {
+            result: summary,
+            declarations,
+        }
+    };
+    (report.bids, report.result) = (bids, Some(result));
+    Ok(conclusion)
+}
+
+/// Checks that the checkpoint, if any, has the `expected` conclusion. That is `None` for a public
+/// archive, which determines only the result and the declared totals.
+fn check_checkpoint(
+    committee: &Committee,
+    report: &Report,
+    expected: Option<Conclusion>,
+) -> Result<(), Finding> {
+    let Some(certificate) = &report.checkpoint else {
+        return Ok(());
+    };
+    let fail = |cause| Finding::Checkpoint { cause };
+    certificate
+        .verify(committee)
+        .map_err(|error| fail(error.to_string()))?;
+    let Checkpoint { round, conclusion } = certificate.statement;
+    let is_expected = match (expected, conclusion, &report.result) {
+        (
+            None,
+            Conclusion::Declared {
+                result,
+                declarations,
+            },
+            Some(published),
+        ) => {
+            let totals = report
+                .declared_totals
+                .as_deref()
+                .map(DeclaredTotal::hash_all);
+            result == published.certificate.statement && totals == Some(declarations.totals)
+        }
+        _ => expected == Some(conclusion),
+    };
+    if round == report.round_id && is_expected {
+        return Ok(());
+    }
+    let content = match (&report.result, expected) {
+        (None, _) => "cancellation".to_owned(),
+        (Some(_), None) => "result and declared totals".to_owned(),
+        (Some(_), Some(_)) => format!("result and {} claims", report.claims.len()),
+    };
+    Err(fail(format!("it does not certify the archive's {content}")))
 }

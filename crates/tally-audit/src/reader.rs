@@ -6,7 +6,8 @@ use std::sync::Arc;
 use tally_protocol::archive::{ArchivedSubmission, Entry, FrameReader, MAGIC};
 use tally_protocol::encoding::decode;
 use tally_protocol::{
-    Certificate, CertifiedRound, Checkpoint, ItemKind, PublishedResult, Record, RecordBody, Signed,
+    Certificate, CertifiedRound, Checkpoint, DeclaredTotal, Digest, ItemKind, LaneIndex,
+    PublishedResult, Record, RecordBody, Signed,
 };
 
 use crate::{AuditError, Finding};
@@ -23,13 +24,14 @@ pub(crate) struct EntryReader<R> {
 
 /// Defines a method that takes the next entry if it matches a pattern.
 macro_rules! define_take {
-    ($name:ident($($argument:ident: $type:ty)?) -> $output:ty, $variant:ident($value:ident) $(if $guard:expr)?) => {
+    ($name:ident($($argument:ident: $type:ty)?) -> $output:ty, $variant:ident($($value:ident),+) $(if $guard:expr)?) => {
         pub(crate) fn $name(&mut self, $($argument: $type)?) -> Result<Option<$output>, AuditError> {
             match self.read_lookahead()? {
-                Some((Entry::$variant($value), size)) $(if $guard)? => {
+                Some((Entry::$variant($($value),+), size)) $(if $guard)? => {
                     self.index += 1;
                     self.offset += size;
-                    Ok(Some($value))
+                    #[allow(unused_parens, reason = "a variant can have one field")]
+                    Ok(Some(($($value),+)))
                 }
                 other => {
                     self.lookahead = other;
@@ -57,7 +59,10 @@ impl<R: Read> EntryReader<R> {
     define_take!(take_share_record() -> Arc<Signed<Record>>, Record(record) if has_shares(&record));
     define_take!(take_submission(kind: ItemKind) -> ArchivedSubmission, Submission(submission) if submission.header.kind == kind);
     define_take!(take_clearing_steps() -> Vec<Option<u16>>, ClearingSteps(steps));
+    define_take!(take_id_digests() -> Vec<Digest>, IdDigests(digests));
+    define_take!(take_ciphertexts() -> (LaneIndex, Vec<u8>), Ciphertexts(lane, bytes));
     define_take!(take_result() -> Arc<PublishedResult>, Result(result));
+    define_take!(take_declared_totals() -> Vec<DeclaredTotal>, DeclaredTotals(totals));
     define_take!(take_checkpoint() -> Certificate<Checkpoint>, Checkpoint(checkpoint));
 
     /// Fails unless every entry has been taken.
@@ -79,6 +84,9 @@ impl<R: Read> EntryReader<R> {
                 format!("a submission signed by key {}", submission.header.carrier)
             }
             Some(Entry::ClearingSteps(_)) => "clearing steps".to_owned(),
+            Some(Entry::IdDigests(_)) => "digests of ids".to_owned(),
+            Some(Entry::Ciphertexts(..)) => "ciphertexts".to_owned(),
+            Some(Entry::DeclaredTotals(_)) => "declared totals".to_owned(),
             Some(Entry::Result(_)) => "a result".to_owned(),
             Some(Entry::Checkpoint(_)) => "a checkpoint".to_owned(),
         };

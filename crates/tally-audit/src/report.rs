@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tally_protocol::{
-    Cancellation, Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, NodeSet,
-    PublishedResult, RoundId, Timestamp, VerifiedRound,
+    Cancellation, Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, DeclaredTotal,
+    NodeSet, PublishedResult, RoundId, Timestamp, VerifiedRound,
 };
 
-use crate::{CountedBids, OutageHold};
+use crate::{CountedBids, CountedCiphertexts, OutageHold};
 
 /// How far into its round a valid archive reaches (section 7).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -43,19 +43,43 @@ pub struct Report {
     pub disqualified_dealers: NodeSet,
     /// How and why the round was cancelled or voided, if it was.
     pub cancellation: Option<Cancellation>,
-    /// The closed set.
+    /// The closed set. It is empty if the archive [is public](Self::is_public), and so is `claims`.
     pub bids: CountedBids,
+    /// The closed set of a public archive.
+    pub ciphertexts: Option<CountedCiphertexts>,
     /// The curves and clearing prices, unless the round was cancelled.
     pub result: Option<Arc<PublishedResult>>,
     /// Who declared on which lane, or in a version 1 round who claimed it, in ascending order.
     pub claims: Vec<Claim>,
-    /// The ranked declarations, if the round has a result and is not of version 1.
+    /// The ranked declarations, if a full archive has a result and is not of version 1.
     pub declarations: Option<(DeclarationSummary, Arc<Declarations>)>,
+    /// The sum of each lane's declarations, if the archive has a checkpoint that certifies them.
+    pub declared_totals: Option<Vec<DeclaredTotal>>,
     /// The certified end of the round, if the archive reaches it.
     pub checkpoint: Option<Certificate<Checkpoint>>,
 }
 
 impl Report {
+    /// Whether the archive has ciphertexts in place of submissions. That each is a valid bid of another
+    /// carrier of the roster then rests on the result's signers, and the claims on the checkpoint's.
+    pub fn is_public(&self) -> bool {
+        self.ciphertexts.is_some()
+    }
+
+    /// Returns the number of bids of the closed set, for either kind of archive.
+    pub fn count_bids(&self) -> usize {
+        let lanes = self.result.iter().flat_map(|result| &result.lanes);
+        lanes.map(|lane| lane.bids.bid_count as usize).sum()
+    }
+
+    /// Returns the number of claims, for either kind of archive.
+    pub fn count_claims(&self) -> usize {
+        let count_declarers = |total: &DeclaredTotal| total.declarer_count as usize;
+        (self.declared_totals.as_ref()).map_or(self.claims.len(), |totals| {
+            totals.iter().map(count_declarers).sum()
+        })
+    }
+
     /// How far into its round the archive reaches.
     pub fn state(&self) -> ArchiveState {
         match (&self.result, &self.checkpoint) {

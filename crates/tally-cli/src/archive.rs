@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow};
 use tally_audit::{AuditError, Report, audit_archive};
 use tally_client::{Client, ClientError};
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId};
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId, SigningKey};
 
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
@@ -29,6 +29,16 @@ pub fn audit_file(
         progress: output.start_progress("Auditing"),
     };
     audit_archive(committee, reader, thread_count)
+}
+
+/// Fails if `report` is of a public archive. `purpose` says what needs the carriers' names.
+pub fn require_full_archive(report: &Report, purpose: &str) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        !report.is_public(),
+        "{purpose} needs the full archive, and this is the public one, which names no carrier; \
+         the exchange has `tally round archive --full`, and an operator `tally node export`"
+    );
+    Ok(())
 }
 
 struct ProgressReader {
@@ -57,6 +67,8 @@ pub enum Defect {
     WrongRound(RoundId),
     #[error("has no checkpoint, so it was downloaded before the round ended")]
     NoCheckpoint,
+    #[error("is the public archive; expected the full one")]
+    Public,
 }
 
 /// What an archive must be, besides valid.
@@ -64,6 +76,7 @@ pub struct ExpectedArchive<'a> {
     pub committee: &'a Committee,
     pub round: RoundId,
     pub requires_checkpoint: bool,
+    pub is_full: bool,
 }
 
 impl ExpectedArchive<'_> {
@@ -82,16 +95,19 @@ impl ExpectedArchive<'_> {
             Ok(report) if self.requires_checkpoint && report.checkpoint.is_none() => {
                 Err(Defect::NoCheckpoint)
             }
+            Ok(report) if self.is_full && report.is_public() => Err(Defect::Public),
             Ok(report) => Ok(report),
         })
     }
 }
 
 /// Downloads the archive of `round` until a copy passes `check_copy`, and only then replaces `path`.
-/// `first_node` is asked before all others. Returns the node that served it, and the check's value.
+/// It is the full archive with `reader_key`. `first_node` is asked before all others.
+/// Returns the node that served it, and the check's value.
 pub async fn download_archive<T>(
     client: &Client,
     round: RoundId,
+    reader_key: Option<&SigningKey>,
     mut first_node: Option<NodeId>,
     path: &Path,
     output: &Output,
@@ -107,7 +123,7 @@ pub async fn download_archive<T>(
         let progress = output.start_progress("Downloading");
         let report_size = |size| progress.set_text(&format!("{} MB", size / 1_000_000));
         let result = client
-            .download_archive(round, &candidate, excluded_nodes, report_size)
+            .download_archive(round, reader_key, &candidate, excluded_nodes, report_size)
             .await;
         drop(progress);
         match result {

@@ -9,7 +9,7 @@ use tally_protocol::{
     Cancellation, CancellationKind, Committee, Digest, LaneStatus, NodeId, RoundId, Timestamp,
 };
 
-use crate::archive::audit_file;
+use crate::archive::{audit_file, require_full_archive};
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, write_file};
 use crate::output::{Output, format_fields, format_nodes};
@@ -28,7 +28,8 @@ pub struct Arguments {
     archive: PathBuf,
     #[command(flatten)]
     committee: CommitteeArgument,
-    /// If the audit passes, write carrier_id,lane_id,bid_id of every counted bid to this file.
+    /// If the audit passes, write carrier_id,lane_id,bid_id of every counted bid to this file. It
+    /// needs the full archive.
     #[arg(long, value_name = "FILE")]
     list_bids: Option<PathBuf>,
     /// Do not accept an archive that ends before the round's certified end.
@@ -63,6 +64,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         }
     };
     if let Some(path) = &arguments.list_bids {
+        require_full_archive(&report, "--list-bids")?;
         let manifest = report.round.as_ref().map(|round| round.manifest());
         write_file(path, |file| write_bids_csv(file, manifest, &report.bids))?;
     }
@@ -122,11 +124,22 @@ impl std::fmt::Display for LaneCounts {
     }
 }
 
+/// What only the full archive proves. The last needs a checkpoint.
+static TRUSTED_STATEMENTS: [&str; 3] = [
+    "each ciphertext is a valid bid",
+    "a lane's bids are signed by distinct carriers of the roster",
+    "the claims are valid",
+];
+
 /// What a passed audit prints.
 #[derive(Serialize)]
 pub struct Summary<'a> {
     is_valid: bool,
     state: ArchiveState,
+    /// Whether the archive has ciphertexts in place of the carriers' submissions.
+    is_public: bool,
+    /// What the audit did not check, and took on the word of the nodes that signed.
+    trusted: &'static [&'static str],
     committee: Digest,
     round: RoundId,
     title: Option<&'a str>,
@@ -154,6 +167,12 @@ impl<'a> Summary<'a> {
         Self {
             is_valid: true,
             state: report.state(),
+            is_public: report.is_public(),
+            trusted: match (report.is_public(), report.state()) {
+                (false, _) => &[],
+                (true, ArchiveState::Completed) => &TRUSTED_STATEMENTS,
+                (true, _) => &TRUSTED_STATEMENTS[..2],
+            },
             committee: *committee.id(),
             round: report.round_id,
             title: round.map(|round| &*round.manifest().title),
@@ -169,10 +188,10 @@ impl<'a> Summary<'a> {
                 .collect(),
             dealer_count: round.map(|round| round.certified().keys.statement.dealers.len()),
             disqualified_dealers: report.disqualified_dealers.iter().collect(),
-            bid_count: report.bids.len(),
+            bid_count: report.count_bids(),
             lanes: result.map(|result| result.lanes.iter().map(|lane| lane.status()).collect()),
             closed_set: result.map(|result| result.certificate.statement.closed_set),
-            claim_count: report.claims.len(),
+            claim_count: report.count_claims(),
         }
     }
 
@@ -195,6 +214,10 @@ impl<'a> Summary<'a> {
         };
         let format_count =
             |count: usize, verb| self.lanes.as_ref().map(|_| format!("{count} {verb}"));
+        let (bid_verb, claim_verb) = match self.is_public {
+            true => ("re-added", "certified"),
+            false => ("verified and re-added", "verified"),
+        };
         let dealers = &self.disqualified_dealers;
         let fields = format_fields([
             ("Committee", Some(self.committee.to_string())),
@@ -222,14 +245,16 @@ impl<'a> Summary<'a> {
                 "Disqualified",
                 format_nodes(dealers.iter().copied()).map(|nodes| nodes + " dealt a wrong share"),
             ),
-            (
-                "Bids",
-                format_count(self.bid_count, "verified and re-added"),
-            ),
+            ("Bids", format_count(self.bid_count, bid_verb)),
             ("Lanes", self.lanes.as_ref().map(LaneCounts::to_string)),
-            ("Claims", format_count(self.claim_count, "verified")),
+            ("Claims", format_count(self.claim_count, claim_verb)),
         ]);
-        format!("Audit passed: round {} {state}.\n{fields}", self.round)
+        let mut text = format!("Audit passed: round {} {state}.\n{fields}", self.round);
+        if self.is_public {
+            text += "\nThis is the public archive. It takes the committee's word that:";
+            text.extend(self.trusted.iter().map(|line| format!("\n  - {line}")));
+        }
+        text
     }
 }
 

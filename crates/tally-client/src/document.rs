@@ -1,14 +1,15 @@
 //! Checks what nodes serve about a round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::Serialize;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
-    Committee, EndingError, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedEnding,
-    PublishedResult, ResultError, ResultOverview, Roster, RosterEntry, RoundEnding, RoundError,
-    RoundId, Timestamp, VerifiedRound,
+    Committee, Digest, EndingError, LaneCurve, LaneIndex, NodeId, PublicKey, PublishedClaims,
+    PublishedEnding, PublishedResult, ReadRequest, ReadToken, ResultError, ResultOverview, Roster,
+    RosterEntry, RoundEnding, RoundError, RoundId, SigningKey, Timestamp, VerifiedRound,
 };
 
 /// The largest round, result or claim list that a driver has to read.
@@ -17,8 +18,11 @@ pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
 /// Something that nodes serve about a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Document {
-    /// The path and query, to be appended to a node's `api_url`.
-    pub path: String,
+    round: RoundId,
+    path: String,
+    committee: Digest,
+    /// One per node if the request is signed, and otherwise none.
+    tokens: Arc<[ReadToken]>,
     /// What it is, for error messages.
     pub subject: String,
 }
@@ -31,12 +35,41 @@ impl Document {
             name => format!("the {name} of round {round}"),
         };
         let separator = if resource.is_empty() { "" } else { "/" };
-        // With the committee in it, a URL always has the same content, which browsers may cache.
-        let path = format!(
-            "/v1/rounds/{round}{separator}{resource}?committee={}",
-            committee.get_round_committee(round).id()
-        );
-        Self { path, subject }
+        Self {
+            round,
+            path: format!("/v1/rounds/{round}{separator}{resource}"),
+            committee: *committee.get_round_committee(round).id(),
+            tokens: Arc::default(),
+            subject,
+        }
+    }
+
+    /// Signs the request for each node, as a document that says who bid where needs. `wall_time` is
+    /// the caller's clock.
+    #[must_use]
+    pub fn sign(self, committee: &Committee, key: &SigningKey, wall_time: Timestamp) -> Self {
+        let tokens = committee.file().members.iter().map(|member| {
+            let request = ReadRequest {
+                round: self.round,
+                node: member.public_key,
+                path: &self.path,
+                expiry: wall_time + ReadRequest::LIFETIME,
+            };
+            request.sign(committee, key)
+        });
+        Self {
+            tokens: tokens.collect(),
+            ..self
+        }
+    }
+
+    /// Returns the path and query, to be appended to the `api_url` of `node`.
+    pub fn get_path(&self, node: NodeId) -> String {
+        match self.tokens.get(usize::from(node.0).wrapping_sub(1)) {
+            Some(token) => format!("{}?{token}", self.path),
+            // With the committee in it, a URL always has the same content, which browsers may cache.
+            None => format!("{}?committee={}", self.path, self.committee),
+        }
     }
 }
 

@@ -161,7 +161,7 @@ impl Request {
                 format!("/v1/status?since={since}&wait_ms={}", wait.as_millis())
             }
             Call::Heartbeats => "/v1/heartbeats".to_owned(),
-            Call::Document(document) => document.path.clone(),
+            Call::Document(document) => document.get_path(self.node),
         }
     }
 

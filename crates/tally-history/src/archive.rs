@@ -63,6 +63,9 @@ impl Archive {
                     }
                 }
                 Entry::Result(result) => self.result = Some(result),
+                Entry::IdDigests(_) | Entry::Ciphertexts(..) | Entry::DeclaredTotals(_) => {
+                    anyhow::bail!("it is a public archive; the checks need the full one")
+                }
                 Entry::Submission(_) | Entry::Checkpoint(_) | Entry::ClearingSteps(_) => {}
             }
         }

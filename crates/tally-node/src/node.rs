@@ -143,7 +143,7 @@ impl Node {
         ));
         let api = Api::new(
             &config.api,
-            committee.clone(),
+            (committee.clone(), identity.public_key()),
             inbox.clone(),
             storage.clone(),
             inventory.clone(),

@@ -65,6 +65,10 @@ pub(crate) struct RoundBatches {
 }
 
 impl BatchSource for RoundBatches {
+    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        self.index.read_range(id, range)
+    }
+
     fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
         self.cache.read(key)
     }

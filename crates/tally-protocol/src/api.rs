@@ -34,7 +34,7 @@ define_json! {
         Malformed,
         /// The request exceeds a size limit. Final.
         TooLarge,
-        /// The proposal is not signed by the exchange. Final.
+        /// The proposal or request is not signed by a party that may send it, or has expired. Final.
         BadSignature,
         /// The proposal does not apply to the round in its present phase. Final.
         InvalidProposal,

@@ -1,16 +1,18 @@
-//! The public record of a round: [`MAGIC`], then entries, each preceded by its length as a
-//! little-endian `u32`.
+//! The record of a round: [`MAGIC`], then entries, each preceded by its length as a little-endian
+//! `u32`. The full archive says who bid where, and the public one does not.
 //!
-//! | Entries, in this order | When |
-//! |---|---|
-//! | `Round` | if keys were certified |
-//! | `Record`, for each record that took effect up to the close or cancellation, in log order | always |
-//! | `ClearingSteps` | if there are declarations |
-//! | `Submission` of bids, in log order | unless cancelled |
-//! | `Record` with shares: `threshold` per chunk, chunk by chunk | unless cancelled |
-//! | `Result` | unless cancelled |
-//! | `Submission` of claims, in log order | once the claim period is over |
-//! | `Checkpoint` | once the round has ended |
+//! | Entries, in this order | When | Archive |
+//! |---|---|---|
+//! | `Round` | if keys were certified | both |
+//! | `Record`, for each record that took effect up to the close or cancellation, in log order | always | both |
+//! | `ClearingSteps` | if there are declarations | full |
+//! | `Submission` of bids, in log order | unless cancelled | full |
+//! | `IdDigests`, then `Ciphertexts` lane by lane | unless cancelled | public |
+//! | `Record` with shares: `threshold` per chunk, chunk by chunk | unless cancelled | both |
+//! | `Result` | unless cancelled | both |
+//! | `Submission` of claims, in log order | once the claim period is over | full |
+//! | `DeclaredTotals` | once the claim period is over | public |
+//! | `Checkpoint` | once the round has ended | both |
 
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -19,8 +21,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{deserialize_bounded, encode};
 use crate::{
-    Certificate, CertifiedRound, Checkpoint, Format, LaneIndex, PublishedResult, Record, Signature,
-    Signed, Submission, SubmissionHeader,
+    Certificate, CertifiedRound, Checkpoint, DeclaredTotal, Digest, Format, LaneIndex,
+    PublishedResult, Record, Signature, Signed, Submission, SubmissionHeader,
 };
 
 /// The first bytes of a new round's archive.
@@ -80,6 +82,12 @@ pub enum Entry {
     /// Each lane's clearing step, ahead of the result. With it, a verifier that reads the archive
     /// once keeps only the 64 bytes of each bid that its declaration refers to.
     ClearingSteps(Vec<Option<u16>>),
+    /// The hash of each lane's bid ids, which stands in for the submissions in a public archive.
+    IdDigests(Vec<Digest>),
+    /// The next concatenated ciphertexts of a lane, in ascending order of their digests.
+    Ciphertexts(LaneIndex, Vec<u8>),
+    /// The sum of each lane's declarations, which stands in for them in a public archive.
+    DeclaredTotals(Vec<DeclaredTotal>),
 }
 
 impl Entry {

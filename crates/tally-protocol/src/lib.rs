@@ -17,11 +17,13 @@ mod hash_many;
 mod ids;
 pub mod key_backup;
 pub mod key_file;
+mod lane_set;
 mod manifest;
 pub mod merkle;
 mod outcome;
 mod overview;
 mod price;
+mod read_token;
 mod record;
 mod result;
 mod round;
@@ -33,8 +35,8 @@ mod withdrawal;
 pub use award::{
     AwardError, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned, LaneAward,
     LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
-    PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, count_awards,
-    derive_award_secret, draw_awards,
+    PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, StandingTree,
+    count_awards, derive_award_secret, derive_blinding, draw_awards,
 };
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
@@ -46,6 +48,7 @@ pub use committee::{
 pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
+pub use lane_set::LaneSet;
 pub use manifest::{
     AwardRule, BidderList, Carrier, Format, Lane, Manifest, ManifestError, Roster, RosterEntry,
 };
@@ -54,9 +57,10 @@ pub use outcome::{
 };
 pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_curve_tree};
 pub use price::{Price, PriceError};
+pub use read_token::{ReadRequest, ReadToken};
 pub use record::{Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase};
 pub use result::{
-    ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneSet, LaneStatus, PublishedResult,
+    ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneStatus, PublishedResult,
     ResultError, ResultSummary,
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};

@@ -7,50 +7,49 @@ use serde::{Deserialize, Serialize};
 use tally_crypto::Context;
 
 use crate::encoding::hash;
+use crate::lane_set::LaneSetBuilder;
 use crate::{
-    Certificate, CertificateError, Digest, Format, ItemId, LaneIndex, LaneSummaries, LaneSummary,
-    Manifest, ResultOverview, RoundId, Statement, VerifiedRound,
+    CarrierIndex, Certificate, CertificateError, Digest, Format, ItemId, LaneIndex, LaneSet,
+    LaneSummaries, LaneSummary, Manifest, ResultOverview, RoundId, Statement, VerifiedRound,
 };
 
 /// The number of lanes that one record of decryption shares covers.
 pub const LANES_PER_CHUNK: usize = 128;
 
-/// The accepted bids of one lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LaneSet {
-    /// The number of bids.
-    pub bid_count: u32,
-    /// The hash of their concatenated ids, in log order.
-    pub digest: Digest,
-}
-
 /// Hashes accepted bids as they come.
 #[derive(Clone, Debug)]
 pub struct ClosedSetBuilder {
-    lanes: Vec<(u32, blake3::Hasher)>,
+    lanes: Vec<LaneSetBuilder>,
 }
 
 impl ClosedSetBuilder {
     /// Starts with no bid on any of `lane_count` lanes.
     pub fn new(lane_count: usize) -> Self {
         Self {
-            lanes: vec![(0, blake3::Hasher::new_derive_key("tally v1 lane set")); lane_count],
+            lanes: (0..lane_count).map(|_| LaneSetBuilder::new()).collect(),
         }
     }
 
     /// Adds an accepted bid. Panics if the round has no such lane.
     pub fn add_bid(&mut self, lane: LaneIndex, id: &ItemId) {
-        let (bid_count, hasher) = &mut self.lanes[lane.0 as usize];
-        *bid_count += 1;
-        hasher.update(&id.0);
+        self.lanes[lane.0 as usize].add_id(id);
+    }
+
+    /// Adds the [digest](VerifiedRound::hash_ciphertexts) of the accepted bid of `carrier` on `lane`.
+    /// The order of the calls does not matter, and a repeated one has no effect.
+    pub fn add_ciphertext(&mut self, lane: LaneIndex, carrier: CarrierIndex, ciphertext: Digest) {
+        self.lanes[lane.0 as usize].add_ciphertext(carrier, ciphertext);
+    }
+
+    /// Returns the hash of each lane's ids.
+    pub fn list_id_digests(&self) -> Vec<Digest> {
+        Vec::from_iter(self.lanes.iter().map(LaneSetBuilder::get_id_digest))
     }
 
     /// Returns the set of the bids added so far.
     pub fn build(&self, round: &VerifiedRound) -> ClosedSet {
-        let lanes = self.lanes.iter().map(|(bid_count, hasher)| LaneSet {
-            bid_count: *bid_count,
-            digest: Digest(hasher.finalize().into()),
-        });
+        let format = round.manifest().format;
+        let lanes = self.lanes.iter().map(|lane| lane.build(format));
         ClosedSet::new(round, lanes.collect(), BTreeSet::new())
     }
 }
@@ -72,7 +71,8 @@ pub struct ClosedSet {
 }
 
 impl ClosedSet {
-    fn new(
+    /// Returns the set with one element of `lanes` per lane of `round`.
+    pub fn new(
         round: &VerifiedRound,
         lanes: Vec<LaneSet>,
         withdrawn_lanes: BTreeSet<LaneIndex>,

@@ -7,11 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::get_declared_ciphertext;
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
 use tally_protocol::{
-    Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary, Declarations,
-    Format, PublishedResult, Ranking,
+    BidderList, Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary,
+    Declarations, Format, PublishedResult, Ranking,
 };
 
 use crate::execution::ClosedBids;
+use crate::public_archive::CiphertextRun;
 use crate::{BatchId, BatchSource};
 
 /// A batch of submissions, and for each of its items whether it was accepted there.
@@ -118,7 +119,8 @@ impl ArchivePlan {
                 }));
             }
         }
-        let declarations = Declarations::new(&bids.result, bids.list_bids(), answers);
+        let declarations =
+            Declarations::new(&bids.result, bids.blinding, bids.list_bids(), answers);
         let summary = Ranking::new(&bids.round, &declarations).summarize();
         self.declarations = Some((summary, Arc::new(declarations)));
         Ok(())
@@ -132,29 +134,41 @@ impl ArchivePlan {
         ))
     }
 
-    /// Returns the archive's pieces in order. `checkpoint` is the round's certificate once it has
-    /// ended.
+    /// Returns whether the full archive says who bid where, although the manifest keeps that private.
+    pub fn has_private_bids(&self) -> bool {
+        let manifest = self.round.as_ref().map(|round| &round.manifest);
+        self.result.is_some()
+            && manifest.is_some_and(|manifest| manifest.bidder_list == BidderList::Private)
+    }
+
+    /// Returns the full archive's pieces in order. `checkpoint` is the round's certificate once it
+    /// has ended.
     pub fn list_pieces(&self, checkpoint: Option<&Certificate<Checkpoint>>) -> Vec<ArchivePiece> {
-        use ArchivePiece::{Inline, Items, Magic, Record};
+        let clearing_steps = self.get_clearing_steps().map(ArchivePiece::from);
+        let bids = self.bids.iter().cloned().map(ArchivePiece::Items);
+        let bids = clearing_steps.into_iter().chain(bids);
+        let claims = self.claim_batches.iter().cloned().map(ArchivePiece::Items);
+        self.arrange_pieces(bids, claims, checkpoint)
+    }
+
+    /// Returns `bids` and `claims` among the pieces that both archives have.
+    pub(crate) fn arrange_pieces(
+        &self,
+        bids: impl Iterator<Item = ArchivePiece>,
+        claims: impl Iterator<Item = ArchivePiece>,
+        checkpoint: Option<&Certificate<Checkpoint>>,
+    ) -> Vec<ArchivePiece> {
+        use ArchivePiece::{Magic, Record};
 
         let format = self.round.as_ref().map(|round| round.manifest.format);
         std::iter::once(Magic(format.unwrap_or(Format::CURRENT)))
-            .chain(
-                self.round
-                    .clone()
-                    .map(|round| Inline(Entry::Round(round).into())),
-            )
+            .chain(self.round.clone().map(|round| Entry::Round(round).into()))
             .chain(self.records.iter().copied().map(Record))
-            .chain(self.get_clearing_steps().map(|entry| Inline(entry.into())))
-            .chain(self.bids.iter().cloned().map(Items))
+            .chain(bids)
             .chain(self.shares.iter().copied().map(Record))
-            .chain(
-                self.result
-                    .clone()
-                    .map(|result| Inline(Entry::Result(result).into())),
-            )
-            .chain(self.claim_batches.iter().cloned().map(Items))
-            .chain(checkpoint.map(|end| Inline(Entry::Checkpoint(end.clone()).into())))
+            .chain((self.result.clone()).map(|result| Entry::Result(result).into()))
+            .chain(claims)
+            .chain(checkpoint.map(|end| Entry::Checkpoint(end.clone()).into()))
             .collect()
     }
 
@@ -170,7 +184,7 @@ impl ArchivePlan {
     }
 }
 
-/// A part of an archive that needs at most one batch.
+/// A part of an archive that is read at once.
 #[derive(Clone, Debug)]
 pub enum ArchivePiece {
     /// The first bytes.
@@ -181,13 +195,21 @@ pub enum ArchivePiece {
     Record(BatchId),
     /// The submissions with accepted items in this batch.
     Items(AcceptedItems),
+    /// Some of a lane's ciphertexts, in a public archive.
+    Ciphertexts(CiphertextRun),
+}
+
+impl From<Entry> for ArchivePiece {
+    fn from(entry: Entry) -> Self {
+        Self::Inline(entry.into())
+    }
 }
 
 impl ArchivePiece {
-    /// The batch that [`Self::encode`] reads.
+    /// The batch that [`Self::encode`] reads whole.
     pub fn batch(&self) -> Option<&BatchId> {
         match self {
-            Self::Magic(_) | Self::Inline(_) => None,
+            Self::Magic(_) | Self::Inline(_) | Self::Ciphertexts(_) => None,
             Self::Record(id) | Self::Items((id, _)) => Some(id),
         }
     }
@@ -197,6 +219,7 @@ impl ArchivePiece {
         let entries = match self {
             Self::Magic(format) => return Ok(get_magic(*format).into()),
             Self::Inline(entry) => return Ok(entry.to_frame()),
+            Self::Ciphertexts(run) => vec![run.read_entry(source)?],
             Self::Record(id) => {
                 Vec::from_iter(read_batch(id, source)?.record().cloned().map(Entry::Record))
             }
@@ -210,7 +233,7 @@ impl ArchivePiece {
     }
 }
 
-fn read_batch(id: &BatchId, source: &dyn BatchSource) -> io::Result<Arc<crate::Batch>> {
+pub(crate) fn read_batch(id: &BatchId, source: &dyn BatchSource) -> io::Result<Arc<crate::Batch>> {
     let message = || format!("batch {} is missing or corrupt", id.digest);
     source
         .read_batch(id)

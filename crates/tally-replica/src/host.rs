@@ -128,6 +128,11 @@ pub trait BatchSource {
     /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>>;
 
+    /// Returns a part of the batch's [bytes](Batch::bytes), which the caller has to check.
+    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        Some(self.read_batch(id)?.bytes().get(range)?.to_vec())
+    }
+
     /// Returns the intact records under `key`. A source need not have any.
     fn read_cache(&self, _key: CacheKey) -> Vec<Bytes> {
         Vec::new()

@@ -40,6 +40,7 @@ mod ledger;
 mod mempool;
 mod message;
 mod peers;
+mod public_archive;
 mod replica;
 mod status;
 mod timer;
@@ -60,6 +61,7 @@ pub use job::{Job, JobOutput};
 pub use message::{
     Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, UptimeReport,
 };
+pub use public_archive::{CiphertextIndexer, CiphertextRun};
 pub use replica::Replica;
 pub use tally_crypto::Backend;
 

@@ -113,6 +113,27 @@ impl Download {
         }
     }
 
+    /// Like the constructor, in a request that `identity` signs at the Unix time `wall_time_ms`.
+    #[wasm_bindgen(js_name = createSigned)]
+    pub fn create_signed(
+        network: &Network,
+        round: f64,
+        resource: &str,
+        identity: &crate::identity::Identity,
+        now_ms: f64,
+        wall_time_ms: f64,
+    ) -> Self {
+        let (committee, wall_time) = (
+            &network.committee,
+            tally_protocol::Timestamp(wall_time_ms as u64),
+        );
+        let document = Document::new(committee, RoundId(round as u64), resource);
+        let document = document.sign(committee, &identity.0, wall_time);
+        Self {
+            machine: tally_client::Download::new(document, convert_time(now_ms), None),
+        }
+    }
+
     /// The unverified body, or `None` if every node has failed.
     #[wasm_bindgen(getter)]
     pub fn body(&self) -> Option<Vec<u8>> {

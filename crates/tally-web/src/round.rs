@@ -49,6 +49,8 @@ define_views! {
         carrier_count: usize,
         /// The rule, and what it reveals.
         award_rule: &'static str,
+        /// Who can see on which lanes a carrier bid.
+        bidder_list: &'static str,
         has_public_claims: bool,
     }
 
@@ -168,6 +170,7 @@ impl Round {
             min_bids: manifest.min_bids,
             carrier_count: manifest.carriers.len(),
             award_rule: manifest.award_rule.description(),
+            bidder_list: manifest.bidder_list.description(),
             has_public_claims: manifest.format == Format::V1,
         };
         Ok(view.into_ts()?)

@@ -1,19 +1,25 @@
-"""Bids and lane totals (archive.md 4.2 to 4.4)."""
+"""Bids and lane totals (archive.md 4.2 to 4.4), and those of a public archive (archive.md 10)."""
 
+import functools
+import itertools
+import operator
 from dataclasses import dataclass
 
 from ..crypto.bids import Ciphertext, verify_bid
 from ..crypto.decryption import Total
-from ..digests import build_lane_set
+from ..digests import build_lane_set, hash_bid_ids, hash_ciphertext
 from ..errors import attribute_errors, require
-from ..messages import ArchivedSubmission, LaneSet
+from ..messages import ArchivedSubmission, Ciphertexts, IdDigests, LaneSet, ManifestV3
 from ..round import VerifiedRound
 from .submissions import AcceptedItem, check_submissions
 
 
 @dataclass(frozen=True)
 class CountedBids:
-    """`bids` is keyed by lane and carrier index. `totals` omits lanes without bids."""
+    """`bids` is keyed by lane and carrier index, and is empty for a public archive.
+
+    `totals` omits lanes without bids.
+    """
 
     bids: dict[tuple[int, int], AcceptedItem]
     lane_sets: list[LaneSet]
@@ -22,17 +28,52 @@ class CountedBids:
 
 def check_bids(round_: VerifiedRound, submissions: list[ArchivedSubmission]) -> CountedBids:
     bids: dict[tuple[int, int], AcceptedItem] = {}
-    ids_by_lane: list[list[bytes]] = [[] for _ in round_.manifest.lanes]
-    totals: dict[int, Total] = {}
+    lanes: list[list[AcceptedItem]] = [[] for _ in round_.manifest.lanes]
     for bid in check_submissions(round_, submissions):
         with attribute_errors("4.2", bid.description):
             verify_bid(round_.bid_keys, bid.context, bid.data)
         with attribute_errors("4.3", bid.description):
             require((bid.lane, bid.carrier) not in bids, "it is the carrier's second bid")
         bids[bid.lane, bid.carrier] = bid
-        ids_by_lane[bid.lane].append(bid.id)
-        ciphertext = Ciphertext.decode_prefix(round_.layout, bid.data)
-        if bid.lane in totals:
-            ciphertext += totals[bid.lane].ciphertext
-        totals[bid.lane] = Total(len(ids_by_lane[bid.lane]), ciphertext)
-    return CountedBids(bids, [build_lane_set(ids) for ids in ids_by_lane], totals)
+        lanes[bid.lane].append(bid)
+    id_digests = [hash_bid_ids([bid.id for bid in lane]) for lane in lanes]
+    ciphertexts = [[bid.data[: round_.layout.ciphertext_size] for bid in lane] for lane in lanes]
+    return CountedBids(bids, *_add_lanes(round_, id_digests, ciphertexts))
+
+
+def check_ciphertexts(
+    round_: VerifiedRound, id_digests: IdDigests, entries: list[Ciphertexts]
+) -> CountedBids:
+    lane_count, size = len(round_.manifest.lanes), round_.layout.ciphertext_size
+    with attribute_errors("10.1", "id digests"):
+        require(isinstance(round_.manifest, ManifestV3), "the round has no public archive")
+        count = len(id_digests.digests)
+        require(count == lane_count, f"there are {count}, expected {lane_count}")
+    lanes: list[list[bytes]] = [[] for _ in range(lane_count)]
+    sort_keys = []
+    for entry in entries:
+        length = len(entry.data)
+        with attribute_errors("10.2", f"ciphertexts of the lane with index {entry.lane}"):
+            require(entry.lane < lane_count, "the round has no such lane")
+            require(length > 0 and length % size == 0, f"{length} bytes, expected {size} each")
+        ciphertexts = [entry.data[start : start + size] for start in range(0, length, size)]
+        lanes[entry.lane] += ciphertexts
+        sort_keys += [(entry.lane, hash_ciphertext(each)) for each in ciphertexts]
+    for previous, current in itertools.pairwise(sort_keys):
+        with attribute_errors("10.3", round_.describe_lane(current[0])):
+            require(previous <= current, "its ciphertexts are not in ascending order")
+    return CountedBids({}, *_add_lanes(round_, id_digests.digests, lanes))
+
+
+def _add_lanes(
+    round_: VerifiedRound, id_digests: list[bytes], lanes: list[list[bytes]]
+) -> tuple[list[LaneSet], dict[int, Total]]:
+    """Return the closed set and the totals of the ciphertexts in `lanes`."""
+    lane_sets, totals = [], {}
+    for lane, (id_digest, ciphertexts) in enumerate(zip(id_digests, lanes, strict=True)):
+        lane_sets.append(build_lane_set(round_.manifest, id_digest, ciphertexts))
+        with attribute_errors("10.2", round_.describe_lane(lane)):
+            summands = [Ciphertext.decode_prefix(round_.layout, each) for each in ciphertexts]
+        if summands:
+            totals[lane] = Total(len(summands), functools.reduce(operator.add, summands))
+    return lane_sets, totals

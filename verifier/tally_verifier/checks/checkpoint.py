@@ -1,8 +1,19 @@
 """The checkpoint (archive.md 7.1)."""
 
+from ..borsh import encode
 from ..committee import Committee
-from ..errors import attribute_errors, require
-from ..messages import Cancelled, Certificate, Checkpoint, Completed, Declared, VoidedLate
+from ..errors import InvalidValueError, attribute_errors, require
+from ..messages import (
+    Cancelled,
+    Certificate,
+    Checkpoint,
+    Completed,
+    Declared,
+    DeclaredTotals,
+    ResultSummary,
+    VoidedLate,
+)
+from .declarations import hash_declared_totals
 
 
 def check_checkpoint(
@@ -27,3 +38,21 @@ def check_checkpoint(
                 require(actual == expected, "it is for another proposal or other defaulters")
             case _:
                 require(False, f"the conclusion is not {type(expected.conclusion).__name__}")
+
+
+def check_public_checkpoint(
+    committee: Committee,
+    certificate: Certificate[Checkpoint],
+    result: ResultSummary,
+    totals: DeclaredTotals | None,
+) -> int:
+    """archive.md 10.5. Return the number of declarations."""
+    actual = certificate.statement.conclusion
+    with attribute_errors("10.5", "checkpoint"):
+        if not isinstance(actual, Declared) or totals is None:
+            raise InvalidValueError("it needs the conclusion Declared, and the declared totals")
+        is_certified = actual.declarations.totals == hash_declared_totals(encode(totals))
+        require(is_certified, "it is for other declared totals than the archive's")
+    expected = Checkpoint(result.round, Declared(result, actual.declarations))
+    check_checkpoint(committee, certificate, expected)
+    return sum(total.declarer_count for total in totals.totals)

@@ -1,7 +1,9 @@
 """Declarations (archive.md 6) and their summary (awards.md 6)."""
 
+import functools
 import itertools
-from collections import defaultdict
+import operator
+from collections import Counter, defaultdict
 
 from ..borsh import U32, encode
 from ..crypto.awards import AwardKeys, verify_declaration
@@ -45,6 +47,23 @@ def check_declarations(
     return answers
 
 
+def rank_declarers(
+    manifest: ManifestV2 | ManifestV3, seed: bytes, answers: dict[Claim, Ciphertext]
+) -> list[Claim]:
+    """awards.md 6.2: the declarers, by lane and then by rank."""
+    ranks = {}
+    use_counts: Counter[tuple[int, bytes]] = Counter()
+    for claim in sorted(answers):
+        if isinstance(manifest, ManifestV2):
+            ranks[claim] = compute_award_rank(seed, claim)
+            continue
+        point = answers[claim].ephemeral.encoding
+        lane, use_count = encode(claim.lane, U32), encode(use_counts[claim.lane, point], U32)
+        ranks[claim] = compute_hash("tally v3 award draw", seed, lane, point, use_count)
+        use_counts[claim.lane, point] += 1
+    return sorted(answers, key=lambda claim: (claim.lane, ranks[claim]))
+
+
 def summarize_declarations(
     manifest: ManifestV2 | ManifestV3,
     counted: CountedBids,
@@ -56,12 +75,13 @@ def summarize_declarations(
     for lane, carrier in sorted(counted.bids):
         if result.lanes[lane].clearing_step is not None:
             bidders[lane].append(Claim(lane, carrier))
-    seed = result.certificate.statement.seed
+    ranked: dict[int, list[Claim]] = defaultdict(list)
+    for claim in rank_declarers(manifest, result.certificate.statement.seed, answers):
+        ranked[claim.lane].append(claim)
     lane_digests, totals = [], []
     standings: dict[int, list[bytes]] = defaultdict(list)
     for lane in range(len(manifest.lanes)):
-        declarers = [each for each in bidders[lane] if each in answers]
-        declarers.sort(key=lambda each: compute_award_rank(seed, each))
+        declarers = ranked[lane]
         ciphertexts = [Ciphertext(IDENTITY, [IDENTITY]), *(answers[each] for each in declarers)]
         sums = [each.encode() for each in itertools.accumulate(ciphertexts)]
         count = encode(len(declarers), U32)
@@ -83,11 +103,28 @@ def summarize_declarations(
         )
         for index, each in enumerate(manifest.carriers)
     ]
+    if isinstance(manifest, ManifestV2):
+        list_digest = compute_hash("tally v2 declarations", _encode_list(lane_digests))
+    else:
+        blinding = _derive_blinding(counted)
+        list_digest = compute_hash("tally v3 declarations", blinding, _encode_list(lane_digests))
+        leaves = [
+            each
+            for index, leaf in enumerate(leaves)
+            for each in (leaf, compute_hash("tally v3 standing salt", blinding, encode(index, U32)))
+        ]
     return DeclarationSummary(
-        compute_hash("tally v2 declarations", _encode_list(lane_digests)),
-        compute_hash("tally v2 declared totals", _encode_list(totals)),
-        compute_merkle_root(leaves),
+        list_digest, hash_declared_totals(_encode_list(totals)), compute_merkle_root(leaves)
     )
+
+
+def hash_declared_totals(encoding: bytes) -> bytes:
+    return compute_hash("tally v2 declared totals", encoding)
+
+
+def _derive_blinding(counted: CountedBids) -> bytes:
+    ids = (int.from_bytes(bid.id) for bid in counted.bids.values())
+    return compute_hash("tally v3 blinding", functools.reduce(operator.xor, ids, 0).to_bytes(32))
 
 
 def _encode_list(elements: list[bytes]) -> bytes:

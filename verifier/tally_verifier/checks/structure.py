@@ -13,8 +13,11 @@ from ..messages import (
     Certificate,
     CertifiedRound,
     Checkpoint,
+    Ciphertexts,
     ClearingSteps,
+    DeclaredTotals,
     Entry,
+    IdDigests,
     ItemKind,
     LateVoid,
     Proposal,
@@ -36,18 +39,25 @@ class _Section(IntEnum):
     SETUP = 1
     CLEARING_STEPS = 2
     BIDS = 3
-    SHARES = 4
-    RESULT = 5
-    CLAIMS = 6
-    CHECKPOINT = 7
+    ID_DIGESTS = 4
+    CIPHERTEXTS = 5
+    SHARES = 6
+    RESULT = 7
+    CLAIMS = 8
+    DECLARED_TOTALS = 9
+    CHECKPOINT = 10
 
 
 _SINGLE_ENTRY_SECTIONS = {
     _Section.ROUND,
     _Section.CLEARING_STEPS,
+    _Section.ID_DIGESTS,
     _Section.RESULT,
+    _Section.DECLARED_TOTALS,
     _Section.CHECKPOINT,
 }
+_FULL_SECTIONS = {_Section.CLEARING_STEPS, _Section.BIDS, _Section.CLAIMS}
+_PUBLIC_SECTIONS = {_Section.ID_DIGESTS, _Section.CIPHERTEXTS, _Section.DECLARED_TOTALS}
 _CANCELLED_SECTIONS = {_Section.ROUND, _Section.SETUP, _Section.CHECKPOINT}
 
 
@@ -59,9 +69,12 @@ class Archive:
     setup: list[SignedRecord] = field(default_factory=list)
     clearing_steps: ClearingSteps | None = None
     bids: list[ArchivedSubmission] = field(default_factory=list)
+    id_digests: IdDigests | None = None
+    ciphertexts: list[Ciphertexts] = field(default_factory=list)
     shares: list[SignedRecord] = field(default_factory=list)
     result: PublishedResult | None = None
     claims: list[ArchivedSubmission] = field(default_factory=list)
+    declared_totals: DeclaredTotals | None = None
     checkpoint: Certificate[Checkpoint] | None = None
 
 
@@ -102,6 +115,12 @@ def group_entries(entries: Iterable[Entry]) -> Archive:
             raise InvalidArchiveError("2.1", "archive", cause)
     elif missing := required - sections:
         raise InvalidArchiveError("2.1", "archive", f"the section {min(missing).name} is missing")
+    kind, excluded = (
+        ("public", _FULL_SECTIONS) if archive.id_digests else ("full", _PUBLIC_SECTIONS)
+    )
+    if unexpected := sections & excluded:
+        cause = f"a {kind} archive has the section {min(unexpected).name}"
+        raise InvalidArchiveError("2.1", "archive", cause)
     return archive
 
 
@@ -125,6 +144,15 @@ def _add_entry(archive: Archive, entry: Entry) -> _Section:
         case ArchivedSubmission():
             archive.claims.append(entry)
             return _Section.CLAIMS
+        case IdDigests():
+            archive.id_digests = entry
+            return _Section.ID_DIGESTS
+        case Ciphertexts():
+            archive.ciphertexts.append(entry)
+            return _Section.CIPHERTEXTS
+        case DeclaredTotals():
+            archive.declared_totals = entry
+            return _Section.DECLARED_TOTALS
         case PublishedResult():
             archive.result = entry
             return _Section.RESULT

@@ -109,6 +109,7 @@ export class PricesCard extends Observable {
       createHint(
         "Enter the lowest price at which you would haul, in the sheet or below. A blank means no bid. The word “decoy” bids no at every price, which hides the lanes that you want.",
       ),
+      createHint(session.round.terms.bidderList),
       createHint(session.round.terms.awardRule),
       createElement(
         "div",

@@ -221,13 +221,17 @@ export class Session extends Observable {
     const { awards, identity, round } = this;
     const prefix = `carriers/${identity.publicKey}`;
     try {
-      await round.loadResource(`${prefix}/standing`, (bytes) =>
-        awards.addStanding(round.core, identity, bytes),
+      await round.loadResource(
+        `${prefix}/standing`,
+        (bytes) => awards.addStanding(round.core, identity, bytes),
+        identity,
       );
       this.refresh();
       if (awards.isAwaitingNotice)
-        await round.loadResource(`${prefix}/notice`, (bytes) =>
-          awards.addNotice(round.core, bytes),
+        await round.loadResource(
+          `${prefix}/notice`,
+          (bytes) => awards.addNotice(round.core, bytes),
+          identity,
         );
       this.awardsError = undefined;
     } catch (error) {
@@ -248,8 +252,10 @@ export class Session extends Observable {
   async #runRecovery(isThorough: boolean): Promise<void> {
     const { identity, round } = this;
     using recovery = new Recovery(round.core, isThorough);
-    const copies = round.downloadCopies(`carriers/${identity.publicKey}/submissions`, (bytes) =>
-      recovery.addCopy(round.core, identity, bytes),
+    const copies = round.downloadCopies(
+      `carriers/${identity.publicKey}/submissions`,
+      (bytes) => recovery.addCopy(round.core, identity, bytes),
+      identity,
     );
     try {
       let hasAllVerdicts = true;

@@ -317,6 +317,8 @@ impl Fixture {
                     item.lane,
                     &ItemId::new(ItemKind::Bid, ROUND, &key, item.lane, &item.bytes),
                 );
+                let ciphertext = fixture.round.hash_ciphertexts([&item.bytes[..]])[0];
+                builder.add_ciphertext(item.lane, CarrierIndex(carrier.into()), ciphertext);
                 items.push(item.clone());
                 fixture.encrypted_bids.push((carrier, item, secret));
             }
@@ -363,10 +365,18 @@ impl Fixture {
         let result = fixture.get_result().clone();
         fixture.clearing_steps = Some(result.lanes.iter().map(|lane| lane.clearing_step).collect());
         let bids = BIDS.map(|(carrier, lane, _)| (LaneIndex(lane), CarrierIndex(carrier.into())));
+        let bid_ids = fixture.encrypted_bids.iter().map(|(carrier, item, _)| {
+            let key = get_carrier_key(*carrier).public_key();
+            ItemId::new(ItemKind::Bid, ROUND, &key, item.lane, &item.bytes)
+        });
+        let blinding = tally_protocol::derive_blinding(&fixture.round, bid_ids);
         let conclusion = Conclusion::Declared {
             result: result.certificate.statement,
-            declarations: Ranking::new(&fixture.round, &Declarations::new(&result, bids, answers))
-                .summarize(),
+            declarations: Ranking::new(
+                &fixture.round,
+                &Declarations::new(&result, blinding, bids, answers),
+            )
+            .summarize(),
         };
         fixture.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,

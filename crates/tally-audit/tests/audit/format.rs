@@ -73,7 +73,7 @@ fn other_files_are_refused_with_the_cause() {
         (b"TALLYAR\x04", "has version 4; this build reads 1 to 3"),
         (b"TALLYAR\x01", "expected a record, found the end"),
         (b"TALLYAR\x01\xff\xff\xff\xff", "the limit is"),
-        (b"TALLYAR\x01\x01\x00\x00\x00\x09", "invalid encoding"),
+        (b"TALLYAR\x01\x01\x00\x00\x00\x7f", "invalid encoding"),
     ] {
         let message = audit_bytes(&create_committee(), bytes)
             .unwrap_err()

@@ -4,6 +4,7 @@ mod bids;
 mod claims;
 mod fixture;
 mod format;
+mod public;
 mod records;
 #[allow(dead_code, clippy::unwrap_used)]
 #[path = "../../../tally-crypto/tests/threshold/reference.rs"]

@@ -190,6 +190,10 @@ fn committed_archives_pass() {
     assert_eq!(flags, [true, false, false, true]);
     assert!(result.lanes[0].supply.is_empty() && !result.lanes[1].supply.is_empty());
 
+    let public = crate::public::convert_to_public(Fixture::complete_round());
+    let archive = load_file("public.archive", &public.encode_archive());
+    assert!(audit_bytes(&committee, &archive).unwrap().is_public());
+
     let archive = load_file(
         "completed.archive",
         &Fixture::complete_round().encode_archive(),

@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tally_client::{CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
 use tally_protocol::api::Phase;
-use tally_protocol::{Format, LaneStatus, Price, PublicKey};
+use tally_protocol::{Format, LaneStatus, Price, SigningKey};
 
 use super::recover::read_or_recover_carrier;
 use super::session::{DefaultRound, Options, Session};
@@ -66,7 +66,7 @@ impl<'a> OutcomeRow<'a> {
 /// Fills in `awards` as far as the nodes have its documents.
 async fn fetch_awards(
     session: &Session,
-    key: &PublicKey,
+    key: &SigningKey,
     awards: &mut CarrierAwards,
 ) -> Result<(), ClientError> {
     let (client, round) = (&session.client, &session.round);
@@ -78,7 +78,7 @@ async fn fetch_awards(
         .standing
         .insert(client.get_standing(round, key).await?);
     if !standing.standing.lanes.is_empty() {
-        awards.notice = Some(client.get_notice(round, standing).await?);
+        awards.notice = Some(client.get_notice(round, key, standing).await?);
     }
     Ok(())
 }
@@ -93,7 +93,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .or_else(|| {
             let error = session
                 .runtime
-                .block_on(fetch_awards(&session, &saved.key.public_key(), &mut awards))
+                .block_on(fetch_awards(&session, &saved.key, &mut awards))
                 .err()?;
             Some(match awards.is_awaiting_notice() {
                 true => "the exchange has not posted its notices".to_owned(),

@@ -138,6 +138,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
         "title": manifest.title,
         "withdrawn_lanes": crate::round::list_lane_ids(manifest, &withdrawn_lanes),
         "award_rule": manifest.award_rule,
+        "bidder_list": manifest.bidder_list,
         "close_time": get_close_time(&session),
         "lane_count": manifest.lanes.len(),
         "file": name,
@@ -147,7 +148,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
             "Wrote the {} lanes of {} to {name}.\n{}\n{}\nFill in the price column, then run `tally carrier submit {name}`.",
             manifest.lanes.len(),
             session.describe_round(),
-            manifest.award_rule.description(),
+            manifest.describe_disclosure(),
             describe_close(&session)
         )
     });

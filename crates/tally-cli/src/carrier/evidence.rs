@@ -168,6 +168,9 @@ pub fn verify_receipts(
     let archive = archive
         .map(|path| audit_round(&committee, id, path, output))
         .transpose()?;
+    if let Some(report) = &archive {
+        crate::archive::require_full_archive(report, "--receipts with --archive")?;
+    }
     let (round, is_cancelled) = match &archive {
         Some(report) => (
             (report.round.clone())

@@ -90,7 +90,7 @@ impl<'a> Preview<'a> {
             session.describe_round(),
             self.bids.len(),
             self.bids.iter().filter(|row| is_rounded(row)).count(),
-            session.round.manifest().award_rule.description(),
+            session.round.manifest().describe_disclosure(),
             describe_close(session)
         )
     }

@@ -38,7 +38,7 @@ pub fn recover_items(
 ) -> anyhow::Result<()> {
     let round = &session.round;
     let mut recovery = Recovery::new(round, is_thorough);
-    let mut reader = (session.client).create_record_reader(round, &carrier.key.public_key());
+    let mut reader = (session.client).create_record_reader(round, &carrier.key);
     loop {
         match recovery.take_step(&mut carrier.book) {
             RecoveryStep::FetchCopy => {

@@ -56,6 +56,7 @@ struct Summary<'a> {
     is_valid: bool,
     is_cancelled: Option<bool>,
     archive_state: Option<ArchiveState>,
+    is_public_archive: bool,
     items: Vec<CheckedItem<'a>>,
 }
 
@@ -81,6 +82,21 @@ pub fn audit_round(
     Ok(report)
 }
 
+/// Returns whether the public `archive` counts the item of `row`, if it can tell.
+fn find_ciphertext(
+    session: &Session,
+    carrier: &Carrier,
+    archive: &Report,
+    kind: ItemKind,
+    row: &VerdictRow<'_>,
+) -> Option<bool> {
+    let ciphertexts = (archive.ciphertexts.as_ref()).filter(|_| kind == ItemKind::Bid)?;
+    let bid = carrier.book.lanes().get(&row.lane)?.bid().bytes();
+    let is_listed = ciphertexts.contains_bid(&session.round, row.lane, bid);
+    // A refused bid has the ciphertext of the carrier's counted bid at the same price.
+    (!is_listed || row.reason.is_none()).then_some(is_listed)
+}
+
 fn check_item<'a>(
     session: &Session,
     carrier: &Carrier,
@@ -89,6 +105,7 @@ fn check_item<'a>(
     row: &VerdictRow<'a>,
 ) -> CheckedItem<'a> {
     let is_counted = archive.and_then(|archive| match (kind, archive.state()) {
+        _ if archive.is_public() => find_ciphertext(session, carrier, archive, kind, row),
         (ItemKind::Bid, ArchiveState::ResultPublished | ArchiveState::Completed) => {
             Some(archive.bids.find_bid(carrier.index, row.lane) == Some(row.id))
         }
@@ -158,6 +175,9 @@ impl Summary<'_> {
                 "Verification FAILED. Keep the directory and the archive as evidence."
             }
             _ if self.is_cancelled == Some(true) => &describe_cancellation(session),
+            _ if self.is_public_archive => {
+                "They are signed by the committee, and the audited archive agrees on the bids. A public archive lists no claims."
+            }
             Some(ArchiveState::Completed) => {
                 "They are signed by the committee, and the audited archive agrees."
             }
@@ -225,6 +245,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         round: session.round.id(),
         is_valid,
         is_cancelled: (archive.as_ref().map(|report| report.result.is_none())).or(is_cancelled),
+        is_public_archive: archive.as_ref().is_some_and(Report::is_public),
         archive_state: archive.map(|archive| archive.state()),
         items,
     };

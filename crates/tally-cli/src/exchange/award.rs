@@ -214,7 +214,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             );
             let (summaries, published) = tokio::try_join!(
                 client.get_lane_summaries(&round),
-                client.get_declarations(&round)
+                client.get_declarations(&round, &key)
             )?;
             Ok((round, summaries, published))
         };

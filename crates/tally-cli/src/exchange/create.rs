@@ -8,7 +8,9 @@ use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
-use tally_protocol::{AwardRule, Manifest, Motion, Proposal, Timestamp, derive_award_secret};
+use tally_protocol::{
+    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret,
+};
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
 };
@@ -54,6 +56,10 @@ pub struct Arguments {
     /// shows the exchange who bid exactly the clearing price.
     #[arg(long, value_name = "RULE", default_value = "draw", value_parser = parse_award_rule)]
     award_rule: AwardRule,
+    /// Who can see on which lanes a carrier bid: private (you and the operators), or public, which
+    /// lets anyone check every proof, and work out some prices by comparing rounds.
+    #[arg(long, value_name = "WHO", default_value = "private", value_parser = parse_bidder_list)]
+    bidder_list: BidderList,
     /// Check the files and show the round, without a key, a committee or the network.
     #[arg(long)]
     dry_run: bool,
@@ -88,6 +94,13 @@ fn parse_award_rule(text: &str) -> Result<AwardRule, &'static str> {
     rules
         .find(|rule| rule.code() == text)
         .ok_or("expected draw or cheapest-first")
+}
+
+fn parse_bidder_list(text: &str) -> Result<BidderList, &'static str> {
+    let mut terms = [BidderList::Private, BidderList::Public].into_iter();
+    terms
+        .find(|term| term.code() == text)
+        .ok_or("expected private or public")
 }
 
 /// Returns the manifest and the number of suspended carriers that it leaves out.
@@ -148,6 +161,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         step_count,
         steps_per_element: BidLayout::choose_steps_per_element(carrier_count.try_into()?),
         award_rule: arguments.award_rule,
+        bidder_list: arguments.bidder_list,
         detail_names: sheet.detail_names,
         lanes: sheet.lanes,
         carriers: tally_protocol::Roster::Complete(carriers),
@@ -175,6 +189,7 @@ fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
             ))),
         ),
         ("Award rule", Some(manifest.award_rule.code().to_owned())),
+        ("Bidder list", Some(manifest.bidder_list.code().to_owned())),
         (
             "Lanes",
             Some(format!(
@@ -227,6 +242,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "outage_hold_ms": manifest.outage_hold_ms,
         "claim_period_ms": manifest.claim_period_ms,
         "award_rule": manifest.award_rule,
+        "bidder_list": manifest.bidder_list,
         "min_bids": manifest.min_bids,
         "detail_names": manifest.detail_names,
         "lane_count": manifest.lanes.len(),

@@ -5,13 +5,14 @@ use std::path::{Path, PathBuf};
 use tally_client::{Awards, Client};
 use tally_protocol::rows::{AWARD_COLUMNS, AwardRow, AwardStatus, list_award_counts, list_awards};
 use tally_protocol::{
-    Format, LaneAward, LaneCount, LaneSummary, Ranking, RoundId, SigningKey, VerifiedRound,
-    count_awards, draw_awards,
+    Format, LaneAward, LaneCount, LaneSummary, RoundId, SigningKey, VerifiedRound, count_awards,
+    draw_awards,
 };
 use tally_sheets::write_awards;
 
 use super::source::{Documents, Milestone};
 use super::tables::{self, format_optional};
+use crate::archive::require_full_archive;
 use crate::exchange::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::output::Output;
@@ -58,7 +59,7 @@ async fn fetch_awards(
     let content = if round.manifest().format == Format::V1 {
         Content::Carriers(client.get_public_awards(&round).await?)
     } else if let Some(key) = key {
-        let declarations = client.get_declarations(&round).await?.declarations;
+        let declarations = client.get_declarations(&round, key).await?.declarations;
         Content::Carriers(
             Awards::derive(&round, key, &summaries, &declarations)?.list_lane_awards(),
         )
@@ -77,19 +78,24 @@ fn convert_archive(documents: Documents, key: Option<&SigningKey>) -> anyhow::Re
     let Documents {
         round,
         result,
-        claims,
-        declarations,
+        report,
     } = documents;
+    let report = report.expect("the documents come from an archive");
     let summaries: Vec<_> = result.lanes.iter().map(LaneSummary::from).collect();
-    let content = match (declarations, key) {
-        (None, _) => Content::Carriers(draw_awards(round.manifest(), &result, &claims)),
-        (Some(declarations), Some(key)) => Content::Carriers(
-            Awards::derive(&round, key, &summaries, &declarations)?.list_lane_awards(),
+    let content = match (
+        &report.declared_totals,
+        report.declarations.as_ref().zip(key),
+    ) {
+        (None, _) => Content::Carriers(draw_awards(round.manifest(), &result, &report.claims)),
+        (Some(_), Some(((_, declarations), key))) => Content::Carriers(
+            Awards::derive(&round, key, &summaries, declarations)?.list_lane_awards(),
         ),
-        (Some(declarations), None) => {
-            let totals = Ranking::new(&round, &declarations).list_totals();
+        (Some(totals), None) => {
+            if key.is_some() {
+                require_full_archive(&report, "without --public, the exchange's table")?;
+            }
             Content::Counts {
-                counts: count_awards(&round, &summaries, &totals, None)?,
+                counts: count_awards(&round, &summaries, totals, None)?,
                 has_openings: false,
             }
         }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use tally_audit::AuditError;
+use tally_audit::{AuditError, Report};
 use tally_client::{Client, RoundStatus, decode_ending};
 use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
-    Cancellation, Claim, Committee, Declarations, LaneSummary, PublishedResult, RoundEnding,
-    RoundId, VerifiedRound,
+    Cancellation, Committee, LaneSummary, PublishedResult, RoundEnding, RoundId, VerifiedRound,
 };
 
 use super::describe_phase;
@@ -151,9 +150,8 @@ pub struct SourceArguments {
 pub struct Documents {
     pub round: Arc<VerifiedRound>,
     pub result: Arc<PublishedResult>,
-    /// These two come only from an archive.
-    pub claims: Vec<Claim>,
-    pub declarations: Option<Arc<Declarations>>,
+    /// The audit's report, if they come from an archive.
+    pub report: Option<Report>,
 }
 
 /// Returns the error for a request for the result of a cancelled round.
@@ -190,8 +188,7 @@ impl SourceArguments {
             Ok(Documents {
                 round,
                 result,
-                claims: Vec::new(),
-                declarations: None,
+                report: None,
             })
         })
     }
@@ -275,9 +272,8 @@ fn read_archive(
     if let Some(cancellation) = &report.cancellation {
         return Err(report_certified(report.round_id, cancellation));
     }
-    let (round, result) = report
-        .round
-        .zip(report.result)
+    let (round, result) = (report.round.clone())
+        .zip(report.result.clone())
         .ok_or_else(|| report_cancellation(report.round_id))?;
     if milestone == Milestone::End && report.checkpoint.is_none() {
         let error = anyhow!(
@@ -288,7 +284,6 @@ fn read_archive(
     Ok(Documents {
         round,
         result,
-        claims: report.claims,
-        declarations: report.declarations.map(|(_, declarations)| declarations),
+        report: Some(report),
     })
 }

@@ -23,7 +23,7 @@ pub const CARRIERS: &[&str] = ROSTER.split_at(6).0;
 const LANE_HEADER: &str = "lane_id,origin,destination,min_price,price_step,demand\n";
 
 /// A lane's id, its demand and each carrier's price, or 0 for no bid.
-type TestLane<const N: usize = 6> = (String, u32, [u32; N]);
+pub type TestLane<const N: usize = 6> = (String, u32, [u32; N]);
 
 /// Opens a round on a grid from 1000 in steps of 100, and submits every carrier's prices.
 pub fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Workspace {
@@ -48,7 +48,9 @@ pub fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Work
     let create =
         "exchange create --lanes lanes.csv --step-count 16 --close +40s --claim-period 30s";
     workspace.run_command(&format!("{create}{options}"), 0);
-    run_as_carriers(&workspace, "submit %.csv", carriers);
+    let has_bids = |index: &usize| lanes.iter().any(|lane| lane.2[*index] > 0);
+    let bidders = Vec::from_iter((0..N).filter(has_bids).map(|index| carriers[index]));
+    run_as_carriers(&workspace, "submit %.csv", &bidders);
     workspace
 }
 
@@ -79,7 +81,7 @@ fn export_awards(workspace: &Workspace, options: &str) -> String {
     text.replace("lane_id,clearing_price,status,carrier_id,count\n", "")
 }
 
-async fn connect_client(workspace: &Workspace) -> (Client, Arc<VerifiedRound>) {
+pub async fn connect_client(workspace: &Workspace) -> (Client, Arc<VerifiedRound>) {
     let committee = Committee::from_toml(&workspace.read_text("committee.toml"));
     let client = Client::new(committee.expect("a valid committee")).expect("valid addresses");
     let round = client.get_round(RoundId(1)).await.expect("round 1 exists");
@@ -288,7 +290,7 @@ fn exchange_can_neither_omit_a_notice_nor_pass_over_a_winner_unprovably() {
         let (client, round) = connect_client(&workspace).await;
         let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
         let summaries = client.get_lane_summaries(&round).await.unwrap();
-        let published = client.get_declarations(&round).await.unwrap();
+        let published = client.get_declarations(&round, &key).await.unwrap();
         let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations).unwrap();
         let lies = [Decision::Outranked, Decision::AbovePrice];
         for (decisions, lie) in awards.decisions.iter_mut().zip(lies) {
@@ -398,8 +400,8 @@ fn winners_and_losers_have_the_same_sizes_and_public_content_at_demands_of_1_to_
     assert_eq!(select_rows('P').len(), 15);
     assert_eq!(select_rows('P'), select_rows('Q'));
 
-    workspace.run_command("round archive --require-checkpoint", 0);
-    let archive = File::open(workspace.get_path("round-1.archive")).unwrap();
+    workspace.run_command("round archive --full --require-checkpoint", 0);
+    let archive = File::open(workspace.get_path("round-1-full.archive")).unwrap();
     let (mut reader, mut submission_sizes) = (
         FrameReader::new(archive).unwrap(),
         BTreeMap::<_, Vec<_>>::new(),
@@ -417,12 +419,10 @@ fn winners_and_losers_have_the_same_sizes_and_public_content_at_demands_of_1_to_
         let (client, round) = connect_client(&workspace).await;
         let (mut sizes, mut sealed_notices) = (HashSet::new(), HashSet::new());
         for carrier in round.manifest().carriers.listed() {
-            let published = client
-                .get_standing(&round, &carrier.public_key)
-                .await
-                .unwrap();
+            let key = read_key_file(&workspace.get_path(&carrier.id).join("secret.key")).unwrap();
+            let published = client.get_standing(&round, &key).await.unwrap();
             let notice = client
-                .get_notice(&round, &published)
+                .get_notice(&round, &key, &published)
                 .await
                 .unwrap()
                 .statement;

@@ -193,6 +193,7 @@ fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
     );
 
     workspace.run_command("round archive --require-checkpoint --wait 2m", 0);
+    workspace.run_command("round archive --require-checkpoint --full", 0);
     for (id, exit_code, finding, forgery) in [
         ("A", 0, "certified for A", ["007,accepted", "TIE,accepted"]),
         (
@@ -209,7 +210,8 @@ fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
             );
             workspace.assert_output(&format!("carrier verify --receipts {name}"), 0, finding);
         }
-        let verify = "carrier verify --receipts receipts.csv --archive round-1.archive";
+        let verify = "carrier verify --receipts receipts.csv --archive round-1-full.archive";
+        workspace.assert_output(&verify.replace("-full", ""), 2, "needs the full archive");
         workspace.run_command(verify, 0);
         workspace.write_file(
             "receipts.csv",
@@ -219,14 +221,15 @@ fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
         );
         workspace.assert_output(verify, 1, "INVALID");
     }
-    for (id, expected) in [
-        ("A", json!([true, true, true])),
-        ("late", json!([false, false])),
+    for (id, name, expected) in [
+        ("A", "round-1-full", json!([true, true, true])),
+        // The third item is a claim, which the public archive does not list.
+        ("A", "round-1", json!([true, true, null])),
+        ("late", "round-1-full", json!([false, false])),
+        ("late", "round-1", json!([false, false])),
     ] {
-        let report = workspace.run_json(
-            &format!("carrier verify --archive round-1.archive --directory {id}"),
-            0,
-        );
+        let command = format!("carrier verify --archive {name}.archive --directory {id}");
+        let report = workspace.run_json(&command, 0);
         assert_eq!(list_field(&report["items"], "is_counted"), expected);
     }
 }

@@ -2,6 +2,7 @@
 
 mod audit;
 mod awards;
+mod bidder_list;
 mod carrier;
 mod devices;
 #[cfg(unix)]

@@ -100,11 +100,13 @@ impl LaneOutcome {
 
     /// Returns what a [`Dispute`] about this lane reveals. Show it before the file is exported.
     pub fn describe_disclosure(&self, round: &VerifiedRound) -> String {
+        const LANES: &str = "It also lists every lane that you claimed.";
+
         let lane = &round.manifest().lanes[self.lane.0 as usize];
         if let Some(step) = self.step.filter(|_| self.is_price_implied(round)) {
             let (id, price) = (&lane.id, lane.get_price(step));
             return format!(
-                "Whoever gets this evidence learns your exact price on lane {id:?}, {price}."
+                "Whoever gets this evidence learns your exact price on lane {id:?}, {price}. {LANES}"
             );
         }
         let clearing_step = self.summary.clearing_step;
@@ -115,7 +117,8 @@ impl LaneOutcome {
         };
         format!(
             "Whoever gets this evidence learns that your bid on lane {:?} is {relation} the clearing \
-             price. If the lane's public curve has only one such price, that is your exact price.",
+             price. If the lane's public curve has only one such price, that is your exact price. \
+             {LANES}",
             lane.id
         )
     }

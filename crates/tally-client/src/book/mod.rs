@@ -75,6 +75,11 @@ impl SavedItem {
         }
     }
 
+    /// The bid or claim, as it is sent.
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Whether a node may have the item.
     pub fn is_sent(&self) -> bool {
         self.submission.is_some()

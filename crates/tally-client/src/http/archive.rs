@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_RANGE, ETAG, HeaderValue, IF_RANGE, RANGE};
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_protocol::{NodeId, NodeSet, RoundId, SigningKey};
 use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt, BufWriter};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,7 +26,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that falls [`IDLE_TIMEOUT`] behind this rate in bytes per second is asked again only after
 /// the others. The limit halves each time, since the client's own link may be the cause.
 const INITIAL_MIN_RATE: f64 = 8_000.0;
-/// How long, and how often, nodes that are at their limit of archive streams are asked again.
+/// How long, and how often, nodes that are at a limit, or are sorting the archive, are asked again.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(300);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How often one node may interrupt the download before it is not asked again.
@@ -109,7 +109,7 @@ impl Search<'_> {
         &mut self,
         copy: &PartialCopy,
     ) -> Result<(NodeId, HttpResponse), ClientError> {
-        let (client, path) = (self.client, self.document.path.as_str());
+        let (client, document) = (self.client, &self.document);
         let open = |node, delay| async move {
             sleep(delay).await;
             let mut builder = hyper::Request::builder();
@@ -118,8 +118,9 @@ impl Search<'_> {
                     .header(RANGE, format!("bytes={}-", copy.size))
                     .header(IF_RANGE, entity_tag);
             }
+            let path = document.get_path(node);
             let result = client
-                .send_request(node, builder, (path, None), IDLE_TIMEOUT)
+                .send_request(node, builder, (&path, None), IDLE_TIMEOUT)
                 .await;
             (node, check_response(result).await)
         };
@@ -176,11 +177,15 @@ impl Client {
     /// interrupted download resumes at the same node, or starts over at another. `path` appears only when
     /// the download is complete.
     ///
+    /// It is the full archive with `reader_key`, the exchange's key or a node's identity, and otherwise
+    /// the public one.
+    ///
     /// The content is unverified. If the audit fails, call again with that node in `excluded`.
     /// `on_progress` gets the size of the copy so far.
     pub async fn download_archive(
         &self,
         round: RoundId,
+        reader_key: Option<&SigningKey>,
         path: &Path,
         excluded: NodeSet,
         mut on_progress: impl FnMut(u64),
@@ -193,9 +198,18 @@ impl Client {
             .parent()
             .filter(|parent| *parent != Path::new(""))
             .unwrap_or(Path::new("."));
-        // An archive is public, so it gets the usual permissions instead of a temporary file's.
-        let temporary =
-            tempfile::Builder::new().make_in(directory, |path| std::fs::File::create_new(path));
+        // A temporary file is for its owner only. The public archive gets the usual permissions.
+        let builder = tempfile::Builder::new();
+        let (temporary, document) = match reader_key {
+            Some(key) => (
+                builder.tempfile_in(directory),
+                self.sign_document(round, "archive/full", key),
+            ),
+            None => (
+                builder.make_in(directory, |path| std::fs::File::create_new(path)),
+                Document::new(self.committee(), round, "archive"),
+            ),
+        };
         let (file, temporary_path) = temporary.map_err(fail)?.into_parts();
         let mut copy = PartialCopy {
             writer: BufWriter::with_capacity(1 << 20, File::from_std(file)),
@@ -206,7 +220,7 @@ impl Client {
         let nodes = self.0.health.rank_nodes(self.now()).into_iter();
         let mut search = Search {
             client: self,
-            document: Document::new(self.committee(), round, "archive"),
+            document,
             queue: nodes.filter(|node| !excluded.contains(*node)).collect(),
             failures: BTreeMap::new(),
         };

@@ -9,8 +9,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet, Notice,
-    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, VerifiedRound,
-    draw_awards,
+    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, SigningKey,
+    VerifiedRound, draw_awards,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -99,10 +99,11 @@ impl Client {
     pub async fn get_declarations(
         &self,
         round: &VerifiedRound,
+        exchange_key: &SigningKey,
     ) -> Result<PublishedDeclarations, ClientError> {
+        let document = self.sign_document(round.id(), "declarations", exchange_key);
         let decode = |bytes: &[u8]| decode_declarations(round, bytes);
-        self.get_document(round.id(), "declarations", None, decode)
-            .await
+        self.download_document(document, None, decode).await
     }
 
     /// Returns the certified totals of an ended round, and the exchange's openings if a node has them.
@@ -119,40 +120,41 @@ impl Client {
         Ok((totals, openings.ok()))
     }
 
+    /// Names `resource` of the carrier with `key`, in a request that it signs.
+    fn sign_carrier_document(&self, round: RoundId, resource: &str, key: &SigningKey) -> Document {
+        let resource = format!("carriers/{}/{resource}", key.public_key());
+        self.sign_document(round, &resource, key)
+    }
+
     /// Returns the certified standing of the carrier with `key` in an ended round.
     pub async fn get_standing(
         &self,
         round: &VerifiedRound,
-        key: &PublicKey,
+        key: &SigningKey,
     ) -> Result<PublishedStanding, ClientError> {
-        let decode = |bytes: &[u8]| decode_standing(round, key, bytes);
-        self.get_document(
-            round.id(),
-            &format!("carriers/{key}/standing"),
-            None,
-            decode,
-        )
-        .await
+        let document = self.sign_carrier_document(round.id(), "standing", key);
+        let decode = |bytes: &[u8]| decode_standing(round, &key.public_key(), bytes);
+        self.download_document(document, None, decode).await
     }
 
-    /// Returns the exchange's signed reply to `standing`.
+    /// Returns the exchange's signed reply to `standing`, which is that of the carrier with `key`.
     pub async fn get_notice(
         &self,
         round: &VerifiedRound,
+        key: &SigningKey,
         standing: &PublishedStanding,
     ) -> Result<ExchangeSigned<Notice>, ClientError> {
-        let resource = format!("carriers/{}/notice", standing.standing.public_key);
+        let document = self.sign_carrier_document(round.id(), "notice", key);
         let decode = |bytes: &[u8]| decode_notice(round, standing, bytes);
-        self.get_document(round.id(), &resource, None, decode).await
+        self.download_document(document, None, decode).await
     }
 
     /// Returns a reader of the accepted items of `key`, which has not asked any node yet.
-    pub fn create_record_reader(&self, round: &VerifiedRound, key: &PublicKey) -> RecordReader {
-        let resource = format!("carriers/{key}/submissions");
-        let document = Document::new(self.committee(), round.id(), &resource);
+    pub fn create_record_reader(&self, round: &VerifiedRound, key: &SigningKey) -> RecordReader {
+        let document = self.sign_carrier_document(round.id(), "submissions", key);
         RecordReader {
             driver: Driver::new(self, Download::new(document, self.now(), None)),
-            key: *key,
+            key: key.public_key(),
         }
     }
 

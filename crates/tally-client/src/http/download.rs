@@ -10,7 +10,7 @@ use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Digest, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultOverview,
-    RosterEntry, RoundId, SignedProposal, Statement, VerifiedRound,
+    RosterEntry, RoundId, SignedProposal, SigningKey, Statement, VerifiedRound,
 };
 
 use super::driver::Driver;
@@ -35,6 +35,26 @@ impl Client {
         decode: impl Fn(&[u8]) -> Result<T, DocumentError>,
     ) -> Result<T, ClientError> {
         let document = Document::new(self.committee(), round, resource);
+        self.download_document(document, timeout, decode).await
+    }
+
+    /// Names `/v1/rounds/{round}/{resource}`, in a request that `key` signs.
+    pub(super) fn sign_document(
+        &self,
+        round: RoundId,
+        resource: &str,
+        key: &SigningKey,
+    ) -> Document {
+        let document = Document::new(self.committee(), round, resource);
+        document.sign(self.committee(), key, super::get_wall_time())
+    }
+
+    pub(super) async fn download_document<T>(
+        &self,
+        document: Document,
+        timeout: Option<Duration>,
+        decode: impl Fn(&[u8]) -> Result<T, DocumentError>,
+    ) -> Result<T, ClientError> {
         let retry_until = timeout.map(|timeout| self.now().saturating_add(timeout));
         let mut driver = Driver::new(
             self,

@@ -171,7 +171,7 @@ async fn forged_documents_and_broken_archives_are_skipped() -> TestResult {
         let path = directory.path().join("archive");
         assert_eq!(
             client
-                .download_archive(ROUND, &path, NodeSet::default(), |_| {})
+                .download_archive(ROUND, None, &path, NodeSet::default(), |_| {})
                 .await?,
             NodeId(4)
         );

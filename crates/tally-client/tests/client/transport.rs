@@ -190,7 +190,7 @@ async fn interrupted_archive_resumes_by_range() -> TestResult {
     let directory = tempfile::tempdir()?;
     let path = directory.path().join("archive");
     client
-        .download_archive(ROUND, &path, NodeSet::default(), |size| {
+        .download_archive(ROUND, None, &path, NodeSet::default(), |size| {
             _ = received_size.send_replace(size)
         })
         .await?;

@@ -1,4 +1,4 @@
-//! Streams a round's archive from its plan and the batch store.
+//! Streams a round's full or public archive from its plan and the batch store.
 //!
 //! A piece is read only when the client has taken the previous one, so a slow reader holds neither
 //! a thread nor a turn at the disk.
@@ -6,23 +6,26 @@
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, Uri};
 use axum::response::Response;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use headers::ETag;
+use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode;
-use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{ArchivePiece, ArchivePlan, BatchSource};
+use tally_protocol::{Certificate, Checkpoint, ReadToken, RoundId};
+use tally_replica::{ArchivePiece, ArchivePlan, BatchSource, CiphertextIndexer};
 
+use super::access::{Confidential, Reader};
 use super::openapi::Binary;
 use super::representation::{Selection, create_etag};
 use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
-use crate::http::HttpResult;
+use crate::http::{HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
 
@@ -32,13 +35,24 @@ const MIN_CHUNK_SIZE: usize = 256 << 10;
 const PIECES_PER_MEASUREMENT: usize = 32;
 const CONCURRENT_MEASUREMENTS: usize = 2;
 
+/// How long a request waits for the index of a public archive. Clients wait twice as long for headers.
+const INDEX_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) type Batches = Arc<dyn BatchSource + Send + Sync>;
 
 pub(super) struct Archive {
     /// Each piece, and its size once it has been read.
     pieces: Vec<(ArchivePiece, OnceLock<u64>)>,
-    batches: Batches,
+    source: Source,
     etag: ETag,
+}
+
+/// What both archives of a round are read from.
+#[derive(Clone)]
+struct Source {
+    plan: Arc<ArchivePlan>,
+    checkpoint: Option<Certificate<Checkpoint>>,
+    batches: Batches,
 }
 
 /// A piece's index, and the offset in the archive at which it starts.
@@ -49,17 +63,24 @@ struct Cursor {
 }
 
 impl Archive {
-    fn new(
-        plan: &ArchivePlan,
-        checkpoint: Option<&Certificate<Checkpoint>>,
-        batches: Batches,
-    ) -> Self {
-        let pieces = plan.list_pieces(checkpoint).into_iter();
+    fn new(source: Source, pieces: Vec<ArchivePiece>, name: &str) -> Self {
+        let attach_size = |piece| {
+            let size = match &piece {
+                ArchivePiece::Ciphertexts(run) => (run.get_frame_size() as u64).into(),
+                _ => OnceLock::new(),
+            };
+            (piece, size)
+        };
         Self {
-            pieces: pieces.map(|piece| (piece, OnceLock::new())).collect(),
-            batches,
-            etag: create_etag(&encode(&(plan, checkpoint))),
+            pieces: pieces.into_iter().map(attach_size).collect(),
+            etag: create_etag(&encode(&(name, &source.plan, &source.checkpoint))),
+            source,
         }
+    }
+
+    fn create_full(source: Source) -> Self {
+        let pieces = source.plan.list_pieces(source.checkpoint.as_ref());
+        Self::new(source, pieces, "full")
     }
 
     /// Returns the archive's length if every piece has been read.
@@ -69,7 +90,7 @@ impl Archive {
 
     fn read_piece(&self, index: usize) -> io::Result<Vec<u8>> {
         let (piece, size) = &self.pieces[index];
-        let bytes = piece.encode(&*self.batches)?;
+        let bytes = piece.encode(&*self.source.batches)?;
         size.get_or_init(|| bytes.len() as u64);
         Ok(bytes)
     }
@@ -109,8 +130,13 @@ impl Api {
         let storage = self.storage.clone();
         self.read_disk(move || {
             let stored = storage.open_ended_round(round)?;
-            Ok(stored
-                .map(|stored| Archive::new(&stored.plan, Some(&stored.checkpoint), stored.files)))
+            Ok(stored.map(|stored| {
+                Archive::create_full(Source {
+                    plan: Arc::new(stored.plan),
+                    checkpoint: Some(stored.checkpoint),
+                    batches: stored.files,
+                })
+            }))
         })
         .await
     }
@@ -121,11 +147,15 @@ impl Api {
             plan.filter(|_| current.batches.round == round)
                 .zip(Some(current.batches.clone()))
         });
-        let found = call.await?;
-        Ok(run_blocking(|| found.map(|(plan, batches)| Archive::new(&plan, None, batches))).await)
+        let source = call.await?.map(|(plan, batches)| Source {
+            plan,
+            checkpoint: None,
+            batches,
+        });
+        Ok(run_blocking(|| source.map(Archive::create_full)).await)
     }
 
-    async fn get_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
+    async fn get_full_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
         let (api, cache) = (self.clone(), &self.get_caches(round).archives);
         let load = async move {
             let archive = if api.has_ended(round) {
@@ -136,6 +166,50 @@ impl Api {
             archive.ok_or_else(|| create_unavailable_error("archive", round))
         };
         cache.get_or_load(round, load).await
+    }
+
+    async fn load_public_archive(
+        self: Arc<Self>,
+        round: RoundId,
+        source: Source,
+    ) -> HttpResult<Archive> {
+        let verified = self.get_round(round).await?.0.clone();
+        let mut indexer = CiphertextIndexer::new(verified, source.plan.clone());
+        while !indexer.is_complete() {
+            let batches = source.batches.clone();
+            let read = self.read_disk(move || indexer.read_batches(&*batches).map(|()| indexer));
+            indexer = (read.await).map_err(|error| self.report_damage(round, &error))?;
+        }
+        let create = move || {
+            let pieces = indexer.list_pieces(source.checkpoint.as_ref());
+            Archive::new(source, pieces, "public")
+        };
+        Ok(run_blocking(create).await)
+    }
+
+    /// Returns the archive that anyone may read. It is the full one if that names no private bidder.
+    async fn get_public_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
+        let full = self.get_full_archive(round).await?;
+        if !full.source.plan.has_private_bids() {
+            return Ok(full);
+        }
+        let load = self.clone().load_public_archive(round, full.source.clone());
+        // The checkpoint changes the archive, so the cache follows the source and not the clock.
+        let cache = &self.caches[usize::from(full.source.checkpoint.is_some())].public_archives;
+        let archive = tokio::time::timeout(INDEX_TIMEOUT, cache.get_or_load(round, load));
+        archive.await.unwrap_or_else(|_| {
+            let message = format!("this node is sorting the public archive of round {round}");
+            Err(HttpError::new(ErrorCode::Overloaded, message))
+        })
+    }
+
+    fn report_damage(&self, round: RoundId, error: &io::Error) -> HttpError {
+        tracing::info!(%round, %error, "cannot read an archive");
+        if self.has_ended(round) {
+            // Backfill stores the damaged batch in a segment that this archive does not know.
+            self.release_archives();
+        }
+        create_unavailable_error("archive", round)
     }
 
     /// Reads the pieces whose sizes are not known yet.
@@ -157,11 +231,11 @@ impl Api {
     }
 }
 
-/// Download a round's archive, once its result is certified.
+/// Download a round's public archive, once its result is certified.
 ///
-/// The archive gains the claims and the checkpoint when the round ends. If the node cannot read a
-/// part of it, the response is aborted, never ended early. `Range` with `If-Range` resumes a
-/// download from the same node.
+/// It is the full archive if the bidder list is public. The archive gains the checkpoint when the
+/// round ends. If the node cannot read a part of it, the response is aborted, never ended early.
+/// `Range` with `If-Range` resumes a download from the same node.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/archive", params(("round" = u64, Path, description = "The round")),
     responses((status = 200, description = "The archive", body = Binary, content_type = "application/octet-stream")),
@@ -171,11 +245,38 @@ pub(super) async fn get_archive(
     ApiPath(round): ApiPath<RoundId>,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
-    let archive = api.get_archive(round).await?;
-    let selection = Selection::new(&headers, &archive.etag);
+    let archive = api.get_public_archive(round).await?;
+    stream_archive(api, round, archive, &headers).await
+}
+
+/// Download a round's full archive, which has every carrier's submissions.
+///
+/// The exchange or a node must sign the request, unless the bidder list is public.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/archive/full", params(("round" = u64, Path, description = "The round"), ReadToken),
+    responses((status = 200, description = "The archive", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_full_archive(
+    State(api): State<Arc<Api>>,
+    ApiPath(round): ApiPath<RoundId>,
+    uri: Uri,
+    headers: HeaderMap,
+) -> HttpResult<Confidential<Response>> {
+    api.authorize(round, &uri, Reader::ExchangeOrNode).await?;
+    let archive = api.get_full_archive(round).await?;
+    (stream_archive(api, round, archive, &headers).await).map(Confidential)
+}
+
+async fn stream_archive(
+    api: Arc<Api>,
+    round: RoundId,
+    archive: Arc<Archive>,
+    headers: &HeaderMap,
+) -> HttpResult<Response> {
+    let selection = Selection::new(headers, &archive.etag);
     if matches!(selection, Selection::Part(_)) && archive.get_known_length().is_none() {
         let result = api.measure_archive(&archive).await;
-        result.map_err(|_| create_unavailable_error("archive", round))?;
+        result.map_err(|error| api.report_damage(round, &error))?;
     }
     let (etag, length) = (archive.etag.clone(), archive.get_known_length());
     Ok(selection.respond(etag, length, |range| {
@@ -187,12 +288,6 @@ pub(super) async fn get_archive(
                     .await
             }
         });
-        Body::from_stream(chunks.inspect_err(move |error| {
-            tracing::info!(%round, %error, "aborted an archive download");
-            if owner.has_ended(round) {
-                // Backfill stores the damaged batch in a segment that this archive does not know.
-                owner.release_archives();
-            }
-        }))
+        Body::from_stream(chunks.inspect_err(move |error| _ = owner.report_damage(round, error)))
     }))
 }

@@ -9,13 +9,15 @@ use std::time::Instant;
 use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned, encode, encode_versioned};
 use tally_protocol::{
     Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneOpenings, Notice, PublicKey,
-    PublishedDeclarations, RoundId, Statement,
+    PublishedDeclarations, ReadToken, RoundId, Statement,
 };
 
+use super::access::{Confidential, Reader};
 use super::carriers::find_carrier;
 use super::openapi::Binary;
 use super::sources::create_unavailable_error;
@@ -128,30 +130,36 @@ impl Api {
 /// Get a carrier's declarations and its ranks in the draw, once the round has ended.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/carriers/{key}/standing",
-    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key")),
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken),
     responses((status = 200, description = "A `PublishedStanding`", body = Binary, content_type = "application/octet-stream")),
 )]
 pub(super) async fn get_standing(
     State(api): State<Arc<Api>>,
     ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
-) -> HttpResult<Vec<u8>> {
+    uri: Uri,
+) -> HttpResult<Confidential<Vec<u8>>> {
+    api.authorize(round, &uri, Reader::Carrier(key)).await?;
     let awards = api.get_awards(round).await?;
     let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
     let checkpoint = encode(&awards.checkpoint);
     let standing = api.read_disk(move || awards.store.read_standing(carrier));
-    Ok([vec![PROTOCOL_VERSION], standing.await?, checkpoint].concat())
+    Ok(Confidential(
+        [vec![PROTOCOL_VERSION], standing.await?, checkpoint].concat(),
+    ))
 }
 
 /// Get the exchange's sealed notice to a carrier that declared, once the awards are published.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/carriers/{key}/notice",
-    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key")),
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken),
     responses((status = 200, description = "An `ExchangeSigned<Notice>`", body = Binary, content_type = "application/octet-stream")),
 )]
 pub(super) async fn get_notice(
     State(api): State<Arc<Api>>,
     ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
-) -> HttpResult<Vec<u8>> {
+    uri: Uri,
+) -> HttpResult<Confidential<Vec<u8>>> {
+    api.authorize(round, &uri, Reader::Carrier(key)).await?;
     let awards = api.get_awards(round).await?;
     let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
     let checkpoint = awards.checkpoint_digest;
@@ -163,10 +171,10 @@ pub(super) async fn get_notice(
         carrier,
         sealed,
     };
-    Ok(encode_versioned(&ExchangeSigned {
+    Ok(Confidential(encode_versioned(&ExchangeSigned {
         statement,
         signature,
-    }))
+    })))
 }
 
 /// Get the exchange's proofs of each lane's number of awards, once it has published them.

@@ -1,15 +1,17 @@
-//! One carrier's part of a round: its roster entry and its accepted items. All of it is public.
+//! One carrier's part of a round: its roster entry and its accepted items.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{CarrierIndex, PublicKey, RosterEntry, RoundId, VerifiedRound};
+use tally_protocol::{CarrierIndex, PublicKey, ReadToken, RosterEntry, RoundId, VerifiedRound};
 use tally_replica::{AcceptedItems, read_accepted_items};
 
+use super::access::{Confidential, Reader};
 use super::archive::Batches;
 use super::openapi::Binary;
 use super::sources::create_unavailable_error;
@@ -65,19 +67,21 @@ impl Api {
     }
 }
 
-/// Get a carrier's accepted bids and claims, as the archive will have them.
+/// Get a carrier's accepted bids and claims, as the full archive will have them.
 ///
 /// The list is one node's word. Ask for the outcomes of its ids to get their receipts.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/carriers/{key}/submissions",
-    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key")),
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken),
     responses((status = 200, description = "A list of `ArchivedSubmission`", body = Binary, content_type = "application/octet-stream")),
 )]
 pub(super) async fn get_submissions(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
-) -> HttpResult<Vec<u8>> {
+    uri: Uri,
+) -> HttpResult<Confidential<Vec<u8>>> {
+    api.authorize(round, &uri, Reader::Carrier(key)).await?;
     let unavailable = || create_unavailable_error("submissions", round);
     let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
     let (list, batches) = api
@@ -99,5 +103,5 @@ pub(super) async fn get_submissions(
         reservation.grow(borsh::object_length(&own).unwrap_or(0))?;
         submissions.extend(own);
     }
-    Ok(encode_versioned(&submissions))
+    Ok(Confidential(encode_versioned(&submissions)))
 }

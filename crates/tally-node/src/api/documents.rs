@@ -4,15 +4,17 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Query, State};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use axum::response::Response;
 use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, RoundId,
+    Digest, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, ReadToken,
+    RoundId,
 };
 
+use super::access::{Confidential, Reader};
 use super::openapi::Binary;
 use super::representation::Representations;
 use super::sources::create_unavailable_error;
@@ -131,7 +133,11 @@ impl DocumentRequest {
         let cache = &self.api.get_caches(self.round).documents;
         let representations = cache.get_or_load((self.round, document), load).await?;
         let mut response = representations.respond(&self.headers);
-        let policy = if self.is_immutable {
+        let status = response.status();
+        let policy = if !status.is_success() && status != StatusCode::NOT_MODIFIED {
+            // A cache would answer every request for the URL with this 412 or 416.
+            "no-store"
+        } else if self.is_immutable {
             "public, max-age=31536000, immutable"
         } else {
             "public, no-cache"
@@ -165,12 +171,28 @@ define_handlers! {
     get_overview: "/v1/rounds/{round}/result/overview", Overview, "A `ResultOverview`";
     /// Get the public claims of a version 1 round that has ended.
     get_claims: "/v1/rounds/{round}/claims", Claims, "A `PublishedClaims`";
-    /// Get every encrypted answer of a round that has ended, and the bidders that gave none.
-    get_declarations: "/v1/rounds/{round}/declarations", Declarations, "A `PublishedDeclarations`";
     /// Get the sum of each lane's encrypted answers, once the round has ended.
     get_totals: "/v1/rounds/{round}/declarations/totals", Totals, "A `PublishedTotals`";
     /// Get the final close of a round that has ended, or the reason for its cancellation.
     get_ending: "/v1/rounds/{round}/ending", Ending, "A `PublishedEnding`";
+}
+
+/// Get every encrypted answer of a round that has ended, and the bidders that gave none.
+///
+/// The exchange must sign the request, unless the bidder list is public.
+#[utoipa::path(
+    get, path = "/v1/rounds/{round}/declarations", params(("round" = u64, Path, description = "The round"), ReadToken),
+    responses((status = 200, description = "A `PublishedDeclarations`", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn get_declarations(
+    uri: Uri,
+    request: DocumentRequest,
+) -> HttpResult<Confidential<Response>> {
+    (request.api.authorize(request.round, &uri, Reader::Exchange)).await?;
+    request
+        .respond(Document::Declarations)
+        .await
+        .map(Confidential)
 }
 
 /// Get one lane's curve, with the proof that it belongs to the result's overview.

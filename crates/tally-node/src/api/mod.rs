@@ -1,5 +1,6 @@
 //! The public HTTP API, whose types are in [`tally_protocol::api`].
 
+mod access;
 mod archive;
 mod awards;
 mod cache;
@@ -23,7 +24,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::{Committee, RoundId};
+use tally_protocol::{Committee, PublicKey, RoundId};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
@@ -42,6 +43,8 @@ use crate::storage::Storage;
 /// What the handlers share.
 pub(crate) struct Api {
     pub committee: Committee,
+    /// This node's public key.
+    identity: PublicKey,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,
@@ -56,7 +59,7 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(
         config: &ApiConfig,
-        committee: Committee,
+        (committee, identity): (Committee, PublicKey),
         inbox: Arc<Inbox>,
         storage: Arc<Storage>,
         inventory: Arc<Inventory>,
@@ -64,6 +67,7 @@ impl Api {
     ) -> Arc<Self> {
         Arc::new(Self {
             committee,
+            identity,
             inbox,
             storage,
             inventory,
@@ -79,6 +83,7 @@ impl Api {
     pub fn release_archives(&self) {
         self.caches.iter().for_each(|caches| {
             caches.archives.clear();
+            caches.public_archives.clear();
             caches.outcomes.clear();
         });
         self.awards.clear();
@@ -141,6 +146,10 @@ impl Api {
                 get(awards::get_openings).post(awards::post_openings),
             )
             .route("/v1/rounds/{round}/archive", get(archive::get_archive))
+            .route(
+                "/v1/rounds/{round}/archive/full",
+                get(archive::get_full_archive),
+            )
             .route("/v1/openapi.json", get(openapi::get_openapi))
             .fallback(refuse_unknown_route)
             .method_not_allowed_fallback(refuse_unknown_route)

@@ -46,6 +46,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         awards::post_notices,
         awards::post_openings,
         archive::get_archive,
+        archive::get_full_archive,
     ),
     components(schemas(ApiError))
 )]

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use headers::{
-    AcceptRanges, ContentLength, ContentRange, ContentType, ETag, HeaderMapExt, IfNoneMatch,
-    IfRange,
+    AcceptRanges, ContentLength, ContentRange, ContentType, ETag, HeaderMapExt, IfMatch,
+    IfNoneMatch, IfRange,
 };
 
 use crate::http::attach_guard;
@@ -52,6 +52,7 @@ pub(super) fn create_etag(bytes: &[u8]) -> ETag {
 
 /// What a request's conditions and range ask for.
 pub(super) enum Selection {
+    PreconditionFailed,
     NotModified,
     Whole,
     Part(headers::Range),
@@ -59,6 +60,10 @@ pub(super) enum Selection {
 
 impl Selection {
     pub fn new(request: &HeaderMap, etag: &ETag) -> Self {
+        let if_match = request.typed_get::<IfMatch>();
+        if if_match.is_some_and(|tags| !tags.precondition_passes(etag)) {
+            return Self::PreconditionFailed;
+        }
         let if_none_match = request.typed_get::<IfNoneMatch>();
         if if_none_match.is_some_and(|tags| !tags.precondition_passes(etag)) {
             return Self::NotModified;
@@ -80,6 +85,9 @@ impl Selection {
         headers.typed_insert(etag);
         headers.typed_insert(AcceptRanges::bytes());
         let (status, range) = match (self, length) {
+            (Self::PreconditionFailed, _) => {
+                return (StatusCode::PRECONDITION_FAILED, headers).into_response();
+            }
             (Self::NotModified, _) => return (StatusCode::NOT_MODIFIED, headers).into_response(),
             (Self::Part(ranges), Some(length)) => {
                 let range = match ranges.satisfiable_ranges(length).next() {

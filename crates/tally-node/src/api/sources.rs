@@ -28,6 +28,8 @@ pub(super) struct Caches {
     results: Cache<RoundId, WithTree<PublishedResult>>,
     pub documents: Cache<(RoundId, Document), Representations>,
     pub archives: Cache<RoundId, Archive>,
+    /// Each takes 8 bytes a bid, but loading one reads every batch of the round.
+    pub public_archives: Cache<RoundId, Archive>,
     pub outcomes: Cache<RoundId, EndedOutcomes>,
     /// Each takes 2 kB, but loading one indexes the round's batches.
     pub endings: Cache<RoundId, PublishedEnding>,
@@ -40,6 +42,7 @@ impl Default for Caches {
             results: Cache::new(2),
             documents: Cache::new(8),
             archives: Cache::new(1),
+            public_archives: Cache::new(4),
             outcomes: Cache::new(2),
             endings: Cache::new(256),
         }

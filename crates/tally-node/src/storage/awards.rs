@@ -35,7 +35,8 @@ const SIGNATURE_SIZE: usize = size_of::<Signature>();
 pub(crate) enum PostError {
     #[error("the notice for the carrier with index {0} does not cover exactly its declarations")]
     NoticeSize(CarrierIndex),
-    #[error("the carrier with index {0} declared, but has no notice on this node")]
+    /// Anyone can relay the openings, so the message does not say who declared.
+    #[error("a carrier that declared has no notice on this node")]
     MissingNotice(CarrierIndex),
     #[error("other awards of this round are already published")]
     Conflict,

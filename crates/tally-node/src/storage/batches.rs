@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -126,6 +127,13 @@ impl BatchSource for BatchIndex {
             tracing::warn!(batch = %id.digest, "a stored batch is damaged or unreadable");
         }
         batch.map(Arc::new)
+    }
+
+    fn read_range(&self, id: &BatchId, range: Range<usize>) -> Option<Vec<u8>> {
+        let location = self.0.read().get(id)?.clone();
+        let (mut bytes, start) = (vec![0; range.len()], location.offset + range.start as u64);
+        location.file.read_exact_at(&mut bytes, start).ok()?;
+        Some(bytes)
     }
 }
 

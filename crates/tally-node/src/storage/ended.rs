@@ -34,6 +34,10 @@ impl BatchSource for RoundFiles {
         batch
     }
 
+    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        self.batches.read_range(id, range)
+    }
+
     fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
         self.cache.read(key)
     }

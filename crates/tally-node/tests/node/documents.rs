@@ -10,8 +10,10 @@ use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{LaneCurve, ResultOverview, RosterEntry, VerifiedRound};
 
-use crate::committee::{BIDDING_PERIOD, TestCommittee, create_http_client, create_key, wait_until};
-use crate::rounds::{download_archive, open_round_with_bids, start_committee};
+use crate::committee::{
+    BIDDING_PERIOD, EXCHANGE, TestCommittee, create_http_client, create_key, wait_until,
+};
+use crate::rounds::{download_archive, open_round_with_bids, sign_path, start_committee};
 
 async fn send_get(nodes: &TestCommittee, path: &str, headers: &[(&str, &str)]) -> Response {
     let builder = create_http_client().no_gzip();
@@ -62,6 +64,11 @@ async fn assert_ranges_and_validators(nodes: &TestCommittee, path: &str) {
     let etag = response.headers()["etag"].to_str().unwrap();
     for (headers, expected) in [
         (&[("if-none-match", etag)][..], 304),
+        (&[("if-match", etag)], 200),
+        (&[("if-match", "*")], 200),
+        (&[("range", "bytes=1-"), ("if-match", etag)], 206),
+        (&[("range", "bytes=1-"), ("if-match", "\"other\"")], 412),
+        (&[("if-none-match", etag), ("if-match", "\"other\"")], 412),
         (&[("range", "bytes=1-"), ("if-range", etag)], 206),
         (&[("range", "bytes=1-"), ("if-range", "\"other\"")], 200),
     ] {
@@ -103,8 +110,17 @@ async fn carrier_follows_a_round_without_its_roster_or_curves() {
     assert_eq!(overview.summaries.lanes[0].clearing_step, Some(4));
 
     assert_ranges_and_validators(&nodes, "/v1/rounds/1/archive").await;
+    let path = sign_path(&nodes, 0, "archive/full", &create_key(EXCHANGE));
+    assert_ranges_and_validators(&nodes, &path).await;
+    let signing_key = create_key(crate::rounds::CARRIERS.start + 2);
+    let path = sign_path(
+        &nodes,
+        0,
+        &format!("carriers/{key}/submissions"),
+        &signing_key,
+    );
     let own: Vec<ArchivedSubmission> =
-        download_value(&nodes, &format!("carriers/{key}/submissions")).await;
+        decode_versioned(&download_bytes(&nodes, &path).await).unwrap();
     assert!(own.len() == 1 && own[0].header.carrier == key);
     let (archive, encoding) = (
         download_archive(&nodes, 0).await.unwrap(),
@@ -135,6 +151,15 @@ async fn documents_are_compressed_and_cacheable() {
     flate2::read::GzDecoder::new(&*compressed)
         .read_to_end(&mut bytes)
         .unwrap();
+
+    for (header, expected) in [
+        (("range", "bytes=99999999-"), 416),
+        (("if-match", "\"other\""), 412),
+    ] {
+        let response = send_get(&nodes, &path, &[header]).await;
+        assert_eq!(response.status(), expected);
+        assert_eq!(response.headers()["cache-control"], "no-store");
+    }
 
     let response = send_get(&nodes, "/v1/rounds/1", &[("accept-encoding", "gzip;q=0")]).await;
     assert_eq!(response.headers()["cache-control"], "public, no-cache");

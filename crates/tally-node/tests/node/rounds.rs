@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use rand_core::UnwrapErr;
 use tally_audit::{ArchiveState, audit_archive};
-use tally_client::{Client, SubmitOptions, prepare_bid, sign_submissions};
+use tally_client::{Client, Document, SubmitOptions, prepare_bid, sign_submissions};
 use tally_node::admin::Command;
 use tally_node::get_wall_time;
 use tally_protocol::api::{ApiError, ErrorCode, ItemStatus};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
     Carrier, Item, ItemKind, Lane, LaneIndex, Manifest, Motion, NodeId, Price, Proposal, RoundId,
-    Signed, SignedProposal, Submission, VerifiedRound,
+    Signed, SignedProposal, SigningKey, Submission, VerifiedRound,
 };
 
 use crate::committee::{
@@ -107,12 +107,23 @@ pub async fn open_round_with_bids(
     round
 }
 
-/// Returns the archive of round 1, or `None` if the node refuses or aborts it.
+/// Returns the path of `resource` of round 1 at the node with `index`, signed with `key`.
+pub fn sign_path(nodes: &TestCommittee, index: usize, resource: &str, key: &SigningKey) -> String {
+    let document = Document::new(&nodes.committee, RoundId(1), resource);
+    (document.sign(&nodes.committee, key, get_wall_time())).get_path(NodeId(index as u8 + 1))
+}
+
+/// Returns the full archive of round 1, or `None` if the node refuses or aborts it.
 pub async fn download_archive(nodes: &TestCommittee, index: usize) -> Option<Vec<u8>> {
+    let path = sign_path(nodes, index, "archive/full", &create_key(EXCHANGE));
+    download_path(nodes, index, &path).await
+}
+
+async fn download_path(nodes: &TestCommittee, index: usize, path: &str) -> Option<Vec<u8>> {
     let request = create_http_client()
         .build()
         .unwrap()
-        .get(nodes.get_api_url(index, "/v1/rounds/1/archive"));
+        .get(nodes.get_api_url(index, path));
     let response = request.send().await.ok()?.error_for_status().ok()?;
     Some(response.bytes().await.ok()?.into())
 }
@@ -184,7 +195,10 @@ async fn round_survives_restarts_and_is_served_until_retention_deletes_it() {
     let client = Client::new(nodes.committee.clone()).unwrap();
     let round = client.get_round(RoundId(1)).await.unwrap();
     assert_eq!(client.get_result(&round).await.unwrap(), *own_result);
-    let published = client.get_declarations(&round).await.unwrap();
+    let published = client
+        .get_declarations(&round, &create_key(EXCHANGE))
+        .await
+        .unwrap();
     assert_eq!(published.declarations.count_declarers(), 0);
 }
 
@@ -210,24 +224,41 @@ async fn corrupt_batch_of_an_ended_round_is_fetched_again() {
     assert_eq!(report.bids.len(), CARRIERS.len());
 }
 
+#[tokio::test]
+async fn corrupt_ciphertext_aborts_the_public_archive_and_is_fetched_again() {
+    let (nodes, client) = start_committee().await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 3_600_000).await;
+    client.wait_for_result(&round, TIMEOUT).await.unwrap();
+    let download = async || download_path(&nodes, 0, "/v1/rounds/1/archive").await;
+    wait_until(async || download().await.is_some()).await;
+    let original = download().await.unwrap();
+    let report = audit_archive(&nodes.committee, &original[..], 1).unwrap();
+    assert!(report.is_public() && report.count_bids() == CARRIERS.len());
+
+    // A bid's randomness follows from the key and the price, so this is the first carrier's `R`.
+    let (key, mut rng) = (create_key(CARRIERS.start), UnwrapErr(getrandom::SysRng));
+    let bid = prepare_bid(&round, &key, LaneIndex(0), Some(3), &mut rng).unwrap();
+    overwrite_stored_bytes(&nodes, &bid.item.bytes[..32]);
+    assert_eq!(download().await, None);
+    wait_until(async || download().await.is_some()).await;
+    assert!(download().await == Some(original));
+}
+
+/// Zeroes the last copy of `bytes` in the batches of node 1.
+fn overwrite_stored_bytes(nodes: &TestCommittee, bytes: &[u8]) {
+    let path = nodes.configs[0].data_directory.join("round-1/batches-0");
+    let content = std::fs::read(&path).unwrap();
+    let offset = (content.windows(bytes.len())).rposition(|window| window == bytes);
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    (file.write_all_at(&vec![0; bytes.len()], offset.unwrap() as u64)).unwrap();
+}
+
 /// Overwrites a part of a bid on node 1, and returns its archive from before that and after its repair.
 async fn corrupt_and_repair_archive(nodes: &TestCommittee) -> [Vec<u8>; 2] {
     wait_until(async || download_archive(nodes, 0).await.is_some()).await;
     let original = download_archive(nodes, 0).await.unwrap();
 
-    let path = nodes.configs[0].data_directory.join("round-1/batches-0");
-    let carrier = create_key(CARRIERS.start).public_key().0;
-    let offset = std::fs::read(&path)
-        .unwrap()
-        .windows(32)
-        .rposition(|bytes| bytes == carrier)
-        .unwrap();
-    std::fs::File::options()
-        .write(true)
-        .open(&path)
-        .unwrap()
-        .write_all_at(&[0; 32], offset as u64)
-        .unwrap();
+    overwrite_stored_bytes(nodes, &create_key(CARRIERS.start).public_key().0);
     assert_eq!(download_archive(nodes, 0).await, None);
     wait_until(async || download_archive(nodes, 0).await.is_some()).await;
     [original, download_archive(nodes, 0).await.unwrap()]
@@ -314,7 +345,12 @@ async fn archive_and_receipts_survive_a_missed_checkpoint_and_the_replacement_of
 
         let url = nodes.get_api_url(
             index,
-            &format!("/v1/rounds/1/carriers/{carrier}/submissions"),
+            &sign_path(
+                &nodes,
+                index,
+                &format!("carriers/{carrier}/submissions"),
+                &create_key(CARRIERS.start),
+            ),
         );
         let bytes = http.get(url).send().await.unwrap().bytes().await.unwrap();
         let submissions: Vec<tally_protocol::archive::ArchivedSubmission> =

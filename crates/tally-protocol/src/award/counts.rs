@@ -22,7 +22,8 @@ pub struct DeclaredTotal {
 }
 
 impl DeclaredTotal {
-    pub(super) fn hash_all(totals: &[Self]) -> Digest {
+    /// Returns [`DeclarationSummary::totals`] for the totals of all lanes.
+    pub fn hash_all(totals: &[Self]) -> Digest {
         hash("tally v2 declared totals", totals)
     }
 

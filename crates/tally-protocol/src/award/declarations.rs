@@ -1,14 +1,15 @@
 //! The accepted declarations of a round, and what the checkpoint certifies about them (section 6).
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, sum_prefixes};
 
+use super::blinding::rank_by_ciphertext;
 use super::counts::get_clearing_supply;
-use super::{AwardError, DeclaredTotal, LaneStanding, Standing, get_draw_key};
+use super::{AwardError, DeclaredTotal, LaneStanding, Standing, StandingTree, get_draw_key};
 use crate::encoding::hash;
-use crate::merkle::MerkleTree;
 use crate::{
     CarrierIndex, Certificate, Checkpoint, Conclusion, Digest, LaneIndex, LaneSummary,
     PublishedResult, VerifiedRound,
@@ -38,10 +39,37 @@ impl LaneDeclarations {
 }
 
 /// One [`LaneDeclarations`] per lane of the manifest.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Declarations {
+    /// The round's [`derive_blinding`](super::derive_blinding), from version 3 on.
+    pub blinding: Option<Digest>,
     /// The lanes.
     pub lanes: Vec<LaneDeclarations>,
+}
+
+/// Precedes `blinding`. In version 2 these bytes are the number of lanes, which is far smaller.
+const BLINDING_PREFIX: [u8; 4] = *b"TLD\x03";
+
+impl BorshSerialize for Declarations {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Some(blinding) = self.blinding {
+            (BLINDING_PREFIX, blinding).serialize(writer)?;
+        }
+        self.lanes.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Declarations {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (blinding, lanes) = match <[u8; 4]>::deserialize_reader(reader)? {
+            BLINDING_PREFIX => (
+                Some(Digest::deserialize_reader(reader)?),
+                Vec::deserialize_reader(reader)?,
+            ),
+            start => (None, Vec::deserialize_reader(&mut start.chain(reader))?),
+        };
+        Ok(Self { blinding, lanes })
+    }
 }
 
 impl Declarations {
@@ -49,6 +77,7 @@ impl Declarations {
     /// Both may be in any order.
     pub fn new(
         result: &PublishedResult,
+        blinding: Option<Digest>,
         bids: impl IntoIterator<Item = (LaneIndex, CarrierIndex)>,
         declarations: impl IntoIterator<Item = (LaneIndex, CarrierIndex, Ciphertext)>,
     ) -> Self {
@@ -72,10 +101,14 @@ impl Declarations {
             let summary = LaneSummary::from(&result.lanes[index.0 as usize]);
             lane.supply = get_clearing_supply(&summary).unwrap_or(0);
             lane.non_declarers.sort_unstable();
-            (lane.declarers).sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0));
+            match blinding {
+                Some(_) => rank_by_ciphertext(seed, index, &mut lane.declarers),
+                None => (lane.declarers)
+                    .sort_by_cached_key(|declarer| get_draw_key(seed, index, declarer.0)),
+            }
             lane.declarers.shrink_to_fit();
         }
-        Self { lanes }
+        Self { blinding, lanes }
     }
 
     /// Returns the number of declarations.
@@ -86,7 +119,10 @@ impl Declarations {
     fn get_digest(&self) -> Digest {
         let hash_lane = |lane| hash("tally v2 lane declarations", lane);
         let digests: Vec<_> = self.lanes.iter().map(hash_lane).collect();
-        hash("tally v2 declarations", &digests)
+        match self.blinding {
+            Some(blinding) => hash("tally v3 declarations", &(blinding, digests)),
+            None => hash("tally v2 declarations", &digests),
+        }
     }
 }
 
@@ -207,12 +243,8 @@ impl<'a> Ranking<'a> {
     }
 
     /// Builds the Merkle tree of [`Self::list_standings`].
-    pub fn build_tree(&self) -> MerkleTree {
-        MerkleTree::new(
-            self.list_standings()
-                .map(|standing| standing.get_leaf())
-                .collect(),
-        )
+    pub fn build_tree(&self) -> StandingTree {
+        StandingTree::new(self.list_standings(), self.declarations.blinding)
     }
 
     /// Returns what the checkpoint certifies.

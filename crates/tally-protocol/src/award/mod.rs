@@ -1,5 +1,6 @@
 //! From the accepted declarations to the awards (awards.md sections 6 to 8).
 
+mod blinding;
 mod claims;
 mod counts;
 mod declarations;
@@ -8,6 +9,7 @@ mod standing;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::AwardSecret;
 
+pub use self::blinding::{StandingTree, derive_blinding};
 pub use self::claims::{Claim, PublishedClaims, draw_awards};
 pub use self::counts::{DeclaredTotal, LaneCount, LaneOpenings, PublishedTotals, count_awards};
 pub use self::declarations::{
@@ -47,7 +49,7 @@ pub fn derive_award_secret(
     AwardSecret::derive(&exchange_key.derive_root_secret(), &context.0)
 }
 
-/// Returns what the draw sorts by. The roster position was fixed before anyone could know `seed`.
+/// Returns what the draw sorts by before version 3. The roster position was fixed before anyone could know `seed`.
 fn get_draw_key(seed: &Digest, lane: LaneIndex, carrier: CarrierIndex) -> Digest {
     hash("tally v1 award draw", &(seed, lane, carrier))
 }

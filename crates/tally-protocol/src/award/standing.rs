@@ -3,14 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, LaneBounds, Position};
 
-use super::{AwardError, DeclarationSummary, ExchangeSigned};
+use super::{AwardError, DeclarationSummary, ExchangeSigned, StandingTree};
 use crate::encoding::hash;
-use crate::merkle::compute_root;
 use crate::{
     CarrierIndex, Certificate, Checkpoint, Digest, LaneIndex, PublicKey, Statement, VerifiedRound,
 };
 
-/// A declaration in the ranking of its lane. All of it follows from the public archive.
+/// A declaration in the ranking of its lane. All of it follows from the full archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneStanding {
     /// The lane.
@@ -91,13 +90,7 @@ impl PublishedStanding {
     /// Checks that the committee certified the standing for `round`, whose roster may be omitted.
     pub fn verify(&self, round: &VerifiedRound) -> Result<(), AwardError> {
         let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;
-        let (leaf, carrier_count) = (self.standing.get_leaf(), round.manifest().carriers.len());
-        let root = compute_root(
-            leaf,
-            self.standing.carrier.0,
-            carrier_count as u32,
-            &self.path,
-        );
+        let root = StandingTree::compute_root(round, &self.standing, &self.path);
         let is_certified = root == Some(summary.standings);
         is_certified
             .then_some(())

@@ -317,6 +317,15 @@ impl Manifest {
         }
     }
 
+    /// Returns the terms that decide what others learn, for a carrier that is about to bid.
+    pub fn describe_disclosure(&self) -> String {
+        [
+            self.bidder_list.description(),
+            self.award_rule.description(),
+        ]
+        .join(" ")
+    }
+
     /// `grace_ms` as a duration.
     pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace_ms.into())

@@ -119,12 +119,16 @@ pub fn create_round(lane_count: usize) -> VerifiedRound {
     VerifiedRound::new(&committee, certified).expect("the round is certified")
 }
 
-/// Returns a set with `bid_counts[l]` bids on lane `l`. Each byte of the id of bid `i` is `16·l + i`.
+/// Returns a set with `bid_counts[l]` bids on lane `l`. The id and the ciphertext of bid `i` are
+/// 32 bytes of `16·l + i`.
 pub fn create_set(round: &VerifiedRound, bid_counts: &[u32]) -> ClosedSet {
     let mut builder = ClosedSetBuilder::new(bid_counts.len());
     for (lane, bid_count) in (0..).zip(bid_counts) {
         for index in 0..*bid_count {
-            builder.add_bid(LaneIndex(lane), &ItemId([(16 * lane + index) as u8; 32]));
+            let bytes = [(16 * lane + index) as u8; 32];
+            let ciphertext = round.hash_ciphertexts([&bytes[..]])[0];
+            builder.add_bid(LaneIndex(lane), &ItemId(bytes));
+            builder.add_ciphertext(LaneIndex(lane), CarrierIndex(index), ciphertext);
         }
     }
     builder.build(round)

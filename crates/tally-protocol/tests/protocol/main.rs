@@ -1,6 +1,7 @@
 //! Tests of the signed types against `docs/spec/protocol.md`.
 
 mod award_counts;
+mod blinding;
 mod certificates;
 mod committee;
 mod decoders;

@@ -25,13 +25,17 @@ use crate::{BatchId, BatchSource};
 /// How long no bid must have been accepted, after the close, before a draft starts.
 const SETTLING_TIME: Duration = Duration::from_millis(250);
 
-pub(crate) struct PartialDecryptionOutput {
-    set: Digest,
-    chunk: usize,
-    progress: Progress,
+pub(crate) enum PartialDecryptionOutput {
+    /// The empty draft for this number of accepted bids.
+    Draft(usize, Draft),
+    Chunk {
+        set: Digest,
+        chunk: usize,
+        progress: Progress,
+    },
 }
 
-enum Progress {
+pub(crate) enum Progress {
     Summed(Result<Vec<EncodedTotal>, TotalError>),
     Shared(Zeroizing<Vec<u8>>),
 }
@@ -47,7 +51,7 @@ struct Chunk {
     unreadable: Option<BatchId>,
 }
 
-struct Draft {
+pub(crate) struct Draft {
     set: Arc<ClosedSet>,
     totals: Arc<Totals>,
     chunks: Vec<Chunk>,
@@ -59,6 +63,7 @@ pub(crate) struct PartialDecryption {
     /// number identifies the set.
     accepted: (usize, Duration),
     draft: Option<Draft>,
+    is_building_set: bool,
     is_closed: bool,
     gate: ReleaseGate,
     /// The chunks for which this node has stored a record of shares, in this run or an earlier one.
@@ -98,16 +103,24 @@ impl PartialDecryption {
         output: PartialDecryptionOutput,
     ) {
         self.running_job_count -= 1;
-        let Some(draft) = self
-            .draft
-            .as_mut()
-            .filter(|draft| draft.set.digest == output.set)
-        else {
+        let (set, index, progress) = match output {
+            PartialDecryptionOutput::Draft(bid_count, draft) => {
+                self.is_building_set = false;
+                self.draft = (bid_count == self.accepted.0).then_some(draft);
+                return;
+            }
+            PartialDecryptionOutput::Chunk {
+                set,
+                chunk,
+                progress,
+            } => (set, chunk, progress),
+        };
+        let Some(draft) = self.draft.as_mut().filter(|draft| draft.set.digest == set) else {
             return;
         };
-        let chunk = &mut draft.chunks[output.chunk];
+        let chunk = &mut draft.chunks[index];
         chunk.is_running = false;
-        match output.progress {
+        match progress {
             Progress::Summed(Ok(totals)) => chunk.totals = Some(totals.into()),
             Progress::Summed(Err(TotalError::Mismatch(lane))) => {
                 tracing::error!(
@@ -185,19 +198,26 @@ impl PartialDecryption {
         self.is_closed = execution.is_complete(ItemKind::Bid);
         let is_past_close = context.get_time() >= terms.close_time;
         if self.draft.is_none()
+            && !self.is_building_set
             && (self.is_closed
                 || is_past_close
                     && execution.is_idle()
                     && context
                         .poll_deadline(Timer::DecryptionDraft, self.accepted.1 + SETTLING_TIME))
-            && let Some((set, totals)) = execution.get_accepted_set()
+            && let Some((build_set, totals)) = execution.get_accepted_set()
         {
-            let set = set.with_withdrawn_lanes(round, terms.withdrawn_lanes.clone());
-            let chunks = vec![Chunk::default(); set.chunks.len()];
-            self.draft = Some(Draft {
-                set: Arc::new(set),
-                totals,
-                chunks,
+            self.is_building_set = true;
+            self.running_job_count += 1;
+            let (round, withdrawn_lanes) = (round.clone(), terms.withdrawn_lanes.clone());
+            context.run_job("build_closed_set", move |_, _| {
+                let set = Arc::new(build_set().with_withdrawn_lanes(&round, withdrawn_lanes));
+                let chunks = vec![Chunk::default(); set.chunks.len()];
+                let draft = Draft {
+                    set,
+                    totals,
+                    chunks,
+                };
+                Output::PartialDecryption(PartialDecryptionOutput::Draft(accepted_count, draft))
             });
         }
     }
@@ -213,7 +233,7 @@ fn start_sum(context: &mut Context, set: &Arc<ClosedSet>, chunk: usize, totals: 
                 bid_count: set.lanes[lane.0 as usize].bid_count,
             })
         });
-        Output::PartialDecryption(PartialDecryptionOutput {
+        Output::PartialDecryption(PartialDecryptionOutput::Chunk {
             set: set.digest,
             chunk,
             progress: Progress::Summed(sums.collect()),
@@ -233,7 +253,7 @@ fn start_shares(
     let (totals, key_set, share) = (totals.clone(), key_set.clone(), share.clone());
     context.run_job("create_shares", move |_, rng| {
         let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
-        Output::PartialDecryption(PartialDecryptionOutput {
+        Output::PartialDecryption(PartialDecryptionOutput::Chunk {
             set: digest,
             chunk,
             progress: Progress::Shared(Zeroizing::new(shares)),

@@ -7,7 +7,10 @@ use std::sync::{Arc, LazyLock};
 
 use rand_core::CryptoRng;
 use tally_crypto::bid::award::{DeclarationInput, fold_bids, verify_declarations};
-use tally_protocol::{CarrierIndex, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Digest, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound,
+    derive_blinding,
+};
 
 use crate::{AcceptedItems, BatchId, BatchSource};
 
@@ -24,6 +27,8 @@ type SortLocations = Box<dyn FnOnce() -> Vec<BidLocation> + Send>;
 pub(crate) struct ClosedBids {
     pub round: Arc<VerifiedRound>,
     pub result: Arc<PublishedResult>,
+    /// The round's [`derive_blinding`].
+    pub blinding: Option<Digest>,
     batches: Vec<BatchId>,
     /// In ascending order of slot. The first job that needs them sorts them.
     locations: LazyLock<Vec<BidLocation>, SortLocations>,
@@ -38,6 +43,7 @@ impl ClosedBids {
         batches: &[AcceptedItems],
     ) -> Self {
         let mut accepted = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
+        let bid_ids = accepted.clone().map(|outcome| outcome.id);
         let mut locations = Vec::with_capacity(outcomes.len());
         for (batch_index, (_, flags)) in (0..).zip(batches) {
             let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
@@ -52,6 +58,7 @@ impl ClosedBids {
             );
         }
         Self {
+            blinding: derive_blinding(&round, bid_ids.take(locations.len())),
             round,
             result,
             batches: batches.iter().map(|(id, _)| *id).collect(),

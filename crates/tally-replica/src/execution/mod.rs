@@ -39,7 +39,7 @@ use self::backlog::Backlog;
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
 use self::import::{Importer, WaitingBlocks};
-use self::outcomes::Outcomes;
+use self::outcomes::{Outcomes, VerifiedBlock};
 use self::receipts::Receipts;
 use self::restore::{Restored, RestoredBlock, Snapshotter};
 use self::scheduler::Scheduler;
@@ -53,7 +53,7 @@ use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{AcceptedItems, Action, Batch, BatchId, CacheWrite};
+use crate::{Action, Batch, BatchId, CacheWrite};
 
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.
@@ -232,13 +232,15 @@ impl Execution {
         self.blocks.is_empty() && self.backlog() == 0
     }
 
-    /// Returns the set of the bids accepted so far and their totals, unless a bid is not in the totals.
-    pub fn get_accepted_set(&self) -> Option<(ClosedSet, Arc<Totals>)> {
+    /// Returns a function that builds the set of the bids accepted so far, and their totals, unless a
+    /// bid is not in the totals. The function sorts every lane, so it belongs in a job.
+    pub fn get_accepted_set(&self) -> Option<(impl FnOnce() -> ClosedSet + use<>, Arc<Totals>)> {
         let (verifier, builder) = self
             .state
             .as_ref()
             .filter(|_| self.has_verified_outcomes(ItemKind::Bid))?;
-        Some((builder.build(&verifier.round), verifier.totals.clone()))
+        let (builder, round) = (builder.clone(), verifier.round.clone());
+        Some((move || builder.build(&round), verifier.totals.clone()))
     }
 
     /// Returns the receipt for the outcome at `index`, once a quorum has signed it.
@@ -500,14 +502,21 @@ impl Execution {
         context: &mut Context,
         index: u32,
         block: Digest,
-        accepted: Option<Vec<AcceptedItems>>,
+        accepted: Option<VerifiedBlock>,
     ) {
         let root = self.receipts.get_root(index).clone();
         if accepted.is_some() && root.kind == ItemKind::Bid {
             self.snapshotter.new_bid_count += root.leaf_count as usize;
         }
         let outcomes = self.outcomes.list[self.receipts.get_range(index)].to_vec();
+        let (accepted, ciphertexts) = accepted.map_or((None, Vec::new()), |block| {
+            (Some(block.batches), block.ciphertexts)
+        });
+        if let Some((_, closed_set)) = &mut self.state {
+            outcomes::add_ciphertexts(closed_set, &outcomes, &ciphertexts);
+        }
         let record = OutcomeRecord {
+            ciphertexts,
             index,
             block,
             root,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 
 use tally_protocol::{
-    CarrierIndex, Claim, ClosedSetBuilder, ItemId, ItemKind, LaneIndex, Outcome, Reason,
+    CarrierIndex, Claim, ClosedSetBuilder, Digest, ItemId, ItemKind, LaneIndex, Outcome, Reason,
 };
 
 use super::id_index::IdIndex;
@@ -79,6 +79,27 @@ pub(super) fn add_accepted_bids(
         closed_set.add_bid(outcome.lane, &outcome.id);
         totals.expect_bid(outcome);
     }
+}
+
+/// Adds `ciphertexts`, the digests of the accepted bids among `outcomes`.
+pub(super) fn add_ciphertexts(
+    closed_set: &mut ClosedSetBuilder,
+    outcomes: &[Outcome],
+    ciphertexts: &[Digest],
+) {
+    let bids = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
+    for (bid, ciphertext) in bids.zip(ciphertexts) {
+        closed_set.add_ciphertext(bid.lane, bid.carrier, *ciphertext);
+    }
+}
+
+/// What only a node that has verified a block knows about it.
+#[derive(Default)]
+pub(super) struct VerifiedBlock {
+    /// The batches with an accepted item.
+    pub batches: Vec<AcceptedItems>,
+    /// The digest of each accepted bid's ciphertext.
+    pub ciphertexts: Vec<Digest>,
 }
 
 impl Outcomes {
@@ -186,6 +207,7 @@ impl Outcomes {
         let VerifiedItem {
             mut outcome,
             claimed_bid,
+            ..
         } = item;
         let is_earlier = |other: Option<u32>| other.is_some_and(|other| other < index);
         if is_earlier(self.find(&outcome.id)) {
@@ -201,13 +223,13 @@ impl Outcomes {
         Some(outcome)
     }
 
-    /// Appends the outcomes of the next block, and returns its batches with an accepted item.
+    /// Appends the outcomes of the next block.
     pub(super) fn execute(
         &mut self,
         kind: ItemKind,
         batches: Vec<VerifiedBatch>,
         totals: &Totals,
-    ) -> Vec<AcceptedItems> {
+    ) -> VerifiedBlock {
         let result = self.apply_block(kind, self.list.len(), batches, totals);
         result.expect("no outcome follows the end of the list").1
     }
@@ -220,7 +242,7 @@ impl Outcomes {
         range: Range<usize>,
         batches: Vec<VerifiedBatch>,
         totals: &Totals,
-    ) -> Option<Vec<AcceptedItems>> {
+    ) -> Option<VerifiedBlock> {
         let (end, accepted) = self.apply_block(kind, range.start, batches, totals)?;
         (end == range.end).then_some(accepted)
     }
@@ -233,8 +255,8 @@ impl Outcomes {
         start: usize,
         batches: Vec<VerifiedBatch>,
         totals: &Totals,
-    ) -> Option<(usize, Vec<AcceptedItems>)> {
-        let (mut index, mut accepted) = (start as u32, Vec::new());
+    ) -> Option<(usize, VerifiedBlock)> {
+        let (mut index, mut accepted) = (start as u32, VerifiedBlock::default());
         for batch in batches {
             let (mut flags, mut first_index) = (vec![false; batch.items.len()], None);
             for (position, item) in batch.items.into_iter().enumerate() {
@@ -250,6 +272,9 @@ impl Outcomes {
                 if outcome.refusal.is_none() {
                     flags[position] = true;
                     first_index.get_or_insert(index);
+                    accepted
+                        .ciphertexts
+                        .extend(item.and_then(|item| item.ciphertext));
                     if kind == ItemKind::Bid {
                         let location = Location {
                             batch: batch.id.clone(),
@@ -264,7 +289,7 @@ impl Outcomes {
                 self.get_accepted_mut(kind)
                     .batches
                     .insert(first_index, (*batch.id, flags.clone()));
-                accepted.push((*batch.id, flags));
+                accepted.batches.push((*batch.id, flags));
             }
         }
         Some((index as usize, accepted))

@@ -13,7 +13,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{ClosedSetBuilder, Digest, ItemKind, VerifiedRound};
 
 use super::ExecutionOutput;
-use super::outcomes::{Outcomes, add_accepted_bids};
+use super::outcomes::{Outcomes, add_accepted_bids, add_ciphertexts};
 use super::receipts::Receipts;
 use super::stored::{OutcomeRecord, Roots, StoredBlock, load_records, read_certificate};
 use super::totals::{Location, SnapshotLoader, Totals, TotalsSnapshot};
@@ -154,7 +154,9 @@ fn restore_execution(
     for ((block, is_summed), index) in stored_blocks.into_iter().zip(summed_flags).zip(0..) {
         let (kind, range) = (roots.get(index).kind, roots.get_range(index));
         if kind == ItemKind::Bid {
-            add_accepted_bids(&mut closed_set, &totals, &outcomes.list[range.clone()]);
+            let bids = &outcomes.list[range.clone()];
+            add_accepted_bids(&mut closed_set, &totals, bids);
+            add_ciphertexts(&mut closed_set, bids, &block.ciphertexts);
         }
         let is_verified = block.accepted.is_some();
         let is_summed = is_verified && (is_summed || kind != ItemKind::Bid);

@@ -1,5 +1,6 @@
 //! Outcomes as they are stored and passed between nodes (`docs/spec/storage.md`, "Caches").
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -50,6 +51,7 @@ impl CertifiedOutcomes {
             root: self.certificate.statement,
             outcomes: self.outcomes,
             accepted: None,
+            ciphertexts: Vec::new(),
         };
         [
             CacheWrite::Certificate(index, certificate),
@@ -69,6 +71,18 @@ pub(super) struct OutcomeRecord {
     pub outcomes: Vec<Outcome>,
     /// The batches with an accepted item, if this node has verified the block.
     pub accepted: Option<Vec<AcceptedItems>>,
+    /// The digest of each accepted bid's ciphertext, if this node has verified the block.
+    #[borsh(deserialize_with = "deserialize_trailing_list")]
+    pub ciphertexts: Vec<Digest>,
+}
+
+/// Decodes a last field that the records of rounds before version 3 lack.
+fn deserialize_trailing_list(reader: &mut impl io::Read) -> io::Result<Vec<Digest>> {
+    let mut bytes = Vec::new();
+    match reader.read_to_end(&mut bytes)? {
+        0 => Ok(Vec::new()),
+        _ => borsh::from_slice(&bytes),
+    }
 }
 
 /// What the outcome log has on one block, besides its root and outcomes.
@@ -76,6 +90,8 @@ pub(super) struct StoredBlock {
     pub id: Digest,
     /// See [`OutcomeRecord::accepted`].
     pub accepted: Option<Vec<AcceptedItems>>,
+    /// See [`OutcomeRecord::ciphertexts`].
+    pub ciphertexts: Vec<Digest>,
 }
 
 /// Indexes the latest record of each block, up to the first block that has none or whose record fails
@@ -107,6 +123,7 @@ pub(super) fn load_records(
         blocks.push(StoredBlock {
             id: record.block,
             accepted: record.accepted,
+            ciphertexts: record.ciphertexts,
         });
     }
     (roots, outcomes, blocks)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand_core::CryptoRng;
 use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights, verify_claim};
 use tally_protocol::{
-    Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
+    Digest, Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
 };
 
 use super::declarations::ClosedBids;
@@ -18,6 +18,8 @@ pub(super) struct VerifiedItem {
     pub outcome: Outcome,
     /// For a version 1 claim with a valid proof, the bid that it is about.
     pub claimed_bid: Option<ItemId>,
+    /// For a valid bid, the digest of its ciphertext.
+    pub ciphertext: Option<Digest>,
 }
 
 /// One entry per item of a batch, or `None` where the submission is not authentic. Such an item
@@ -141,6 +143,7 @@ impl Verifier {
                     items.push(Some(VerifiedItem {
                         outcome,
                         claimed_bid,
+                        ciphertext: None,
                     }));
                 }
             }
@@ -172,6 +175,7 @@ impl Verifier {
                     .add_speculatively(outcome, location, &verified, index);
             }
         }
+        self.hash_ciphertexts(&inputs, &mut outputs);
         if !declarations.is_empty() {
             let refusals =
                 match self
@@ -198,6 +202,22 @@ impl Verifier {
         Verdicts {
             batches: outputs,
             missing_bids: None,
+        }
+    }
+
+    /// Sets the `ciphertext` of each valid bid in `outputs`, which has one element per input.
+    fn hash_ciphertexts(&self, inputs: &[Input], outputs: &mut [(BatchId, Option<VerifiedBatch>)]) {
+        let (bids, digests): (Vec<_>, Vec<_>) = (inputs.iter().zip(outputs))
+            .filter(|(input, _)| input.id.kind == Some(ItemKind::Bid))
+            .filter_map(|(input, (_, output))| input.batch.as_ref().zip(output.as_mut()))
+            .flat_map(|(batch, output)| batch.items().zip(&mut output.items))
+            .filter_map(|((_, item), verified)| {
+                let valid = (verified.as_mut()).filter(|item| item.outcome.refusal.is_none())?;
+                Some((&item.bytes[..], &mut valid.ciphertext))
+            })
+            .unzip();
+        for (target, digest) in digests.into_iter().zip(self.round.hash_ciphertexts(bids)) {
+            *target = Some(digest);
         }
     }
 

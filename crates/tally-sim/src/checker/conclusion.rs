@@ -33,10 +33,12 @@ impl RoundRecord {
 
     pub(crate) fn build_closed_set(&self, round: &VerifiedRound) -> ClosedSet {
         let mut builder = ClosedSetBuilder::new(round.manifest().lanes.len());
-        self.model
-            .counted_bids
-            .iter()
-            .for_each(|(lane, id)| builder.add_bid(*lane, id));
+        for (lane, id) in &self.model.counted_bids {
+            let facts = &self.items[id];
+            let ciphertext = round.hash_ciphertexts([&facts.content.item.bytes[..]])[0];
+            builder.add_bid(*lane, id);
+            builder.add_ciphertext(*lane, CarrierIndex(facts.carrier_index), ciphertext);
+        }
         (builder.build(round)).with_withdrawn_lanes(round, self.model.withdrawn_lanes.clone())
     }
 

@@ -242,9 +242,9 @@ impl Replay<'_> {
         });
         std::fs::write(&summary_path, format!("{summary:#}\n"))?;
 
-        let published = clients[0].get_declarations(round).await?;
-        let declarations = &published.declarations;
         let key = &self.exchange.deployment.exchange_key;
+        let published = clients[0].get_declarations(round, key).await?;
+        let declarations = &published.declarations;
         let awards =
             tokio::task::block_in_place(|| Awards::derive(round, key, &summaries, declarations))?;
         let decisions =

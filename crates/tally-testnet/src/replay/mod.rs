@@ -547,11 +547,12 @@ impl Replay<'_> {
                 .update_state(|state| state.archive_size = size)
         };
         let client = self.exchange.monitor.client();
+        let key = Some(&self.exchange.deployment.exchange_key);
         // A node that was just restarted serves the archive once it has caught up.
         let deadline = Instant::now() + VERDICT_TIMEOUT;
         loop {
             match client
-                .download_archive(round_id, &path, stopped_nodes, report_size)
+                .download_archive(round_id, key, &path, stopped_nodes, report_size)
                 .await
             {
                 Ok(_) => return Ok(()),

@@ -15,7 +15,7 @@ use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::output::Output;
 
-/// Save and audit an ended round's archive, so that retention may delete the round's bids
+/// Save and audit an ended round's full archive, so that retention may delete the round's bids
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally node export --round 7 --archive /mnt/archives/round-7.archive --config node.toml
@@ -75,6 +75,7 @@ pub async fn run(
         committee: &committee,
         round,
         requires_checkpoint: true,
+        is_full: true,
     };
     let check_copy = |path: &Path| expected.check_file(path, output);
     let report = if path.exists() {
@@ -82,7 +83,8 @@ pub async fn run(
             .map_err(|defect| ExitStatus::Failed.attach(anyhow!("{} {defect}", path.display())))?
     } else {
         let client = Client::new(setup.committee.clone())?;
-        download_archive(&client, round, Some(setup.node), &path, output, check_copy)
+        let (key, node) = (Some(&setup.identity), Some(setup.node));
+        download_archive(&client, round, key, node, &path, output, check_copy)
             .await?
             .1
     };

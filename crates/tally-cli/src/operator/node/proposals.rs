@@ -94,6 +94,7 @@ fn list_manifest_terms(manifest: &Manifest) -> Vec<Term> {
         Term::new("min_bids", manifest.min_bids),
         Term::new("step_count", manifest.step_count),
         Term::new("steps_per_element", manifest.steps_per_element),
+        Term::new("bidder_list", manifest.bidder_list.code()),
         Term::new("lane_count", manifest.lanes.len()),
         Term::new("carrier_count", manifest.carriers.len()),
     ]

@@ -1,0 +1,93 @@
+//! Keeps the draw and the checkpoint's digests from naming a bidder (sections 6.2 and 6.4).
+//!
+//! A hash hides only what cannot be guessed. A list of a few roster positions can be, and so can the
+//! standing of a neighbour in the Merkle tree. From version 3 on, both are hashed with a secret.
+
+use std::collections::BTreeMap;
+
+use tally_crypto::bid::award::Ciphertext;
+
+use super::Standing;
+use crate::encoding::hash;
+use crate::merkle::{MerkleTree, compute_root};
+use crate::{CarrierIndex, Digest, Format, ItemId, LaneIndex, VerifiedRound};
+
+/// Returns the secret of a round whose accepted bids have `bid_ids`, in any order, or `None` before
+/// version 3. Every node can compute it, and nobody who lacks one of the ids.
+pub fn derive_blinding(
+    round: &VerifiedRound,
+    bid_ids: impl IntoIterator<Item = ItemId>,
+) -> Option<Digest> {
+    (round.manifest().format >= Format::V3).then(|| {
+        let sum = bid_ids.into_iter().fold([0_u8; 32], |sum, id| {
+            std::array::from_fn(|index| sum[index] ^ id.0[index])
+        });
+        hash("tally v3 blinding", &sum)
+    })
+}
+
+/// Puts `declarers`, which are in ascending order of carrier, in the order of the draw. It depends on
+/// each bid's `R`, which was fixed before anyone could know `seed`.
+pub(super) fn rank_by_ciphertext(
+    seed: &Digest,
+    lane: LaneIndex,
+    declarers: &mut Vec<(CarrierIndex, Ciphertext)>,
+) {
+    // Colluding carriers can share an `R`. Adjacent ranks would win them more than their share.
+    let mut use_counts = BTreeMap::new();
+    let mut ranked = Vec::from_iter(declarers.drain(..).map(|declarer| {
+        let [point, _] = declarer.1;
+        let use_count = use_counts.entry(point).or_insert(0_u32);
+        let key = hash("tally v3 award draw", &(seed, lane, point, *use_count));
+        *use_count += 1;
+        (key, declarer)
+    }));
+    ranked.sort_unstable_by_key(|(key, _)| *key);
+    declarers.extend(ranked.into_iter().map(|(_, declarer)| declarer));
+}
+
+/// The Merkle tree of a round's standings. From version 3 on, each has a secret salt as its sibling.
+#[derive(Clone, Debug)]
+pub struct StandingTree {
+    tree: MerkleTree,
+    leaves_per_carrier: u32,
+}
+
+impl StandingTree {
+    pub(super) fn new(standings: impl Iterator<Item = Standing>, blinding: Option<Digest>) -> Self {
+        let mut leaves = Vec::new();
+        for standing in standings {
+            let derive_salt =
+                |blinding| hash("tally v3 standing salt", &(blinding, standing.carrier));
+            leaves.push(standing.get_leaf());
+            leaves.extend(blinding.map(derive_salt));
+        }
+        Self {
+            tree: MerkleTree::new(leaves),
+            leaves_per_carrier: 1 + u32::from(blinding.is_some()),
+        }
+    }
+
+    /// The root, or `None` without carriers.
+    pub fn root(&self) -> Option<Digest> {
+        self.tree.root()
+    }
+
+    /// Returns the path of the standing of the carrier at `index`.
+    pub fn get_path(&self, index: u32) -> Vec<Digest> {
+        self.tree.get_path(index * self.leaves_per_carrier)
+    }
+
+    /// Returns the root that `path` leads to from `standing`.
+    pub(super) fn compute_root(
+        round: &VerifiedRound,
+        standing: &Standing,
+        path: &[Digest],
+    ) -> Option<Digest> {
+        let manifest = round.manifest();
+        let leaves_per_carrier = 1 + u32::from(manifest.format >= Format::V3);
+        let index = standing.carrier.0.checked_mul(leaves_per_carrier)?;
+        let leaf_count = (manifest.carriers.len() as u32).checked_mul(leaves_per_carrier)?;
+        compute_root(standing.get_leaf(), index, leaf_count, path)
+    }
+}
