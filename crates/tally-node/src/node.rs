@@ -29,6 +29,7 @@ use crate::transport::{PeerThread, PeerTls, Transport};
 use crate::workers::Workers;
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
+const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The file descriptors that API connections leave for peers, handshakes and storage.
 const RESERVED_DESCRIPTORS: u64 = 2048;
 
@@ -257,6 +258,17 @@ impl Node {
         })
     }
 
+    /// Keeps SIGHUP from ending the process before [`Self::run_until_stopped`] handles it. Call this
+    /// before [`NodeSetup::load`].
+    pub fn defer_hangups() -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_io()
+            .build()?;
+        let _runtime_guard = runtime.enter();
+        // The handler stays installed for the life of the process.
+        Ok(signal(SignalKind::hangup()).map(drop)?)
+    }
+
     /// Runs the node as its process's only job, until SIGTERM, SIGINT or a failure. SIGHUP
     /// reloads the API's certificate. From now on, a
     /// panic in any thread aborts the process: the network runtime would otherwise catch it, and
@@ -272,6 +284,11 @@ impl Node {
         )?;
         let report_panic = std::panic::take_hook();
         std::panic::set_hook(Box::new(move |panic| {
+            // The report blocks if standard error is not read.
+            _ = std::thread::Builder::new().spawn(|| {
+                std::thread::sleep(PANIC_REPORT_TIMEOUT);
+                std::process::abort();
+            });
             report_panic(panic);
             std::process::abort();
         }));
@@ -285,6 +302,8 @@ impl Node {
         }
         let (runtime_guard, certificate) = (self.runtime.enter(), self.api_tls.clone());
         let mut hangups = signal(SignalKind::hangup())?;
+        // A deferred SIGHUP may have come after the files were read.
+        _ = certificate.as_deref().map(ApiCertificate::reload);
         tokio::spawn(async move {
             while hangups.recv().await.is_some() {
                 match certificate.as_deref().map(ApiCertificate::reload) {

@@ -9,6 +9,7 @@ use tally_node::get_wall_time;
 use tally_protocol::api::{Alarm, AlarmKind, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{Committee, Manifest, NodeId};
 
+use super::connectivity::Group;
 use crate::exit::ExitStatus;
 use crate::output::format_nodes;
 use crate::output::format_table;
@@ -240,13 +241,16 @@ impl Survey {
             self.statuses()
                 .filter(|status| !status.is_recovering && status.round >= median.round)
         };
+        let group = Group::find(ready());
         let mut checks = vec![Check::judge_margin(
             "ready nodes",
-            ready().count(),
+            group.connected_count,
             committee,
         )];
         if (Phase::Bidding..=Phase::Decrypting).contains(&median.phase) {
-            let holder_count = ready().filter(|status| status.has_key_share).count();
+            let holders = ready()
+                .filter(|status| status.has_key_share && group.members.contains(status.node));
+            let holder_count = holders.count().min(group.connected_count);
             checks.push(Check::judge_margin("key shares", holder_count, committee));
         }
 

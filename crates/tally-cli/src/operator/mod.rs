@@ -1,6 +1,7 @@
 //! The commands for the firms that operate nodes.
 
 mod checks;
+mod connectivity;
 pub mod identity;
 pub mod node;
 pub mod status;

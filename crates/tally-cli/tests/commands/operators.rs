@@ -3,10 +3,12 @@
 #![allow(clippy::unwrap_used, reason = "helper functions of tests")]
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tally_node::NodeConfig;
 use tally_protocol::SigningKey;
 
 use crate::workspace::Workspace;
@@ -310,6 +312,73 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
         "node export --round 1 --archive b.archive --round-committee old.toml --config b.toml",
         0,
     );
+}
+
+#[test]
+fn status_fails_if_every_node_answers_but_too_few_hear_each_other() {
+    let mut workspace = Workspace::new();
+    workspace.start_committee(|_, _| ());
+    workspace.wait_for_json("status", |report| report["checks"][0]["severity"] == "ok");
+    // Nodes 3 and 4 move to other peer ports, and dial only a port on which nothing listens.
+    let [closed_address, third_address, fourth_address] = workspace.reserve_addresses();
+    for (node, peer_listen) in [(3, third_address), (4, fourth_address)] {
+        let name = format!("node-{node}.toml");
+        let mut config = NodeConfig::load(&workspace.get_path(&name)).unwrap();
+        config.peer_listen = peer_listen;
+        config.peer_addresses = (1..=4)
+            .map(|peer| (peer, closed_address.to_string()))
+            .collect();
+        workspace.write_file(&name, config.to_toml().unwrap());
+        workspace.restart_node(node);
+    }
+    workspace.wait_for_json("status", |report| {
+        let nodes = report["nodes"].as_array().unwrap();
+        nodes.iter().all(|node| node["status"].is_object())
+    });
+    workspace.assert_output("status", 1, "of 4; 3 needed; margin -");
+}
+
+#[test]
+fn node_runs_and_stops_while_standard_error_is_not_read() {
+    let names = ["a", "b", "c", "d"];
+    let firms = Firms::new(&names);
+    firms.assemble_committee(&names, "--output committee.toml");
+    let (_reader, writer) = std::io::pipe().unwrap();
+    let start_node = |name| {
+        let mut command = firms.create_command(&format!("node --config {name}.toml"));
+        Process(command.stderr(writer.try_clone().unwrap()).spawn().unwrap())
+    };
+    let mut filler = writer.try_clone().unwrap();
+    // This fills the pipe, and ends when the reader is dropped.
+    std::thread::spawn(move || std::io::copy(&mut std::io::repeat(0), &mut filler));
+    let mut nodes = names.map(start_node);
+    wait_until(|| (firms.poll_command("status --strict").0 == Some(0)).then_some(()));
+    nodes[0].send_signal("TERM");
+    assert_eq!(nodes[0].wait_for_exit(), Some(0));
+}
+
+#[test]
+fn hangup_during_the_start_does_not_end_the_node() {
+    let names = ["a", "b", "c", "d"];
+    let firms = Firms::new(&names);
+    firms.assemble_committee(&names, "--output committee.toml");
+    let path = firms.get_path("pipe.toml");
+    assert!(
+        Command::new("mkfifo")
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let node = firms.spawn_command("node --config pipe.toml", "a.log");
+    // This returns once the node has opened its configuration.
+    let mut config = File::options().write(true).open(&path).unwrap();
+    node.send_signal("HUP");
+    config
+        .write_all(firms.read_text("a.toml").as_bytes())
+        .unwrap();
+    drop(config);
+    firms.start_nodes(&names[1..]);
 }
 
 #[test]

@@ -7,11 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::http::Uri;
 use parking_lot::RwLock;
-use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{RootCertStore, ServerConfig};
 use tally_protocol::api::{Alarm, AlarmKind};
@@ -105,26 +105,49 @@ fn check_chain(chain: &[CertificateDer], member: &Member, now: Timestamp) -> Res
         now_seconds >= start.timestamp(),
         "is not valid before {start}"
     );
-    if let Some(pin) = &member.api_certificate {
-        verify_pin(chain, pin, &member.api_url, now)
-            .context("does not match api_certificate and api_url of the committee file")?;
-    }
+    let problem = match member.api_certificate {
+        Some(_) => "does not match api_certificate and api_url of the committee file",
+        None => {
+            "is for another host than api_url, lacks an intermediate certificate, or is not from a public authority"
+        }
+    };
+    (load_roots(member).and_then(|roots| verify_chain(chain, roots, &member.api_url, now)))
+        .context(problem)?;
     let warning_seconds = EXPIRY_WARNING_SECONDS.min((end.timestamp() - start.timestamp()) / 4);
     Ok(Some(end.timestamp() - now_seconds).filter(|seconds| *seconds < warning_seconds))
 }
 
-/// Verifies `chain` as a client does whose only trusted root is `pin`.
-fn verify_pin(chain: &[CertificateDer], pin: &str, url: &str, now: Timestamp) -> Result<()> {
+/// Returns the roots that clients of `member` trust: its pins, or else the public authorities, of
+/// which this machine's stand for theirs.
+fn load_roots(member: &Member) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
-    for root in CertificateDer::pem_slice_iter(pin.as_bytes()) {
-        roots.add(root?)?;
+    match &member.api_certificate {
+        Some(pins) => {
+            for root in CertificateDer::pem_slice_iter(pins.as_bytes()) {
+                roots.add(root?)?;
+            }
+        }
+        None => _ = roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
     }
+    Ok(roots)
+}
+
+/// Verifies `chain` as a client of `url` does. Without `roots`, it checks only the host's name.
+fn verify_chain(
+    chain: &[CertificateDer],
+    roots: RootCertStore,
+    url: &str,
+    now: Timestamp,
+) -> Result<()> {
     let url: Uri = url.parse()?;
     let name = ServerName::try_from(url.host().unwrap_or_default().trim_matches(['[', ']']))?;
-    let time = UnixTime::since_unix_epoch(Duration::from_millis(now.0));
-    WebPkiServerVerifier::builder_with_provider(roots.into(), get_crypto_provider().into())
-        .build()?
-        .verify_server_cert(&chain[0], &chain[1..], &name, &[], time)?;
+    verify_server_name(&ParsedCertificate::try_from(&chain[0])?, &name)?;
+    if !roots.is_empty() {
+        let time = UnixTime::since_unix_epoch(Duration::from_millis(now.0));
+        WebPkiServerVerifier::builder_with_provider(roots.into(), get_crypto_provider().into())
+            .build()?
+            .verify_server_cert(&chain[0], &chain[1..], &name, &[], time)?;
+    }
     Ok(())
 }
 
@@ -136,6 +159,7 @@ mod tests {
     const DAY_MS: u64 = 86_400_000;
     /// 2030-01-01.
     const EXPIRY: Timestamp = Timestamp(1_893_456_000_000);
+    const EARLY_TIME: Timestamp = Timestamp(EXPIRY.0 - 15 * DAY_MS);
 
     /// Writes a new pair to `directory`, and returns the certificate.
     fn write_pair(directory: &Path) -> String {
@@ -146,6 +170,87 @@ mod tests {
         std::fs::write(directory.join("certificate"), &certificate).unwrap();
         std::fs::write(directory.join("key"), key.serialize_pem()).unwrap();
         certificate
+    }
+
+    fn load_pair(directory: &Path) -> Arc<ApiCertificate> {
+        ApiCertificate::load(&directory.join("certificate"), &directory.join("key")).unwrap()
+    }
+
+    fn create_member(api_url: &str, api_certificate: Option<String>) -> Member {
+        Member {
+            api_url: api_url.to_owned(),
+            api_certificate,
+            ..create_committee(&[1, 2, 3], 1).file().members[0].clone()
+        }
+    }
+
+    #[test]
+    fn unpinned_certificate_for_another_host_raises_an_alarm() {
+        let directory = tempfile::tempdir().unwrap();
+        write_pair(directory.path());
+        let member = create_member("https://other.example", None);
+        let alarm = load_pair(directory.path())
+            .find_alarm(&member, EARLY_TIME)
+            .unwrap();
+        assert_eq!(alarm.kind, AlarmKind::CertificateInvalid);
+        assert!(
+            alarm
+                .detail
+                .contains("not valid for name \"other.example\""),
+            "{alarm:?}"
+        );
+    }
+
+    #[test]
+    fn chain_needs_its_intermediate_certificate() {
+        let create_parameters = |name: &str, is_ca| {
+            let mut parameters = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            parameters
+                .distinguished_name
+                .push(rcgen::DnType::CommonName, name);
+            parameters.is_ca = is_ca;
+            parameters
+        };
+        let is_ca = || rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let generate_key = || rcgen::KeyPair::generate().unwrap();
+        let root =
+            rcgen::CertifiedIssuer::self_signed(create_parameters("root", is_ca()), generate_key())
+                .unwrap();
+        let issuer = rcgen::CertifiedIssuer::signed_by(
+            create_parameters("issuer", is_ca()),
+            generate_key(),
+            &root,
+        )
+        .unwrap();
+        let leaf = create_parameters("node.example", rcgen::IsCa::NoCa)
+            .signed_by(&generate_key(), &issuer)
+            .unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(root.der().clone()).unwrap();
+        let chain = [leaf.der().clone(), issuer.der().clone()];
+        let verify = |chain| verify_chain(chain, roots.clone(), "https://node.example", EARLY_TIME);
+        verify(&chain).unwrap();
+        assert!(
+            verify(&chain[..1])
+                .unwrap_err()
+                .to_string()
+                .contains("UnknownIssuer")
+        );
+    }
+
+    #[test]
+    fn both_certificates_of_a_rotation_match_a_file_with_both_pins() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let pins = directories
+            .iter()
+            .map(|directory| write_pair(directory.path()));
+        let member = create_member("https://node.example", Some(pins.collect()));
+        for directory in &directories {
+            assert_eq!(
+                load_pair(directory.path()).find_alarm(&member, EARLY_TIME),
+                None
+            );
+        }
     }
 
     #[test]
@@ -162,7 +267,7 @@ mod tests {
             ApiCertificate::load(&directory.join("certificate"), &directory.join("key")).unwrap();
         let get_detail =
             |time_ms| Some(certificate.find_alarm(&member, Timestamp(time_ms))?.detail);
-        let early_ms = EXPIRY.0 - 15 * DAY_MS;
+        let early_ms = EARLY_TIME.0;
         assert_eq!(get_detail(early_ms), None);
         assert!(
             get_detail(EXPIRY.0 - DAY_MS)

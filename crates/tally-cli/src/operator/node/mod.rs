@@ -3,20 +3,20 @@
 mod admin_client;
 mod capacity;
 mod export;
+mod logging;
 mod preflight;
 mod proposals;
 mod roster_changes;
 
-use std::io::{ErrorKind, IsTerminal};
-use std::path::PathBuf;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tally_node::{Node, NodeConfig, NodeSetup, SAMPLE_CONFIG};
 use tally_protocol::Digest;
 use tracing_subscriber::filter::Targets;
-use tracing_subscriber::layer::SubscriberExt;
-use tracing_subscriber::util::SubscriberInitExt;
 
+use self::logging::{schedule_exit, start_logging};
 use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::Output;
@@ -80,7 +80,7 @@ enum Command {
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let load_setup = || NodeSetup::load(NodeConfig::load(&arguments.config)?);
     match arguments.command {
-        None => run_node(load_setup()?, arguments.log, output),
+        None => run_node(&arguments.config, arguments.log, output),
         Some(Command::SampleConfig) => {
             output.print_result(&serde_json::json!({ "config": SAMPLE_CONFIG }), || {
                 SAMPLE_CONFIG.to_owned()
@@ -109,22 +109,20 @@ fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-fn run_node(setup: NodeSetup, filter: Targets, output: &Output) -> anyhow::Result<ExitStatus> {
-    let format = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    let registry = tracing_subscriber::registry().with(filter);
-    if output.is_json() {
-        registry
-            .with(format.json().flatten_event(true))
-            .try_init()?;
-    } else {
-        registry
-            .with(format.with_ansi(std::io::stderr().is_terminal()))
-            .try_init()?;
-    }
+fn run_node(config_path: &Path, filter: Targets, output: &Output) -> anyhow::Result<ExitStatus> {
+    Node::defer_hangups()?;
+    let setup = NodeSetup::load(NodeConfig::load(config_path)?)?;
+    let _log_guard = start_logging(filter, output.is_json())?;
     let result = Node::start(setup)
-        .map_err(classify_start_error)?
-        .run_until_stopped()
-        .context("the node has stopped");
-    result.map_err(|error| ExitStatus::Failed.attach(error))?;
-    Ok(ExitStatus::Success)
+        .map_err(classify_start_error)
+        .and_then(|node| {
+            let result = node.run_until_stopped().context("the node has stopped");
+            result.map_err(|error| ExitStatus::Failed.attach(error))
+        });
+    schedule_exit(
+        result
+            .as_ref()
+            .map_or_else(ExitStatus::from_error, |()| ExitStatus::Success),
+    );
+    result.map(|()| ExitStatus::Success)
 }
