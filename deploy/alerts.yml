@@ -17,7 +17,7 @@ groups:
           summary: This node hears fewer nodes than a quorum. Compare with `tally status`.
 
       - alert: TallyRoundUndecryptable
-        expr: tally_key_share_alarm == 1
+        expr: tally_alarms{kind="key_share_shortage"} > 0
         for: 30s
         labels: { severity: critical }
         annotations:
@@ -142,7 +142,7 @@ groups:
           summary: Renew the API's certificate, and run `systemctl reload tally-node`.
 
       - alert: TallyAlarm
-        expr: tally_alarms{kind!="certificate_expiring"} > 0
+        expr: tally_alarms{kind!~"certificate_expiring|key_share_shortage"} > 0
         for: 1m
         labels: { severity: critical }
         annotations:

@@ -1,16 +1,11 @@
 //! Times and durations as people write them.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use jiff::civil::DateTime;
 use jiff::tz::{TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, SpanRelativeTo, Unit};
-use tally_protocol::Timestamp;
-
-/// Returns this machine's clock.
-pub fn get_current_time() -> Timestamp {
-    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
+use tally_protocol::{Timestamp, get_wall_time};
 
 /// Returns `time` in the system's time zone, with its UTC offset.
 pub fn format_time(time: Timestamp) -> String {
@@ -25,7 +20,7 @@ pub fn format_time(time: Timestamp) -> String {
 
 /// Returns [`format_time`] followed by the distance from now, such as `(in 2h 5m)`.
 pub fn format_deadline(time: Timestamp) -> String {
-    let now = get_current_time();
+    let now = get_wall_time();
     let distance = format_duration(Duration::from_secs(time.0.abs_diff(now.0) / 1_000));
     match time > now {
         true => format!("{} (in {distance})", format_time(time)),
@@ -60,7 +55,7 @@ pub fn parse_time(text: &str) -> Result<Timestamp, String> {
         \"2027-03-04 17:00 -06:00\" or \"+2h\"";
     let text = text.trim();
     if let Some(duration) = text.strip_prefix('+') {
-        return Ok(get_current_time() + parse_duration(duration)?);
+        return Ok(get_wall_time() + parse_duration(duration)?);
     }
     let time = match text.rsplit_once(' ') {
         Some((local, zone)) if zone.starts_with(char::is_alphabetic) => {

@@ -1,17 +1,12 @@
 //! The clocks that the replica is given.
 
 use std::sync::LazyLock;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
-use tally_protocol::Timestamp;
+pub use tally_protocol::get_wall_time;
 use tally_replica::Now;
 
 static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
-
-/// Reads the system's wall clock.
-pub fn get_wall_time() -> Timestamp {
-    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
 
 pub(crate) fn get_now() -> Now {
     Now {

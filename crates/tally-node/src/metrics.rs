@@ -187,7 +187,7 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
         (
             "key_share_alarm",
             "Whether too few live nodes hold key shares to decrypt the round",
-            status.key_share_alarm.is_some().into(),
+            status.has_alarm(AlarmKind::KeyShareShortage).into(),
         ),
         (
             "missing_archives",

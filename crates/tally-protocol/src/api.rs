@@ -165,6 +165,8 @@ define_json! {
         IncompatiblePeer,
         /// The node's verdicts or totals contradict its recorded outcomes, so it releases no share.
         ExecutionHalted,
+        /// Too few live nodes hold key shares to decrypt the round.
+        KeyShareShortage,
     }
 
     /// A condition that needs an operator.
@@ -231,9 +233,7 @@ define_json! {
         pub has_key_share: bool,
         /// The number of nodes that confirmed their key shares.
         pub confirmation_count: u32,
-        /// Present while too few live nodes hold key shares to decrypt the round.
-        pub key_share_alarm: Option<String>,
-        /// The other conditions that need an operator.
+        /// The conditions that need an operator.
         #[serde(default)]
         pub alarms: Vec<Alarm>,
         /// The nodes caught voting twice, or with an invalid dealing, complaint, repair or
@@ -302,6 +302,11 @@ define_json! {
 }
 
 impl NodeStatus {
+    /// Returns whether an alarm of `kind` is active.
+    pub fn has_alarm(&self, kind: AlarmKind) -> bool {
+        self.alarms.iter().any(|alarm| alarm.kind == kind)
+    }
+
     /// Returns the `since` parameter of a status request that waits for the round to move on.
     pub fn get_state_tag(&self) -> String {
         let phase = match self.phase {
@@ -323,13 +328,14 @@ impl NodeStatus {
 
 impl AlarmKind {
     /// Every kind.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::KeyGenerationStalled,
         Self::CertificateExpiring,
         Self::CertificateInvalid,
         Self::DuplicateIdentity,
         Self::IncompatiblePeer,
         Self::ExecutionHalted,
+        Self::KeyShareShortage,
     ];
 }
 

@@ -9,6 +9,8 @@ mod award;
 mod bid_check;
 mod certificate;
 mod checkpoint;
+#[cfg(not(target_family = "wasm"))]
+mod clock;
 mod committee;
 pub mod encoding;
 mod ending;
@@ -41,6 +43,8 @@ pub use award::{
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};
 pub use checkpoint::{Checkpoint, Conclusion};
+#[cfg(not(target_family = "wasm"))]
+pub use clock::get_wall_time;
 pub use committee::{
     Candidate, Committee, CommitteeError, CommitteeFile, Endorsement, ForkError, Member,
     Succession, SuccessionError, SuccessionKey,

@@ -76,11 +76,12 @@ impl Replica {
                 .as_millis() as u64,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
-            key_share_alarm: self.share_monitor.get_alarm(context),
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
             missing_awards: Vec::new(),
-            alarms: Vec::from_iter(self.get_halt_alarm()),
+            alarms: (self.get_halt_alarm().into_iter())
+                .chain(self.share_monitor.get_alarm(context))
+                .collect(),
             faulty_nodes: faulty_nodes.iter().collect(),
             peers: self.peers.get_statuses(context),
             proposals: ledger

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tally_protocol::api::AlarmKind;
 use tally_protocol::{
     AwardRule, LaneIndex, Manifest, Motion, NodeId, Proposal, SignedProposal, Timestamp,
     derive_award_secret,
@@ -181,8 +182,9 @@ impl Simulation<'_> {
         let statuses = honest_hosts
             .flat_map(|host| &host.replica)
             .map(|replica| replica.get_status());
-        let shareless =
-            statuses.filter(|status| status.key_share_alarm.is_some() && !status.has_key_share);
+        let shareless = statuses.filter(|status| {
+            status.has_alarm(AlarmKind::KeyShareShortage) && !status.has_key_share
+        });
         let is_voidable = shareless.count() >= self.committee.blocking_minority()
             && self.has_reached(Milestone::Seal)
             && !self.exchange.has_given_up;

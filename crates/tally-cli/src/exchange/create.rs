@@ -9,7 +9,7 @@ use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
 use tally_protocol::{
-    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret,
+    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
@@ -22,7 +22,7 @@ use crate::network::block_on;
 use crate::output::{Output, format_fields};
 use crate::round::describe_phase;
 use crate::sheets::{InputErrors, format_lane_table};
-use crate::time::{format_deadline, format_duration, get_current_time, parse_duration, parse_time};
+use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.
 const PREVIEW_LANE_COUNT: usize = 20;
@@ -132,7 +132,7 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         ));
     }
     ensure!(
-        close > get_current_time(),
+        close > get_wall_time(),
         "--close is {}",
         format_deadline(close)
     );

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tally_client::{Client, RoundStatus, summarize_statuses};
-use tally_protocol::api::{NodeStatus, Phase, ProposalStatus};
+use tally_protocol::api::{AlarmKind, NodeStatus, Phase, ProposalStatus};
 use tally_protocol::{Committee, Digest};
 
 use super::lanes::name_withdrawn_lanes;
@@ -216,8 +216,10 @@ fn print_summary(
     let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
     let holds = statuses.iter().filter_map(|status| status.hold);
     let hold = select_by_weak_quorum(committee, holds, |hold| hold.end_time);
-    let alarms = statuses.iter().map(|status| &status.key_share_alarm);
-    let lacks_key_shares = alarms.flatten().count() >= committee.weak_quorum();
+    let alarms = statuses
+        .iter()
+        .filter(|status| status.has_alarm(AlarmKind::KeyShareShortage));
+    let lacks_key_shares = alarms.count() >= committee.weak_quorum();
     let key_holder_count = statuses
         .iter()
         .filter(|status| status.has_key_share)

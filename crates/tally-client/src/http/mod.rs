@@ -12,14 +12,14 @@ mod watcher;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use hyper::Method;
 use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE};
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
-use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound};
+use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound, get_wall_time};
 use tokio::time::Instant;
 
 pub use self::awards::RecordReader;
@@ -36,10 +36,6 @@ use crate::{
 };
 
 const MAX_ERROR_SIZE: usize = 64 << 10;
-
-fn get_wall_time() -> Timestamp {
-    Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
-}
 
 /// Why a request to the committee failed.
 #[derive(Debug, thiserror::Error)]

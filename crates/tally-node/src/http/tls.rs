@@ -257,14 +257,8 @@ mod tests {
     fn expiry_and_a_reloaded_certificate_without_its_pin_raise_alarms() {
         let directory = tempfile::tempdir().unwrap();
         let directory = directory.path();
-        let member = Member {
-            api_url: "https://node.example:7443".to_owned(),
-            api_certificate: Some(write_pair(directory)),
-            succession_key: None,
-            ..create_committee(&[1, 2, 3], 1).file().members[0].clone()
-        };
-        let certificate =
-            ApiCertificate::load(&directory.join("certificate"), &directory.join("key")).unwrap();
+        let member = create_member("https://node.example:7443", Some(write_pair(directory)));
+        let certificate = load_pair(directory);
         let get_detail =
             |time_ms| Some(certificate.find_alarm(&member, Timestamp(time_ms))?.detail);
         let early_ms = EARLY_TIME.0;

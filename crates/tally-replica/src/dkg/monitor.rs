@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use tally_protocol::RecordBody;
+use tally_protocol::api::{Alarm, AlarmKind};
 
 use crate::context::Context;
 use crate::ledger::{Ledger, Stage};
@@ -23,11 +24,15 @@ pub(crate) struct ShareMonitor {
 }
 
 impl ShareMonitor {
-    pub fn get_alarm(&self, context: &Context) -> Option<String> {
+    pub fn get_alarm(&self, context: &Context) -> Option<Alarm> {
         let (holder_count, threshold) = (self.alarm_holder_count?, context.committee().threshold());
-        Some(format!(
-            "only {holder_count} live nodes hold key shares; decryption needs {threshold}"
-        ))
+        Some(Alarm {
+            kind: AlarmKind::KeyShareShortage,
+            peer: None,
+            detail: format!(
+                "only {holder_count} live nodes hold key shares; decryption needs {threshold}"
+            ),
+        })
     }
 
     /// `needs_shares` is whether the keys are certified and still needed for a result.
