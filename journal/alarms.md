@@ -25,3 +25,14 @@ tested only where it does not apply. `testnet init` writes the setting instead.
 **Tests that raced a deadline.** Process tests had 8 to 12 s to generate keys and bid. A clock that the test steps
 would remove the race, but the claim period counts monotonic time with a quorum, which no step shortens. Rerunning
 with a longer period after a miss would hide slow failures. So the periods are 30 and 40 s, for about 2 s of work.
+
+## Failures that raised no alarm
+
+| Failure | Options | Choice |
+|---|---|---|
+| `tally status` counted 7 of 7 nodes while 3 heard no peer | Count the nodes that hear a quorum: that gives 0, and hides how close the rest are. Take the best node's peers: a star passes. | The maximum k-core of the links that both ends report. It gives 4, and a node that lies can remove only itself. |
+| A full pipe on standard error blocked every thread that logs | `O_NONBLOCK` is shared with the other processes on that pipe, and cuts lines. An unbounded queue turns the hang into memory exhaustion. | A bounded queue that drops and counts. The exit and the panic report also write there, so each has a 3 s timeout. |
+| A certificate without a pin was checked only for its dates | Connecting to `api_url` would also cover a proxy, but many networks cannot reach their own public address. | Verify the file as a client does, with this machine's authorities. |
+| nginx dropped pages | Debian's `worker_connections 768`, with 2 workers, served 482 of 3,800 heartbeat streams of 1,900 `h2load` clients. | `deploy/nginx.conf` served all 3,800. |
+
+SIGHUP still ends a node between `exec` and the parsing of its arguments. `Type=notify` would close that gap under systemd.

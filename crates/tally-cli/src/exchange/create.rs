@@ -9,7 +9,8 @@ use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
 use tally_protocol::{
-    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret, get_wall_time,
+    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret,
+    get_wall_time,
 };
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
