@@ -9,6 +9,7 @@ import type { Browser, Page } from "playwright-core";
 
 import {
   clickButton,
+  downloadFile,
   findLayoutFaults,
   getCard,
   getRow,
@@ -88,15 +89,24 @@ test("a sheet with another route, equipment or currency is refused", async () =>
   assert.deepEqual(await findLayoutFaults(page, "details"), []);
 });
 
-test("a sheet that was downloaded for another round needs confirming", async () => {
-  page.once("dialog", (dialog) => void dialog.dismiss());
-  const sheet = "lane_id,round_id,price\n007,9,1850";
-  await uploadFile(page, "Upload a filled-in sheet", "old.csv", sheet);
-  await waitForText(page, "downloaded for round 9, not for round 1");
-  page.once("dialog", (dialog) => void dialog.accept());
-  await uploadFile(page, "Upload a filled-in sheet", "confirmed.csv", sheet);
-  await waitForText(page, "confirmed.csv");
-  assert.equal(await page.getByText("No price was taken").count(), 0);
+test("a downloaded sheet names its round, and another round's needs confirming", async () => {
+  const { name, content } = await downloadFile(page, "Download lane sheet as csv");
+  assert.equal(name, "round-1-lanes.csv");
+  assert.match(content.toString(), /\bround_id\b/);
+  await uploadFile(
+    page,
+    "Upload a filled-in sheet",
+    "old.csv",
+    "lane_id,round_id,price\n007,9,1850",
+  );
+  await waitForText(
+    page,
+    /No price was taken from old.csv: .*downloaded for round 9, not for round 1/,
+  );
+  await waitForText(page, "0 prices entered");
+  assert.deepEqual(await findLayoutFaults(page, "other-round"), []);
+  await clickButton(page, "Use its prices in this round");
+  await waitForText(page, "Read 1 price from old.csv");
 });
 
 test("the review shows each lane's details and marks hidden rows", async () => {

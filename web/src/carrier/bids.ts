@@ -77,6 +77,8 @@ function createNextSteps(session: Session, actions: Actions): Child[] {
 
 function renderStatus(session: Session, { lane, saved }: SavedRow): Child[] {
   if (session.isCancelled) return [createBadge("neutral", "Cancelled")];
+  if (session.withdrawnLanes.includes(lane.index))
+    return [createBadge("warning", "Lane withdrawn")];
   const { displacedPrices } = session;
   return [
     ...renderItem(saved.bid),

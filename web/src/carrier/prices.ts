@@ -1,4 +1,4 @@
-// Entering prices, by sheet or by hand, and the preview before they become final.
+// Entering prices, by sheet or by hand.
 
 import type { LaneView, Notation, OfferView, SavedLaneView } from "tally-web";
 
@@ -14,14 +14,15 @@ import {
   createElement,
   createHint,
   createNotice,
+  createRow,
   createUserText,
   formatError,
-  openRoundDialog,
   setChildren,
 } from "../ui/dom";
 import { formatAmount, formatCount, formatPrice } from "../ui/format";
 import { LaneTable, renderLaneDetails } from "../ui/table";
 import { formatBidPrice } from "./items";
+import { type OfferRow, isRoundedUp, openReviewDialog } from "./review";
 import { type Session, isUnsent } from "./session";
 
 /** A price that has been entered, but not sent yet. */
@@ -32,28 +33,11 @@ interface Entry {
   error?: string;
 }
 
-interface OfferRow {
-  lane: LaneView;
-  offer: OfferView;
-}
-
 const NOTATIONS: [Notation, string][] = [
   ["detect", "Either number format"],
   ["point", "Numbers like 1,850.00"],
   ["comma", "Numbers like 1.850,00"],
 ];
-
-function isRoundedUp(offer: OfferView): boolean {
-  return offer.enteredPrice !== offer.roundedPrice;
-}
-
-function renderOffer({ lane, offer }: OfferRow): Child[] {
-  return [
-    createElement("strong", {}, formatBidPrice(offer.roundedPrice, lane)),
-    isRoundedUp(offer) && createHint("rounded up"),
-    offer.isHidden && createElement("div", {}, createBadge("warning", "Hidden in the sheet")),
-  ];
-}
 
 function createErrorList(title: Child[], errors: string[]): HTMLElement {
   const items = errors.map((error) => createElement("li", {}, createUserText(error)));
@@ -262,10 +246,23 @@ export class PricesCard extends Observable {
   }
 
   /** Replaces the entries with those of a sheet, unless it has any error. */
-  #readSheet(bytes: Uint8Array, name: string): void {
+  #readSheet(bytes: Uint8Array, name: string, isRoundConfirmed = false): void {
     const { core, lanes } = this.session.round;
     const { offers, errors, otherRound } = core.readOffers(bytes, this.#notation.value as Notation);
-    if (otherRound && !confirm(`Warning: ${otherRound}. Use them?`)) errors.push(otherRound);
+    if (otherRound && !isRoundConfirmed) {
+      const confirm = () => this.#readSheet(bytes, name, true);
+      setChildren(
+        this.#sheetReport,
+        createNotice(
+          "warning",
+          "No price was taken from ",
+          createUserText(name),
+          `: ${otherRound}.`,
+          createRow(this.#fileActions.createButton("Use its prices in this round", confirm)),
+        ),
+      );
+      return;
+    }
     const newOffers: OfferView[] = [];
     for (const offer of offers) {
       const saved = this.#savedLanes.get(offer.lane);
@@ -309,9 +306,10 @@ export class PricesCard extends Observable {
   }
 
   #listRows(): OfferRow[] {
-    return this.session.round.lanes.flatMap((lane) => {
+    const { round, withdrawnLanes } = this.session;
+    return round.lanes.flatMap((lane) => {
       const offer = this.#entries.get(lane.index)?.offer;
-      return offer ? [{ lane, offer }] : [];
+      return offer ? [{ lane, offer, isWithdrawn: withdrawnLanes.includes(lane.index) }] : [];
     });
   }
 
@@ -339,55 +337,7 @@ export class PricesCard extends Observable {
     const rows = this.#listRows();
     if (rows.length === 0)
       throw new Error("Every price has been cleared, so there is nothing to send.");
-    const table = new LaneTable<OfferRow>({
-      label: "preview",
-      getLane: (row) => row.lane,
-      filters: {
-        "Rounded up": (row) => isRoundedUp(row.offer),
-        "Hidden in the sheet": (row) => row.offer.isHidden,
-      },
-      columns: [
-        { title: "Lane", className: "wide", render: (row) => renderLaneDetails(row.lane) },
-        {
-          title: "You entered",
-          className: "number",
-          render: (row) => formatBidPrice(row.offer.enteredPrice, row.lane),
-        },
-        { title: "Your bid", className: "number", render: renderOffer },
-      ],
-    });
-    table.setRows(rows);
-    const submit = (shouldSend: boolean) => {
-      dialog.close();
-      return this.#submitRows(rows, shouldSend);
-    };
-    const roundedCount = rows.filter((row) => isRoundedUp(row.offer)).length;
-    const hiddenCount = rows.filter((row) => row.offer.isHidden).length;
     const discardedCount = this.listUnsentLanes().length - rows.length;
-    const dialog = openRoundDialog(
-      `Review ${formatCount(rows.length, "bid")}`,
-      createNotice(
-        "warning",
-        createElement("strong", {}, "The first bid on a lane is final. "),
-        "Once sent, it cannot be changed or withdrawn.",
-        roundedCount > 0 &&
-          ` Rounded up to the lane's price grid: ${formatCount(roundedCount, "price")}.`,
-        hiddenCount > 0 &&
-          ` From hidden rows or columns of the sheet: ${formatCount(hiddenCount, "price")}.`,
-        discardedCount > 0 &&
-          ` This discards ${formatCount(discardedCount, "unsent bid")} whose price you have cleared.`,
-      ),
-      table.element,
-      createElement(
-        "div",
-        { className: "row submit" },
-        createElement(
-          "button",
-          { className: "primary", onclick: () => void submit(true) },
-          "Encrypt and send",
-        ),
-        createElement("button", { onclick: () => void submit(false) }, "Encrypt, send later"),
-      ),
-    );
+    openReviewDialog(rows, discardedCount, (shouldSend) => void this.#submitRows(rows, shouldSend));
   }
 }

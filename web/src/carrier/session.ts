@@ -131,6 +131,12 @@ export class Session extends Observable {
     return this.monitor.round === this.round && this.monitor.phase === "cancelled";
   }
 
+  /** The lanes that the nodes report as withdrawn while the round runs. */
+  get withdrawnLanes(): number[] {
+    const { progress } = this.monitor.overview;
+    return progress?.round === this.round.terms.id ? progress.withdrawnLanes : [];
+  }
+
   /** Gets the bids that other devices have sent since the last recovery. */
   async checkOtherDevices(): Promise<void> {
     if (this.round.terms.hasPublicClaims || this.isCancelled) return;

@@ -45,7 +45,9 @@ async function createSessionCards(
   const guard = createChangeGuard();
   monitor.subscribe(() => {
     prices.element.hidden = !monitor.mayBeBidding;
-    guard([round.results, session.isCancelled], () => session.refresh());
+    guard([round.results, session.isCancelled, session.withdrawnLanes.length], () =>
+      session.refresh(),
+    );
     session.followRound();
   });
   const unsentGuard = createChangeGuard();

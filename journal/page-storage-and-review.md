@@ -1,0 +1,55 @@
+# What the page sends, stores and claims to know
+
+Three weeks of use as a carrier found the page sending prices that nobody had reviewed, hiding bids that
+counted, and stating as fact what it had only failed to download.
+
+## Sending saved bids
+
+"Send 3 bids" skipped the review when the page believed that nothing had changed since the last one. That
+belief was in memory. After a changed price and a reload, the change was gone, and the old price went out.
+
+| Option | Verdict |
+|---|---|
+| Store the typed prices and a "reviewed" flag | Rejected. It is a second encrypted record that two tabs can contest, and the flag for loaded files had the same fault, so any later way to add a bid would have to remember it. |
+| Review every send | Chosen. It costs one click, and deletes the flag and the shortcut. Only the dialog's buttons release a bid. |
+
+## Bids from another device
+
+The page recovered bids only into an empty book during bidding, or after the result. It also waited for its own
+deliveries first, and in a hold those last up to an hour.
+
+| When | Nodes asked | Why |
+|---|---|---|
+| On unlocking, in any phase | 1 | A wrong list only misleads the display. The committee still refuses a duplicate. |
+| After a duplicate | Until the bid that counts is found, at most 7 | The carrier believes in a price that does not count. |
+| After the result | 7 | An omitted bid would go undeclared. |
+| On request, or after 5 minutes in the background | 1 | |
+| At the close, or before each review | Rejected | Every open page would ask during the burst. |
+
+Recovery now runs more often, which exposed a silent failure: a task that began while another ran returned
+`false`, so "Encrypt and send" during a recovery did nothing. Tasks now queue.
+
+A recovered bid replaces a refused duplicate in the book, so the row turned from "Refused" to "Accepted" at
+another price, which a carrier would read as success. The row now names both prices.
+
+## Offline
+
+A book opens only with its round's verified terms, and those came from a node.
+
+| Option | Verdict |
+|---|---|
+| The HTTP cache | Rejected. The browser evicts it, and the page still would not know which round to ask for. |
+| A plain summary of the bids beside the book | Rejected. It would be a second, unverified source. |
+| The signed documents in IndexedDB, through the same decoders | Chosen. A visitor without an enrolled key stores nothing. The carrier also keeps its notice after the nodes delete it. |
+
+The first version stored no ending, so offline a cancelled round offered its price table. It also named records by the
+page's committee, which a successor's page would not have found; names now have the round's own committee.
+
+"Not posted" was shown for any failed download. It now needs a weak quorum that answers `not_available`. The same test
+ends the requests for the terms of a round that was cancelled before its keys.
+
+## Search
+
+`lodz` missed Łódź, because ł has no Unicode decomposition. A table of such letters is never complete, and a
+transliteration crate would enlarge the module. The browser's collator already knows that ł sorts as l and æ as ae.
+A hyphen may be in an id, in a name or between the ends of a route, so each reading is tried.
