@@ -92,7 +92,7 @@ fn convert_archive(documents: Documents, key: Option<&SigningKey>) -> anyhow::Re
         ),
         (Some(totals), None) => {
             if key.is_some() {
-                require_full_archive(&report, "without --public, the exchange's table")?;
+                require_full_archive(&report, "a table of carriers, unlike that of --public,")?;
             }
             Content::Counts {
                 counts: count_awards(&round, &summaries, totals, None)?,

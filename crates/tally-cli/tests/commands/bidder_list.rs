@@ -223,7 +223,12 @@ fn assert_carriers_look_alike(outsider: &Outsider, replies: &BTreeMap<String, Ve
 }
 
 /// Tries the roster's keys on the public ciphertexts, and on the size of each carrier's notice.
-fn assert_guesses_get_no_answer(outsider: &Outsider, public: &[u8], standing: &PublishedStanding) {
+fn assert_guesses_get_no_answer(
+    outsider: &Outsider,
+    public: &[u8],
+    own_id: ItemId,
+    standing: &PublishedStanding,
+) {
     let mut ids = Vec::new();
     for entry in read_entries(public) {
         let Entry::Ciphertexts(lane, bytes) = entry else {
@@ -235,10 +240,18 @@ fn assert_guesses_get_no_answer(outsider: &Outsider, public: &[u8], standing: &P
         }
     }
     assert_eq!(ids.len(), 7 * BID_COUNT);
+    // Only the last id, which its carrier knows, gets a receipt.
+    ids.push(own_id);
     let query = json!({ "kind": "bid", "ids": ids }).to_string();
     let (.., body) = outsider.send_request("/v1/rounds/1/outcomes?wait_ms=0", Some(query.into()));
-    assert!(find_bytes(&body, ids[0].to_string().as_bytes()).is_some());
-    assert_eq!(find_bytes(&body, b"accepted"), None);
+    let answers: Value = serde_json::from_slice(&body).unwrap();
+    let items = answers["items"].as_array().unwrap().iter();
+    let decided =
+        items.filter(|item| !item["receipt"].is_null() || !item["first_receipt"].is_null());
+    assert_eq!(
+        Vec::from_iter(decided.map(|item| &item["id"])),
+        [&json!(own_id)]
+    );
 
     let checkpoint = standing
         .checkpoint
@@ -348,7 +361,8 @@ fn outsider_with_the_roster_and_every_endpoint_links_no_bid() {
     {
         assert!(!published.path.contains(&hash_standing(&guess.standing)));
     }
-    assert_guesses_get_no_answer(&outsider, &public, &standings[0]);
+    let own_id = list_submissions(&full)[0].header.item_ids[0];
+    assert_guesses_get_no_answer(&outsider, &public, own_id, &standings[0]);
 }
 
 #[test]
@@ -403,7 +417,7 @@ fn each_party_checks_the_archive_that_it_may_have() {
     let own = workspace.run_json("carrier verify --archive round-1.archive --directory B", 0);
     let is_counted = crate::carrier::list_field(&own["items"], "is_counted");
     assert_eq!(is_counted, json!([true, true, null]));
-    workspace.assert_output("round awards --archive round-1.archive --public", 0, "WIDE");
+    workspace.assert_output("round awards --archive round-1.archive --public", 0, "EAST");
     for command in [
         "audit round-1.archive --list-bids bids.csv",
         "round awards --archive round-1.archive",

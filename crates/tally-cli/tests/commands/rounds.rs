@@ -76,8 +76,9 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
         ),
         (&json!(11), &json!(1))
     );
+    workspace.run_command("round archive --require-checkpoint --full", 0);
     assert_eq!(
-        workspace.run_json("round awards --archive round-1.archive", 0),
+        workspace.run_json("round awards --archive round-1-full.archive", 0),
         workspace.run_json("round awards", 0)
     );
 }
