@@ -164,16 +164,20 @@ async fn get_metrics(State(admin): State<Arc<Admin>>) -> HttpResult<impl IntoRes
 }
 
 fn find_proposal(admin: &Admin, batches: &BatchIndex, digest: Digest) -> Option<SignedProposal> {
-    batches.list_records().iter().find_map(|id| {
-        match &batches.read_batch(id)?.record()?.statement.body {
-            RecordBody::Propose(proposal)
-                if proposal.verify(&admin.api.committee) == Some(digest) =>
-            {
-                Some(proposal.clone())
-            }
-            _ => None,
-        }
-    })
+    batches
+        .list_ids()
+        .iter()
+        .filter(|id| id.kind.is_none())
+        .find_map(
+            |id| match &batches.read_batch(id)?.record()?.statement.body {
+                RecordBody::Propose(proposal)
+                    if proposal.verify(&admin.api.committee) == Some(digest) =>
+                {
+                    Some(proposal.clone())
+                }
+                _ => None,
+            },
+        )
 }
 
 async fn get_proposal(

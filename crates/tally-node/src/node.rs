@@ -144,7 +144,7 @@ impl Node {
         ));
         let api = Api::new(
             &config.api,
-            (committee.clone(), identity.public_key()),
+            (committee.clone(), identity.clone()),
             inbox.clone(),
             storage.clone(),
             inventory.clone(),

@@ -28,6 +28,7 @@ mod consensus;
 mod context;
 mod decryption;
 mod dkg;
+mod ended;
 mod execution;
 #[cfg(test)]
 #[allow(dead_code, clippy::expect_used)]
@@ -52,6 +53,7 @@ pub use consensus::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
 pub use decryption::SearchLimits;
+pub use ended::{EndedItems, ReceivedItems};
 pub use execution::{CertifiedOutcomes, StoredOutcomes};
 pub use host::{
     Action, BatchSource, CacheKey, CacheWrite, Directory, Event, Now, Request, RequestId,

@@ -15,7 +15,7 @@ use crate::checker::{ObservedNode, require};
 use crate::fixture::get_round_id;
 use crate::simulation::{Simulation, Task};
 use crate::workload::Intent;
-use crate::{Milestone, Promise, Violation};
+use crate::{Promise, Violation};
 
 const ROUND_RETRY_DELAY: Duration = Duration::from_millis(40);
 
@@ -100,14 +100,10 @@ impl Simulation<'_> {
         let Some(round) = self.checker.get_round(round_id).round.clone() else {
             return Ok(());
         };
-        if self
-            .report
-            .milestones
-            .contains_key(&(round_index, Milestone::Checkpoint))
-        {
-            return Ok(());
-        }
-        if !self.download_round(round_id)? {
+        let has_ended = self.checker.get_round(round_id).checkpoint.is_some();
+        if has_ended {
+            self.progress_time = self.progress_time.max(self.now());
+        } else if !self.download_round(round_id)? {
             let task = CarrierTask::Start {
                 round_index,
                 carrier_index,

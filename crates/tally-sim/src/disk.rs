@@ -27,13 +27,13 @@ enum Change {
 /// The durable files of one round.
 #[derive(Default)]
 pub(crate) struct RoundFiles {
-    batch_order: Vec<BatchId>,
+    pub(crate) batch_order: Vec<BatchId>,
     batches: BTreeMap<BatchId, Arc<Batch>>,
     corrupt_batches: BTreeSet<BatchId>,
     commits: Vec<Bytes>,
     pub(crate) cache: Cache,
     uptimes: Vec<Bytes>,
-    omissions: Vec<Bytes>,
+    pub(crate) omissions: Vec<Bytes>,
     archive_plan: Option<Bytes>,
     previous_votes: Vec<Bytes>,
     current_votes: Vec<Bytes>,

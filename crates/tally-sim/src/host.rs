@@ -58,7 +58,7 @@ pub(crate) struct Host {
     pub(crate) generation: u64,
     /// The origin of the monotonic clock, which a crash resets.
     boot_time: Option<Duration>,
-    inbox: Vec<Event>,
+    pub(crate) inbox: Vec<Event>,
     poll_time: Option<Duration>,
     is_syncing: [bool; 2],
     /// The jobs that a [`Fault::JobBacklog`] holds up.
@@ -229,6 +229,7 @@ impl Simulation<'_> {
                     .observe_request(ObservedNode::new(&self.hosts, node, time), *id);
             }
         }
+        self.answer_ended_requests(node)?;
         let host = &mut self.hosts[usize::from(node.0) - 1];
         let now = host.read_clocks(time);
         let Some(replica) = &mut host.replica else {

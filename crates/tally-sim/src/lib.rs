@@ -17,6 +17,7 @@ mod cache;
 mod carriers;
 mod checker;
 mod disk;
+mod ended;
 mod exchange;
 mod faults;
 mod fixture;

@@ -79,7 +79,7 @@ impl Api {
         };
         let request = ReadRequest {
             round,
-            node: self.identity,
+            node: self.identity.public_key(),
             path: uri.path(),
             expiry: token.expiry,
         };

@@ -54,7 +54,7 @@ impl Api {
     ) -> HttpResult<Option<(Vec<AcceptedItems>, Batches)>> {
         if self.has_ended(round) {
             self.check_not_cancelled(round)?;
-            let (outcomes, files) = &*self.get_ended_outcomes(round).await?;
+            let (outcomes, files, _) = &*self.get_ended_outcomes(round).await?;
             return Ok(Some((outcomes.list_batches(carrier), files.clone())));
         }
         let call = self.inbox.call(Priority::Low, move |current| {

@@ -1,16 +1,16 @@
-//! Receipts, carriers' accepted items and the ending, for the rounds that have ended.
+//! Verdicts, carriers' accepted items and the ending, for the rounds that have ended.
 
 use std::sync::Arc;
 
-use tally_protocol::{Answer, Answers, ItemId, PublishedEnding, RoundId};
-use tally_replica::{BatchSource, Request, StoredOutcomes};
+use tally_protocol::{Answers, PublishedEnding, RoundId};
+use tally_replica::{BatchSource, EndedItems, ReceivedItems, Request, StoredOutcomes};
 
 use super::Api;
 use super::sources::create_unavailable_error;
 use crate::http::HttpResult;
 use crate::storage::RoundFiles;
 
-pub(super) type EndedOutcomes = (StoredOutcomes, Arc<RoundFiles>);
+pub(super) type EndedOutcomes = (StoredOutcomes, Arc<RoundFiles>, ReceivedItems);
 
 impl Api {
     pub(super) async fn get_ended_outcomes(
@@ -19,11 +19,11 @@ impl Api {
     ) -> HttpResult<Arc<EndedOutcomes>> {
         let (api, storage) = (self.clone(), self.storage.clone());
         let read = move || {
-            let stored = storage.open_ended_round(round)?;
-            let loaded = stored.and_then(|stored| {
-                StoredOutcomes::load(&*stored.files, &stored.plan).zip(Some(stored.files))
-            });
-            loaded.ok_or_else(|| create_unavailable_error("outcomes", round))
+            let unavailable = || create_unavailable_error("outcomes", round);
+            let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
+            let outcomes = StoredOutcomes::load(&*stored.files, &stored.plan);
+            let received = storage.read_received_items(&stored)?;
+            Ok((outcomes.ok_or_else(unavailable)?, stored.files, received))
         };
         let load = async move { api.read_disk(read).await };
         self.get_caches(round)
@@ -62,35 +62,41 @@ impl Api {
             .await
     }
 
-    /// Answers `request` if its round has ended, and this node has the outcome of one of its items.
+    /// Answers `request` if its round has ended with a result, unless retention has deleted that.
     pub(super) async fn answer_for_ended_round(
         self: &Arc<Self>,
         request: &Request,
-    ) -> Option<Answers> {
-        let round = match request {
-            Request::Submit(submission) => submission.header().round,
-            Request::Query { round, .. } => *round,
+    ) -> HttpResult<Option<Answers>> {
+        let (round_id, kind, ids) = match request {
+            Request::Submit(submission) => {
+                let header = submission.header();
+                (header.round, header.kind, &header.item_ids)
+            }
+            Request::Query { round, kind, ids } => (*round, *kind, ids),
         };
-        if !self.has_ended(round) || self.check_not_cancelled(round).is_err() {
-            return None;
+        if !self.has_ended(round_id)
+            || self.check_not_cancelled(round_id).is_err()
+            || self.inventory.is_expired(round_id)
+        {
+            return Ok(None);
         }
-        let ids: Vec<ItemId> = match request {
-            Request::Submit(submission) => submission.header().item_ids.clone(),
-            Request::Query { ids, .. } => ids.clone(),
+        let submission = match request {
+            Request::Submit(submission) => Some(submission.clone()),
+            Request::Query { .. } => None,
         };
-        let ended = self.get_ended_outcomes(round).await.ok()?;
-        self.read_disk(move || {
-            let answers = ended.0.get_answers(&*ended.1, &ids);
-            answers.iter().any(Option::is_some).then(|| {
-                let answers = answers
-                    .into_iter()
-                    .map(|answer| answer.unwrap_or(Answer::Unknown));
-                Answers {
-                    items: ids.into_iter().zip(answers).collect(),
-                    refusal: None,
-                }
-            })
-        })
-        .await
+        let ended = self.get_ended_outcomes(round_id).await?;
+        let (round, api, ids) = (self.get_round(round_id).await?, self.clone(), ids.to_vec());
+        let read = move || {
+            let (outcomes, files, received) = &*ended;
+            let items = EndedItems {
+                round: &round.0,
+                identity: &api.identity,
+                outcomes,
+                source: &**files,
+                received,
+            };
+            items.get_answers(kind, &ids, submission.as_ref())
+        };
+        Ok(Some(self.read_disk(read).await))
     }
 }

@@ -24,7 +24,7 @@ use axum::middleware::{self, Next};
 use axum::response::Response;
 use axum::routing::{get, post};
 use serde::de::DeserializeOwned;
-use tally_protocol::{Committee, PublicKey, RoundId};
+use tally_protocol::{Committee, RoundId, SigningKey};
 use tokio::sync::Semaphore;
 use tower_http::cors::CorsLayer;
 
@@ -43,8 +43,7 @@ use crate::storage::Storage;
 /// What the handlers share.
 pub(crate) struct Api {
     pub committee: Committee,
-    /// This node's public key.
-    identity: PublicKey,
+    identity: SigningKey,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,
@@ -59,7 +58,7 @@ pub(crate) struct Api {
 impl Api {
     pub fn new(
         config: &ApiConfig,
-        (committee, identity): (Committee, PublicKey),
+        (committee, identity): (Committee, SigningKey),
         inbox: Arc<Inbox>,
         storage: Arc<Storage>,
         inventory: Arc<Inventory>,

@@ -49,7 +49,7 @@ impl Api {
         max_wait: Duration,
         reservation: Reservation,
     ) -> HttpResult<Response> {
-        if let Some(answers) = self.answer_for_ended_round(&request).await {
+        if let Some(answers) = self.answer_for_ended_round(&request).await? {
             return Ok(Json(AnswersResponse::from(&answers)).into_response());
         }
         let (sender, receiver) = oneshot::channel();

@@ -74,6 +74,11 @@ impl Inventory {
         self.states.lock().get(&round).copied()
     }
 
+    /// Returns whether `round` is past the retention period, and this node lacks its archive.
+    pub fn is_expired(&self, round: RoundId) -> bool {
+        self.get_state(round) == Some(ArchiveState::Expired)
+    }
+
     /// Returns the rounds within the retention period whose archive this node lacks.
     pub fn list_missing(&self) -> Vec<RoundId> {
         let states = self.states.lock();

@@ -108,14 +108,8 @@ impl BatchIndex {
         self.0.read().contains_key(id)
     }
 
-    /// Returns the ids of the batches that hold a node's record.
-    pub fn list_records(&self) -> Vec<BatchId> {
-        self.0
-            .read()
-            .keys()
-            .filter(|id| id.kind.is_none())
-            .copied()
-            .collect()
+    pub fn list_ids(&self) -> Vec<BatchId> {
+        self.0.read().keys().copied().collect()
     }
 }
 

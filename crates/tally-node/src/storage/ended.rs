@@ -10,11 +10,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
-use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, CacheKey};
+use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, CacheKey, ReceivedItems};
 
 use super::batches::BatchWriter;
 use super::cache::FILE_NAMES;
 use super::files::{PathContext, allow_missing, create_directory};
+use super::log::Log;
 use super::{BatchIndex, Cache, Storage, get_available_bytes};
 
 /// A round's batches and caches.
@@ -104,6 +105,15 @@ impl Storage {
             checkpoint,
             files,
         }))
+    }
+
+    /// Returns the items that this node received in time for `ended`, and that its archive lacks.
+    pub fn read_received_items(&self, ended: &EndedRound) -> Result<ReceivedItems> {
+        let EndedRound { plan, files, .. } = ended;
+        let path = self.data_rounds.get_path(files.round.0).join("omissions");
+        let (_, omissions) = Log::open_cache(&path, self.codec)?;
+        let batches = files.batches.list_ids();
+        Ok(ReceivedItems::load(&**files, plan, &batches, &omissions))
     }
 
     fn open_files(&self, round: RoundId, batches: Arc<BatchIndex>) -> Result<RoundFiles> {

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use rand_core::UnwrapErr;
 use tally_audit::{ArchiveState, audit_archive};
-use tally_client::{Client, Document, SubmitOptions, prepare_bid, sign_submissions};
+use tally_client::{Client, Document, Subject, SubmitOptions, prepare_bid, sign_submissions};
 use tally_node::admin::Command;
 use tally_node::get_wall_time;
 use tally_protocol::api::{ApiError, ErrorCode, ItemStatus};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Carrier, Item, ItemKind, Lane, LaneIndex, Manifest, Motion, NodeId, Price, Proposal, RoundId,
-    Signed, SignedProposal, SigningKey, Submission, VerifiedRound,
+    Carrier, Item, ItemKind, Lane, LaneIndex, Manifest, Motion, NodeId, Price, Proposal, Reason,
+    RoundId, Signed, SignedProposal, SigningKey, Submission, VerifiedRound,
 };
 
 use crate::committee::{
@@ -209,6 +209,40 @@ async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
     client.wait_for_result(&round, TIMEOUT).await.unwrap();
     let [original, repaired] = corrupt_and_repair_archive(&nodes).await;
     assert!(repaired == original);
+}
+
+#[tokio::test]
+async fn ended_round_refuses_a_bid_that_its_set_lacks() {
+    let (nodes, client) = start_committee().await;
+    let round = open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
+    for node in 1..=4 {
+        wait_for_second_round(&client, node).await;
+    }
+    let (key, random) = (
+        create_key(CARRIERS.start),
+        &mut UnwrapErr(getrandom::SysRng),
+    );
+    let bid = prepare_bid(&round, &key, LaneIndex(0), Some(1), random).unwrap();
+    let submission = Submission::sign(
+        &nodes.committee,
+        &key,
+        ItemKind::Bid,
+        round.id(),
+        &[bid.item],
+    )
+    .unwrap();
+    let subject = Subject {
+        round: round.id(),
+        kind: ItemKind::Bid,
+        id: submission.header().item_ids[0],
+        submission: submission.id(),
+    };
+    let reports = client
+        .submit_all(vec![submission], SubmitOptions::default())
+        .await;
+    let verdict = &reports[0].items[0].verdict;
+    assert_eq!(verdict.reason(), Some(Reason::Late), "{reports:?}");
+    verdict.verify(&nodes.committee, &subject).unwrap();
 }
 
 #[tokio::test]

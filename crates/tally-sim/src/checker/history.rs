@@ -195,10 +195,6 @@ impl Checker<'_> {
         });
         history.end_ms = self.to_history_time(round, end_time);
 
-        // Nodes answer for a cancelled round after its end too, unless they skipped its checkpoint.
-        let is_last_round = get_round_index(round) + 1 == self.scenario.rounds.len();
-        let is_answerable =
-            is_last_round && record.model.is_cancelled && record.checkpoint.is_some();
         let claim_deadline = self.get_milestone_time(round, Milestone::ClaimDeadline);
         let max_close_delay_ms = match self.scenario.malicious.is_empty() {
             true => 0,
@@ -216,10 +212,12 @@ impl Checker<'_> {
                     true => send.sent_at_ms + max_close_delay_ms,
                     false => send.sent_at_ms,
                 };
+                // The run goes on for `VERDICT_TIMEOUT` after the last round has ended.
                 require!(
                     Promise::P2,
                     item.latency.is_some()
-                        || !is_answerable && !history.is_verdict_due(start_ms, send.ended_at_ms),
+                        || record.checkpoint.is_none()
+                            && !history.is_verdict_due(start_ms, send.ended_at_ms),
                     "client {index} gets no verdict on {send:?}"
                 );
                 report.unknown_count += u64::from(item.latency.is_none());

@@ -65,7 +65,7 @@ pub(crate) struct ItemFacts {
 pub(crate) struct RoundRecord {
     pub(crate) round: Option<Arc<VerifiedRound>>,
     pub(crate) result: Option<Arc<PublishedResult>>,
-    checkpoint: Option<Certificate<Checkpoint>>,
+    pub(crate) checkpoint: Option<Certificate<Checkpoint>>,
     pub(crate) model: LogModel,
     pub(crate) items: BTreeMap<ItemId, ItemFacts>,
     signed_blocks: SignedBlocks,

@@ -14,6 +14,7 @@ mod regressions;
 mod restarts;
 mod rounds;
 mod seeds;
+mod verdicts;
 mod withdrawals;
 
 use tally_protocol::NodeSet;

@@ -1,0 +1,80 @@
+//! Answers the requests about ended rounds from the disk, as the API of `tally-node` does.
+
+use tally_protocol::api::{ApiError, ErrorCode};
+use tally_protocol::{Answers, NodeId, RoundId};
+use tally_replica::{EndedItems, Event, ReceivedItems, Request, StoredOutcomes};
+
+use crate::Violation;
+use crate::disk::RoundFiles;
+use crate::fixture::get_node_key;
+use crate::simulation::Simulation;
+
+fn get_round(request: &Request) -> RoundId {
+    match request {
+        Request::Submit(submission) => submission.header().round,
+        Request::Query { round, .. } => *round,
+    }
+}
+
+impl Simulation<'_> {
+    /// Takes the requests about rounds that ended with a result out of the inbox of `node`.
+    pub(crate) fn answer_ended_requests(&mut self, node: NodeId) -> Result<(), Violation> {
+        let host = &mut self.hosts[usize::from(node.0) - 1];
+        let Some(current_round) = host.replica.as_ref().map(|replica| replica.round()) else {
+            return Ok(());
+        };
+        let has_ended = |event: &mut Event| {
+            matches!(event, Event::Request { request, .. } if get_round(request) < current_round
+                && self.checker.get_round(get_round(request)).result.is_some())
+        };
+        for event in Vec::from_iter(host.inbox.extract_if(.., has_ended)) {
+            if let Event::Request { id, request, .. } = event {
+                let response = self.read_answers(node, &request).ok_or_else(|| {
+                    ApiError::new(ErrorCode::NotAvailable, "the outcomes are not restored yet")
+                });
+                self.respond_to_client(node, id, response)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// In place of a backfill, a node without the outcomes reads those of a peer that it reaches.
+    fn read_answers(&self, node: NodeId, request: &Request) -> Option<Answers> {
+        let record = self.checker.get_round(get_round(request));
+        let (round, checkpoint) = (record.round.as_ref()?, record.checkpoint.as_ref()?);
+        let load = |holder: NodeId| {
+            let files = self.host(holder).disk.get_files(round.id())?;
+            let plan = files.read_archive_plan()?;
+            let outcomes = StoredOutcomes::load(files, &plan)?;
+            (plan.is_final(&checkpoint.statement)).then_some((files, plan, outcomes))
+        };
+        let is_reachable = |peer: &NodeId| {
+            self.host(*peer).replica.is_some()
+                && !self.has_fault(|fault| fault.blocks_link(*peer, node))
+        };
+        let peers = self.scenario.get_honest_nodes();
+        let holders = [node].into_iter().chain(peers.iter().filter(is_reachable));
+        let (source, plan, outcomes) = holders
+            .filter_map(load)
+            .find(|(files, _, outcomes)| outcomes.has_every_certificate(*files))
+            .or_else(|| load(node))?;
+        let load_received = |files: &RoundFiles| {
+            ReceivedItems::load(files, &plan, &files.batch_order, &files.omissions)
+        };
+        let own_files = self.host(node).disk.get_files(round.id());
+        let ended = EndedItems {
+            round,
+            identity: get_node_key(node),
+            outcomes: &outcomes,
+            source,
+            received: &own_files.map(load_received).unwrap_or_default(),
+        };
+        Some(match request {
+            Request::Submit(submission) => {
+                let header = submission.header();
+                ended.get_answers(header.kind, &header.item_ids, Some(submission))
+            }
+            Request::Query { kind, ids, .. } => ended.get_answers(*kind, ids, None),
+        })
+    }
+}
