@@ -51,7 +51,7 @@ pub enum Evidence {
     /// Matching refusals of [`Committee::weak_quorum`] nodes.
     Refusals(Vec<Arc<Signed<Refusal>>>),
     /// One node screened the bid out, and this client checked that itself. Anyone else needs the bid's
-    /// bytes for [`VerifiedRound::check_bids`](tally_protocol::VerifiedRound::check_bids).
+    /// bytes for [`VerifiedRound::find_bid_defects`](tally_protocol::VerifiedRound::find_bid_defects).
     OwnCheck {
         /// The node's refusal.
         refusal: Arc<Signed<Refusal>>,

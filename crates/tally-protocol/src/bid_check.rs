@@ -34,10 +34,31 @@ impl ValidBid {
 
 impl VerifiedRound {
     /// Checks the lane and the proof of each of `bids`, given with its carrier's key. A refusal is
-    /// certain, but the weights are [short](WeightSize::Short), so an audit must not rely on this.
+    /// certain, but the weights are [short](WeightSize::Short), so `rng` must be secret, and an audit
+    /// must not rely on this.
     pub fn check_bids(
         &self,
         bids: &[(&PublicKey, &Item)],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<Result<ValidBid, Reason>> {
+        self.check_bids_with_weights(bids, WeightSize::Short, rng)
+    }
+
+    /// Returns the defect of each of `bids`, if it has one. The weights are [full](WeightSize::Full),
+    /// so `rng` may be seeded with a hash of the bids (bids.md, section 6.4).
+    pub fn find_bid_defects(
+        &self,
+        bids: &[(&PublicKey, &Item)],
+        rng: &mut (impl CryptoRng + ?Sized),
+    ) -> Vec<Option<Reason>> {
+        let checks = self.check_bids_with_weights(bids, WeightSize::Full, rng);
+        checks.into_iter().map(Result::err).collect()
+    }
+
+    fn check_bids_with_weights(
+        &self,
+        bids: &[(&PublicKey, &Item)],
+        weight_size: WeightSize,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Vec<Result<ValidBid, Reason>> {
         let has_lane = |item: &Item| self.manifest().get_lane(item.lane).is_some();
@@ -51,7 +72,7 @@ impl VerifiedRound {
         let verified = Arc::new(verify_bids_with_weights(
             self.encryption_key(),
             &inputs,
-            WeightSize::Short,
+            weight_size,
             rng,
         ));
         let mut input_count = 0;

@@ -297,7 +297,9 @@ impl Replica {
                 .repair
                 .handle_contribution(peer, transport_key, contribution),
             Message::Trails(trails) => self.decryption.search.handle_trails(context, peer, trails),
-            Message::Solutions(solutions) => self.decryption.search.handle_solutions(solutions),
+            Message::Solutions(solutions) => {
+                self.decryption.search.handle_solutions(peer, solutions)
+            }
             Message::Checkpoint(_) | Message::BackfillRequest(_) | Message::BackfillReply(_) => {}
         }
     }

@@ -50,9 +50,8 @@ pub(super) fn check_screened_bids(
         };
         verdicts.push((id, Verdict::Refused { reason, evidence }));
     }
-    // Weights that can be predicted may hide a defect, but never make a valid bid fail.
-    let checks = round.check_bids(&invalid_bids, &mut ChaCha8Rng::from_seed(submission.id().0));
-    if !checks.into_iter().map(Result::err).eq(reasons) {
+    let mut rng = ChaCha8Rng::from_seed(submission.id().0);
+    if round.find_bid_defects(&invalid_bids, &mut rng) != reasons {
         return Err(EvidenceError::Mismatch("result of the bid's check"));
     }
     Ok(verdicts)

@@ -155,5 +155,8 @@ pub fn count_awards(
             undisclosed: max_awarded - awarded,
         });
     }
-    Ok(counts)
+    match openings.map_or(0, Iterator::count) {
+        0 => Ok(counts),
+        surplus_count => Err(AwardError::SurplusOpenings(surplus_count)),
+    }
 }

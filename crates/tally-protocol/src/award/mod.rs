@@ -37,6 +37,9 @@ pub enum AwardError {
     /// The exchange signed a false or incomplete list of openings.
     #[error("the exchange has signed no valid count for lane {0:?}")]
     Opening(String),
+    /// The exchange signed more openings than there are opened lanes.
+    #[error("the exchange has signed {0} more openings than the round has opened lanes")]
+    SurplusOpenings(usize),
 }
 
 /// Returns the exchange's award keys for `round`. It needs no backup besides `exchange_key`.

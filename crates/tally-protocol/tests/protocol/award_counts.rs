@@ -89,3 +89,21 @@ fn missing_or_false_opening_is_refused() {
         );
     }
 }
+
+#[test]
+fn opening_beyond_the_opened_lanes_is_refused() {
+    let round = create_round(1);
+    let (summary, total) = list_lanes()
+        .find(|(summary, total)| !total.is_opened(summary))
+        .unwrap();
+    let count = |openings| {
+        let checkpoint = Digest([0; 32]);
+        let openings = LaneOpenings {
+            checkpoint,
+            openings,
+        };
+        count_awards(&round, &[summary], &[total], Some(&openings))
+    };
+    assert!(count(vec![]).is_ok());
+    assert_error(count(vec![vec![0; 56]]), "1 more openings");
+}

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tally_crypto::bid::{CollisionSearch, Decoder, LanePlaintext, Solution, Trail, Walks};
-use tally_protocol::NodeId;
+use tally_protocol::{NodeId, NodeSet};
 
 use crate::Message;
 use crate::context::Context;
@@ -46,6 +46,8 @@ pub(crate) struct SharedSearch {
     running_job_count: usize,
     is_finished: bool,
     warning_time: Option<Duration>,
+    /// The peers that have sent a false solution, which no honest node does.
+    ignored_peers: NodeSet,
 }
 
 impl SharedSearch {
@@ -114,10 +116,49 @@ impl SharedSearch {
         }
     }
 
-    pub fn handle_solutions(&mut self, mut solutions: Vec<Solution>) {
-        solutions.truncate(MAX_MESSAGE_ENTRIES);
-        if let Some(state) = &mut self.state {
-            state.add_solutions(solutions);
+    /// Checking a solution takes a multiplication. A right one ends the search for its element and a
+    /// false one gets its sender ignored, so a peer costs at most two per hard element.
+    pub fn handle_solutions(&mut self, peer: NodeId, mut solutions: Vec<Solution>) {
+        if let Some(state) = &mut self.state
+            && !self.ignored_peers.contains(peer)
+        {
+            solutions.truncate(MAX_MESSAGE_ENTRIES);
+            solutions.sort_unstable();
+            solutions.dedup_by_key(|solution| solution.element);
+            if !state.add_solutions(solutions) {
+                tracing::warn!(%peer, "ignoring a peer's solutions after a false one");
+                self.ignored_peers.insert(peer);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_crypto::Backend;
+    use tally_crypto::bid::BidLayout;
+
+    use super::*;
+
+    #[test]
+    fn solutions_of_a_peer_are_ignored_after_a_false_one() {
+        // The generator of ristretto255, and so an element whose plaintext is 1.
+        let generator = "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76";
+        let generator: tally_protocol::Digest = generator.parse().unwrap();
+        let elements = Backend::detect().decompress(&[generator.0]).unwrap();
+        let decoder = Decoder::new(BidLayout::new(4, 4, 60_000).unwrap()).with_candidate_limit(0);
+        let mut search = SharedSearch::default();
+        search.start(
+            &decoder,
+            vec![decoder.decode_lane(&elements, 60_000).unwrap()],
+        );
+        for (peer, plaintext, expected_count) in [(2, 7, 1), (2, 1, 1), (3, 1, 0)] {
+            let element = 0;
+            search.handle_solutions(NodeId(peer), vec![Solution { element, plaintext }; 8_192]);
+            assert_eq!(
+                search.state.as_ref().unwrap().count_unsolved(),
+                expected_count
+            );
         }
     }
 }

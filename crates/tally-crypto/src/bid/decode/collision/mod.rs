@@ -176,8 +176,9 @@ impl CollisionSearch {
         solutions
     }
 
-    /// Takes those of `solutions` that are right.
-    pub fn add_solutions(&mut self, mut solutions: Vec<Solution>) {
+    /// Takes those of `solutions` that are right, and returns whether it found no false one.
+    pub fn add_solutions(&mut self, mut solutions: Vec<Solution>) -> bool {
+        let mut are_right = true;
         solutions.retain(|solution| self.targets.binary_search(&solution.element).is_ok());
         let products = self
             .base_multiples
@@ -188,11 +189,14 @@ impl CollisionSearch {
             if products.slice(row..row + 1) == lane.elements.slice(index..index + 1) {
                 lane.plaintexts[index] = Some(solution.plaintext);
                 self.targets.retain(|&element| element != solution.element);
+            } else {
+                are_right = false;
             }
         }
         if self.targets.is_empty() {
             self.trails.clear();
         }
+        are_right
     }
 
     fn store_trails(&mut self, peer: Option<u8>, trails: &[Trail]) {
