@@ -33,6 +33,16 @@ impl ExitStatus {
         .into()
     }
 
+    /// Returns the cause of type `T` in `error`, with or without an attached status.
+    pub fn find_cause<T: std::error::Error + Send + Sync + 'static>(
+        error: &anyhow::Error,
+    ) -> Option<&T> {
+        match error.downcast_ref::<StatusError>() {
+            Some(attached) => Self::find_cause(&attached.error),
+            None => error.downcast_ref(),
+        }
+    }
+
     /// Returns the status attached to `error`, or [`Self::InvalidInput`] if it has none.
     pub fn from_error(error: &anyhow::Error) -> Self {
         error

@@ -17,17 +17,21 @@ pub struct CommitteeArgument {
 }
 
 impl CommitteeArgument {
-    /// Far above 64 members with a certificate each.
-    const MAX_SIZE: u64 = 1 << 20;
-
     /// Reads and checks the committee file.
     pub fn load(&self) -> anyhow::Result<Committee> {
-        let parse = || -> anyhow::Result<_> {
-            let bytes = read_file(&self.path, Self::MAX_SIZE)?;
-            Ok(Committee::from_toml(str::from_utf8(&bytes)?)?)
-        };
-        parse().with_context(|| format!("cannot load --committee {}", self.path.display()))
+        parse_committee(&self.path)
+            .with_context(|| format!("cannot load --committee {}", self.path.display()))
     }
+}
+
+fn parse_committee(path: &Path) -> anyhow::Result<Committee> {
+    let bytes = read_file(path, Committee::MAX_FILE_SIZE as u64)?;
+    Ok(Committee::from_toml(str::from_utf8(&bytes)?)?)
+}
+
+/// Reads and checks a committee file other than `--committee`.
+pub fn read_committee(path: &Path) -> anyhow::Result<Committee> {
+    parse_committee(path).with_context(|| format!("cannot load {}", path.display()))
 }
 
 /// Reads a file of at most `max_size` bytes. The error does not name `path`.

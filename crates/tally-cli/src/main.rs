@@ -23,7 +23,7 @@ mod time;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::exit::ExitStatus;
 use crate::output::Output;
@@ -101,10 +101,19 @@ fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> 
     }
 }
 
+/// Runs the command, and runs it again if it has failed for lack of a committee that the nodes supply.
+fn run_with_current_committee(matches: &ArgMatches, output: &Output) -> anyhow::Result<ExitStatus> {
+    let run_once = || run_command(Cli::from_arg_matches(matches)?.command, output);
+    match run_once() {
+        Err(error) if committee::update_after_error(matches, &error, output)? => run_once(),
+        result => result,
+    }
+}
+
 fn main() -> ExitCode {
-    let cli = Cli::parse();
-    let output = Output::new(cli.json);
-    let status = run_command(cli.command, &output).unwrap_or_else(|error| {
+    let matches = Cli::command().get_matches();
+    let output = Output::new(matches.get_flag("json"));
+    let status = run_with_current_committee(&matches, &output).unwrap_or_else(|error| {
         output.print_error(&error);
         ExitStatus::from_error(&error)
     });

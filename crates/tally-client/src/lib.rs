@@ -29,9 +29,10 @@ mod verdict;
 mod watch;
 
 pub use award::{
-    AwardKeyMismatch, Awards, CarrierAwards, Dispute, DisputeError, LaneOutcome, NonDeclarer,
-    OutcomeKind, ProvenFault, Publication, decode_declarations, decode_notice, decode_openings,
-    decode_standing, decode_totals,
+    AwardKeyMismatch, AwardProof, AwardProofError, AwardRecord, Awards, CarrierAwards, Dispute,
+    DisputeError, LaneOutcome, NonDeclarer, OutcomeKind, ProvenAwards, ProvenFault, ProvenLane,
+    Publication, decode_declarations, decode_notice, decode_openings, decode_standing,
+    decode_totals,
 };
 pub use book::{
     BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryStep, RowEvidence,

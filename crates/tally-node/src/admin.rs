@@ -26,7 +26,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{Digest, NodeId, RecordBody, RoundId, Signed, SignedProposal, Statement};
+use tally_protocol::{
+    Candidate, Digest, NodeId, RecordBody, RoundId, Signed, SignedProposal, Statement,
+};
 use tally_replica::BatchSource;
 
 use crate::api::Api;
@@ -36,7 +38,7 @@ use crate::network::run_blocking;
 use crate::storage::{BatchIndex, StoredRound, get_available_bytes};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_COMMAND_SIZE: usize = 8 << 10;
+const MAX_COMMAND_SIZE: usize = 1 << 20;
 
 /// What an operator tells the node. Repeating a command has no further effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,6 +52,8 @@ pub enum Command {
         /// Where the archive is, for the operator's records.
         location: String,
     },
+    /// Approve this committee as the successor.
+    ApproveSuccessor(Candidate),
 }
 
 impl Statement for Command {
@@ -223,6 +227,14 @@ async fn post_command(
                 })
                 .await??;
             tracing::info!(proposal = %digest, "the operator approved a proposal");
+        }
+        Command::ApproveSuccessor(candidate) => {
+            let digest = *candidate.digest();
+            let call = (admin.api.inbox).call(Priority::High, move |current| {
+                current.replica.approve_successor(candidate)
+            });
+            call.await??;
+            tracing::info!(succession = %digest, "the operator approved a successor");
         }
         Command::MarkExported { round, location } => {
             let storage = admin.api.storage.clone();

@@ -16,6 +16,7 @@ use crate::clock::get_now;
 use crate::inbox::{Inbox, Input, Responder};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, Store, Writer, run_writer};
+use crate::succession::SuccessionProgress;
 use crate::transport::Transport;
 use crate::workers::{RoundBatches, SYSTEM_RNG, Workers, spawn_thread};
 
@@ -135,6 +136,7 @@ impl Host {
     fn run_round(&self) -> Result<Option<Certificate<Checkpoint>>> {
         let mut current = self.start_round()?;
         let mut inputs = Vec::new();
+        let mut succession = SuccessionProgress::default();
         let mut timeout = Duration::ZERO;
         loop {
             self.inbox.take_inputs(timeout, &mut inputs);
@@ -144,6 +146,7 @@ impl Host {
                     return result.map(|()| None);
                 }
             }
+            succession.advance(&mut current.replica, &self.config, &self.storage)?;
             let actions = current.replica.poll_actions(get_now());
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();
             let has_messages = actions

@@ -26,6 +26,7 @@ mod metrics;
 mod network;
 mod node;
 mod storage;
+mod succession;
 #[cfg(test)]
 mod test_support;
 mod transport;
@@ -36,7 +37,7 @@ pub use clock::get_wall_time;
 pub use config::{ApiConfig, IDENTITY_FILE_NAME, NodeConfig, RetentionConfig, SAMPLE_CONFIG};
 pub use network::{connect_to_host, get_crypto_provider};
 pub use node::{Node, NodeSetup};
-pub use storage::{StoredRound, get_available_bytes};
+pub use storage::{StoredRound, SuccessionKeys, get_available_bytes};
 
 /// The version of this software.
 pub const VERSION: &str = env!("CARGO_PKG_VERSION");

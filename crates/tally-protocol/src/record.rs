@@ -10,8 +10,8 @@ use tally_crypto::PointBytes;
 
 use crate::encoding::deserialize_bounded;
 use crate::{
-    Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, Manifest, NodeId, NodeSet,
-    ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
+    Candidate, Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, Manifest, NodeId,
+    NodeSet, ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -230,6 +230,10 @@ pub enum RecordBody {
     },
     /// This node holds a key share. No node releases decryption shares before a quorum has said so.
     HoldsShare,
+    /// This node's operator approves this successor.
+    ApproveSuccessor(Arc<Candidate>),
+    /// This node's signature, with its succession key, on the adopted successor's digest.
+    SignSuccessor(Signature),
 }
 
 impl RecordBody {

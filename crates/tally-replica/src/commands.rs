@@ -1,9 +1,12 @@
 //! What the exchange and the operator ask of a replica. Carriers' requests go through `ingress`.
 
+use std::sync::Arc;
+
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Digest, RecordBody, SignedProposal};
+use tally_protocol::{Candidate, Digest, RecordBody, Signature, SignedProposal, Succession};
 
 use crate::Replica;
+use crate::ledger::check_candidate;
 
 /// Peers store only so many records of this node, and the exchange must not use them up.
 const MAX_RELAYED_PROPOSALS: usize = 256;
@@ -63,6 +66,36 @@ impl Replica {
             self.context.publish_record(RecordBody::Propose(signed));
         }
         Ok(digest)
+    }
+
+    /// Passes the operator's approval of `candidate` to the log.
+    pub fn approve_successor(&mut self, candidate: Candidate) -> Result<(), ApiError> {
+        let refuse = |message| ApiError::new(ErrorCode::InvalidProposal, message);
+        if !self.is_ready {
+            let message = "the node is catching up after a start";
+            return Err(ApiError::new(ErrorCode::Recovering, message));
+        }
+        check_candidate(&self.context, &candidate).map_err(refuse)?;
+        let adopted = self.get_succession();
+        if self.ledger.can_adopt_successor() {
+            (self.context).publish_record(RecordBody::ApproveSuccessor(Arc::new(candidate)));
+        } else if adopted.is_none_or(|adopted| adopted.candidate.digest() != candidate.digest()) {
+            return Err(refuse(format!(
+                "round {} is already open or cancelled, or has another successor",
+                self.round()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Returns the successor that the log has adopted, with the unverified signatures so far.
+    pub fn get_succession(&self) -> Option<&Succession> {
+        (self.ledger.successors.adopted.as_ref()).filter(|_| self.is_ready)
+    }
+
+    /// Passes this node's signature on the adopted successor to the log.
+    pub fn add_successor_signature(&mut self, signature: Signature) {
+        (self.context).publish_record(RecordBody::SignSuccessor(signature));
     }
 
     /// Approves a logged proposal on the operator's word, whatever the policy says.

@@ -88,6 +88,7 @@ impl Replica {
                 .proposals
                 .iter()
                 .map(|proposal| proposal.get_status())
+                .chain(ledger.successors.list_statuses(context))
                 .collect(),
             ended_rounds: ended_rounds.collect(),
         }
@@ -141,6 +142,14 @@ impl Replica {
         };
         if let Some(alarm) = self.get_halt_alarm() {
             return Some(alarm.detail);
+        }
+        if let Some(succession) = self.get_succession() {
+            return match succession.signatures.len() {
+                count if count < threshold => describe("signatures on the successor", count),
+                _ => {
+                    Some("waiting for the operators to start the committee's successor".to_owned())
+                }
+            };
         }
         let live_count = self.peers.live().len() + 1;
         if live_count < threshold {

@@ -1,26 +1,31 @@
 //! `tally carrier awards`: the carrier's outcome on each lane, with the exchange's notice checked.
 
 use serde::Serialize;
-use tally_client::{CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
+use tally_client::{AwardRecord, CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
 use tally_protocol::api::Phase;
-use tally_protocol::{Format, LaneStatus, Price, SigningKey};
+use tally_protocol::{Format, LaneStatus, LaneSummary, Price, SigningKey};
 
+use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
-use super::session::{DefaultRound, Options, Session};
+use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::format_bid_price;
 use crate::exit::ExitStatus;
+use crate::network::attach_status;
 use crate::output::{Output, format_table};
 
 /// Show the clearing price and the carrier's outcome on each lane that it bid on
 #[derive(clap::Args)]
-#[command(after_help = "Example:
+#[command(after_help = "Examples:
   tally carrier awards --round 7
+  tally carrier awards --round 7 --export round-7.award
 
-The exchange's notice is checked against what the committee certified. If it is wrong, the evidence
-is saved for `tally carrier verify --dispute`.
+The exchange's notice is checked against what the committee certified, and saved. If it is wrong,
+the evidence is saved for `tally carrier verify --dispute`.
 Exit codes: 0 the awards are final, 1 the exchange broke the award rule, 3 there is no result yet,
 the claim period is not over, or the exchange has not posted its notices.")]
 pub struct Arguments {
+    #[command(flatten)]
+    export: ExportArguments,
     #[command(flatten)]
     options: Options,
 }
@@ -83,23 +88,63 @@ async fn fetch_awards(
     Ok(())
 }
 
-pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Claiming))?;
-    let (saved, summaries) = (session.read_carrier()?, session.get_summaries()?);
-    let mut awards = CarrierAwards::default();
+/// What the carrier has of a round's end.
+struct Documents {
+    summaries: Vec<LaneSummary>,
+    awards: CarrierAwards,
+    record: Option<AwardRecord>,
+    /// Why the awards are not final.
+    delay: Option<String>,
+}
+
+/// Reads the saved notice. Without one, it asks the nodes, and saves the notice once they have it.
+fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Documents> {
+    let (directory, round) = (&session.directory, &session.round);
+    if let Some(record) = directory.read_award_record(round, &carrier.key.public_key())? {
+        return Ok(Documents {
+            summaries: record.overview.summaries.lanes.clone(),
+            awards: record.clone().into(),
+            record: Some(record),
+            delay: None,
+        });
+    }
+    let (summaries, mut awards) = (session.get_summaries()?, CarrierAwards::default());
     let delay = session
         .describe_current_phase()
         .map(|phase| format!("it {phase}"))
         .or_else(|| {
             let error = session
                 .runtime
-                .block_on(fetch_awards(&session, &saved.key, &mut awards))
+                .block_on(fetch_awards(session, &carrier.key, &mut awards))
                 .err()?;
             Some(match awards.is_awaiting_notice() {
                 true => "the exchange has not posted its notices".to_owned(),
                 false => error.to_string(),
             })
         });
+    let mut record = None;
+    if awards.notice.is_some() {
+        let overview = (session.runtime).block_on(session.client.get_result_overview(round));
+        record = AwardRecord::new(overview.map_err(attach_status)?, &awards);
+        (record.iter()).try_for_each(|record| directory.save_award_record(round, record))?;
+    }
+    Ok(Documents {
+        summaries,
+        awards,
+        record,
+        delay,
+    })
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Claiming))?;
+    let saved = session.read_carrier()?;
+    let Documents {
+        summaries,
+        awards,
+        record,
+        delay,
+    } = load_documents(&session, &saved)?;
     // The standing alone gives the outcome of every declared lane.
     let carrier = read_or_recover_carrier(&session, output).or_else(|error| {
         if awards.standing.is_none() {
@@ -124,11 +169,14 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .map(|dispute| session.directory.save_dispute(&session.round, &dispute))
         .transpose()?
         .map(|path| path.display().to_string());
+    let proof_path = arguments.export.export_proof(&session, &carrier, record)?;
+    let proof_path = proof_path.map(|path| path.display().to_string());
 
     let value = serde_json::json!({
         "round": session.round.id(),
         "is_final": awards.is_final(),
         "lanes": rows,
+        "award_file": proof_path,
         "dispute_file": dispute_path,
         "dispute_disclosure": disclosure,
     });
@@ -152,7 +200,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
             (None, _) => format!("Lanes awarded in {round}: {} of {}.", count_outcomes(OutcomeKind::Awarded), rows.len()),
         };
-        format!("{table}\n{conclusion}")
+        let export = (proof_path.as_ref()).map_or(String::new(), |path| {
+            format!("Anyone can check your awards with `tally carrier verify --award {path}`.")
+        });
+        format!("{table}\n{conclusion}\n{export}")
     });
     Ok(match (disputed, awards.is_final()) {
         (Some(_), _) => ExitStatus::Failed,

@@ -8,6 +8,7 @@
 //! | `rounds/COMMITTEE-ROUND.entry` | The carrier's roster entry |
 //! | `rounds/COMMITTEE-ROUND.ending` | The certified ending |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
+//! | `rounds/COMMITTEE-ROUND.notice` | The [`AwardRecord`], verified on every read |
 //! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -15,8 +16,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
-use tally_client::{BidBook, Dispute, decode_roster_entry, decode_round};
-use tally_protocol::encoding::encode_versioned;
+use tally_client::{AwardRecord, BidBook, Dispute, decode_roster_entry, decode_round};
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{Committee, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound};
 use zeroize::Zeroizing;
@@ -56,6 +57,7 @@ impl Directory {
 
     /// The file name has the committee's fingerprint, since committees can reuse round numbers.
     fn get_round_path(&self, committee: &Committee, round: RoundId, extension: &str) -> PathBuf {
+        let committee = committee.get_round_committee(round);
         self.path
             .join("rounds")
             .join(format!("{:.12}-{round}.{extension}", committee.id()))
@@ -88,17 +90,13 @@ impl Directory {
         }
     }
 
-    /// Returns the highest round of `committee` with saved bids.
+    /// Returns the highest round in the chain of `committee` with saved bids.
     pub fn find_latest_round(&self, committee: &Committee) -> Option<RoundId> {
-        let prefix = format!("{:.12}-", committee.id());
         let parse_name = |entry: io::Result<fs::DirEntry>| {
-            let name = entry.ok()?.file_name();
-            name.to_str()?
-                .strip_prefix(&prefix)?
-                .strip_suffix(".bids")?
-                .parse()
-                .ok()
-                .map(RoundId)
+            let path = entry.ok()?.path();
+            let (_, number) = path.file_stem()?.to_str()?.split_once('-')?;
+            let round = RoundId(number.parse().ok()?);
+            (path == self.get_round_path(committee, round, "bids")).then_some(round)
         };
         fs::read_dir(self.path.join("rounds"))
             .ok()?
@@ -169,6 +167,25 @@ impl Directory {
 
     pub fn save_book(&self, round: &VerifiedRound, book: &BidBook) -> anyhow::Result<()> {
         self.save_file(round, "bids", &book.to_bytes())
+    }
+
+    /// Returns the saved notice of `round`, unless it is damaged or for another `key`.
+    pub fn read_award_record(
+        &self,
+        round: &VerifiedRound,
+        key: &PublicKey,
+    ) -> anyhow::Result<Option<AwardRecord>> {
+        let path = self.get_round_path(round.committee(), round.id(), "notice");
+        let record = read_optional_file(&path)?.and_then(|bytes| decode_versioned(&bytes).ok());
+        Ok(record.filter(|record: &AwardRecord| record.verify(round, key).is_ok()))
+    }
+
+    pub fn save_award_record(
+        &self,
+        round: &VerifiedRound,
+        record: &AwardRecord,
+    ) -> anyhow::Result<()> {
+        self.save_file(round, "notice", &encode_versioned(record))
     }
 
     /// Saves the evidence against the exchange, and returns its path.

@@ -1,5 +1,6 @@
 //! `tally carrier`: a carrier's week, from enrolment to awards.
 
+mod award_proof;
 mod awards;
 mod backup;
 mod bid;

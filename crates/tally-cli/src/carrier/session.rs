@@ -7,7 +7,7 @@ use anyhow::anyhow;
 use tally_client::{BidBook, Client, RoundStatus, Watcher};
 use tally_protocol::api::Phase;
 use tally_protocol::{
-    CarrierIndex, Lane, LaneIndex, PublicKey, RoundId, SigningKey, VerifiedRound,
+    CarrierIndex, Lane, LaneIndex, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound,
 };
 use tokio::runtime::Runtime;
 
@@ -131,7 +131,7 @@ impl RoundLoader {
             Err(error) if saved_round.is_none() => return Err(attach_status(error)),
             result => result.ok(),
         };
-        let first_round = self.client.committee().file().first_round;
+        let first_round = self.client.committee().get_earliest_round();
         let reached = status
             .map(|status| RoundId(status.round.0.saturating_sub((status.phase < phase).into())));
         let id = reached
@@ -175,20 +175,24 @@ impl Session {
         })
     }
 
-    /// Returns the roster index of `key`. Its entry is downloaded once, and saved for offline use.
-    fn find_carrier_index(&self, key: &PublicKey) -> anyhow::Result<Option<CarrierIndex>> {
-        if let Some(index) = self.round.find_carrier(key) {
-            return Ok(Some(index));
-        }
+    /// Returns the roster entry of `key`. It is downloaded once, and saved for offline use.
+    pub fn find_roster_entry(&self, key: &PublicKey) -> anyhow::Result<Option<RosterEntry>> {
         if let Some(entry) = self.directory.read_roster_entry(&self.round, key)? {
-            return Ok(Some(entry.index));
+            return Ok(Some(entry));
         }
         let request = self.client.find_roster_entry(&self.round, key);
-        let Some(entry) = self.runtime.block_on(request).map_err(attach_status)? else {
-            return Ok(None);
-        };
-        self.directory.save_roster_entry(&self.round, &entry)?;
-        Ok(Some(entry.index))
+        let entry = self.runtime.block_on(request).map_err(attach_status)?;
+        if let Some(entry) = &entry {
+            self.directory.save_roster_entry(&self.round, entry)?;
+        }
+        Ok(entry)
+    }
+
+    fn find_carrier_index(&self, key: &PublicKey) -> anyhow::Result<Option<CarrierIndex>> {
+        Ok(match self.round.find_carrier(key) {
+            None => self.find_roster_entry(key)?.map(|entry| entry.index),
+            index => index,
+        })
     }
 
     /// Loads the carrier's state for reading.

@@ -7,6 +7,7 @@ use serde::Serialize;
 use tally_audit::{ArchiveState, AuditError, Report};
 use tally_protocol::{Claim, Committee, ItemKind, RoundId};
 
+use super::award_proof::verify_award;
 use super::evidence::{verify_dispute, verify_receipts};
 use super::recover::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
@@ -21,6 +22,7 @@ use crate::output::{Output, format_table};
   tally carrier verify
   tally carrier verify --round 7 --archive round-7.archive
   tally carrier verify --receipts receipts.csv
+  tally carrier verify --award round-7.award
 
 Exit codes: 0 everything agrees, 1 a receipt or the archive is invalid, they contradict each other,
 or the round was cancelled.")]
@@ -34,6 +36,9 @@ pub struct Arguments {
     /// Check any carrier's evidence against the exchange instead. This needs no key or network.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["round", "archive", "receipts"])]
     dispute: Option<PathBuf>,
+    /// Check any carrier's proof of its awards instead. This needs no key or network.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["round", "archive", "receipts", "dispute"])]
+    award: Option<PathBuf>,
     #[command(flatten)]
     refresh_options: RefreshOptions,
     #[command(flatten)]
@@ -195,6 +200,9 @@ impl Summary<'_> {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    if let Some(path) = &arguments.award {
+        return verify_award(&arguments.options.committee.load()?, path, output);
+    }
     if let Some(path) = &arguments.dispute {
         return verify_dispute(&arguments.options.committee.load()?, path, output);
     }

@@ -25,12 +25,12 @@ pub struct KeyArgument {
 impl KeyArgument {
     pub const DEFAULT_PATH: &str = "exchange.key";
 
-    /// Reads the key, and checks that it is that of the exchange of `committee`.
+    /// Reads the key, and checks that it is the exchange's in a committee of the chain.
     pub fn load(&self, committee: &Committee) -> anyhow::Result<SigningKey> {
         let (key, path) = (read_key_file(&self.key_path)?, self.key_path.display());
         let (actual, expected) = (key.public_key(), committee.file().exchange_key);
         anyhow::ensure!(
-            actual == expected,
+            (committee.list_chain()).any(|entry| entry.file().exchange_key == actual),
             "{path} holds key {actual}, but the committee file's exchange_key is {expected}"
         );
         Ok(key)

@@ -110,7 +110,7 @@ pub struct Proposer {
 impl Proposer {
     pub fn new(arguments: &ProposalArguments) -> anyhow::Result<Self> {
         let committee = arguments.committee.load()?;
-        let key = arguments.key.load(&committee)?;
+        let key = arguments.key.load(&committee.without_chain())?;
         Ok(Self {
             client: Client::new(committee)?,
             key,

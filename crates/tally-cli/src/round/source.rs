@@ -52,7 +52,7 @@ impl RoundArguments {
     ) -> anyhow::Result<RoundId> {
         let progress = output.start_progress("Waiting");
         let (first_round, mut selected) = (
-            client.committee().file().first_round,
+            client.committee().get_earliest_round(),
             self.round.map(RoundId),
         );
         anyhow::ensure!(
@@ -77,7 +77,11 @@ impl RoundArguments {
                     }
                 }
                 Err(error) if error.code() == Some(ErrorCode::OtherCommittee) => {
-                    return Err(error.into());
+                    // A replaced committee's rounds have ended, and its successor serves them.
+                    return match selected {
+                        Some(round) if client.get_terms(round).await.is_ok() => Ok(round),
+                        _ => Err(error.into()),
+                    };
                 }
                 // Documents are certified, so one reachable node is enough for a round given by number.
                 Err(_)

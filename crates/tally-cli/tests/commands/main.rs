@@ -14,6 +14,7 @@ mod outages;
 mod rounds;
 mod scenarios;
 mod sheets;
+mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;
 mod workspace;

@@ -43,7 +43,7 @@ impl Process {
 }
 
 #[track_caller]
-fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
+pub fn wait_until<T>(mut poll: impl FnMut() -> Option<T>) -> T {
     let start = Instant::now();
     loop {
         if let Some(value) = poll() {

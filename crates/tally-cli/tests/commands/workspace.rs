@@ -113,26 +113,31 @@ impl Workspace {
         addresses
     }
 
+    /// Writes the configuration `node-i.toml`, the keys and the public part `firm-i.toml` of node `i`.
+    pub fn create_firm(&mut self, node: usize, configure: impl Fn(usize, &mut NodeConfig)) {
+        let [peer, api, admin] = self.reserve_addresses();
+        let mut config = NodeConfig::new("committee.toml".into(), peer, api);
+        config.policy.min_period_ms = 0;
+        config.key_directory = format!("keys-{node}").into();
+        config.data_directory = format!("data-{node}").into();
+        (config.admin_listen, config.worker_count) = (Some(admin), Some(1));
+        configure(node, &mut config);
+        self.write_file(
+            &format!("node-{node}.toml"),
+            config.to_toml().expect("a valid configuration"),
+        );
+        let identity =
+            format!("--key-directory keys-{node} --name firm-{node} --output firm-{node}.toml");
+        self.run_command(
+            &format!("identity create {identity} --peer-address {peer} --api-url http://{api}"),
+            0,
+        );
+    }
+
     /// Starts a 3-of-4 committee on loopback. Node `i` has the configuration `node-i.toml`.
     pub fn start_committee(&mut self, configure: impl Fn(usize, &mut NodeConfig)) {
         for node in 1..=4 {
-            let [peer, api, admin] = self.reserve_addresses();
-            let mut config = NodeConfig::new("committee.toml".into(), peer, api);
-            config.policy.min_period_ms = 0;
-            config.key_directory = format!("keys-{node}").into();
-            config.data_directory = format!("data-{node}").into();
-            (config.admin_listen, config.worker_count) = (Some(admin), Some(1));
-            configure(node, &mut config);
-            self.write_file(
-                &format!("node-{node}.toml"),
-                config.to_toml().expect("a valid configuration"),
-            );
-            let identity =
-                format!("--key-directory keys-{node} --name firm-{node} --output firm-{node}.toml");
-            self.run_command(
-                &format!("identity create {identity} --peer-address {peer} --api-url http://{api}"),
-                0,
-            );
+            self.create_firm(node, &configure);
         }
         let key = self.run_json("exchange key new", 0)["public_key"].take();
         let members = "firm-1.toml firm-2.toml firm-3.toml firm-4.toml";
@@ -143,9 +148,7 @@ impl Workspace {
             ),
             0,
         );
-        for node in 1..=4 {
-            self.nodes.push(self.spawn_node(node));
-        }
+        (1..=4).for_each(|_| self.start_next_node());
         self.wait_for_status(|status| status["live_node_count"] == 4);
     }
 
@@ -153,6 +156,11 @@ impl Workspace {
         let mut command =
             self.create_command(&format!("node --config node-{node}.toml --log error"));
         command.spawn().expect("the binary starts")
+    }
+
+    /// Starts the node with the lowest number that has not run yet.
+    pub fn start_next_node(&mut self) {
+        self.nodes.push(self.spawn_node(self.nodes.len() + 1));
     }
 
     pub fn restart_node(&mut self, node: usize) {

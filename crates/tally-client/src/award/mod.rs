@@ -3,6 +3,7 @@
 mod dispute;
 mod exchange;
 mod outcome;
+mod proof;
 
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
@@ -13,6 +14,7 @@ use tally_protocol::{
 pub use self::dispute::{Dispute, DisputeError, ProvenFault};
 pub use self::exchange::{AwardKeyMismatch, Awards, NonDeclarer, Publication};
 pub use self::outcome::{CarrierAwards, LaneOutcome, OutcomeKind};
+pub use self::proof::{AwardProof, AwardProofError, AwardRecord, ProvenAwards, ProvenLane};
 use crate::DocumentError;
 
 /// Decodes and verifies the body of `GET /v1/rounds/{round}/declarations`.

@@ -314,7 +314,7 @@ impl CarrierAwards {
 }
 
 /// Returns the secret of the declared bid: from `book`, or else from the key alone.
-fn find_secret(
+pub(super) fn find_secret(
     round: &VerifiedRound,
     key: &SigningKey,
     book: &BidBook,

@@ -3,6 +3,7 @@
 mod archive;
 mod awards;
 mod body;
+mod chain;
 mod download;
 mod driver;
 mod endpoint;

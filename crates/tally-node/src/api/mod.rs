@@ -5,6 +5,7 @@ mod archive;
 mod awards;
 mod cache;
 mod carriers;
+mod committee;
 mod documents;
 mod ended;
 mod openapi;
@@ -91,6 +92,7 @@ impl Api {
     pub fn create_router(self: &Arc<Self>) -> Router {
         Router::new()
             .route("/v1/status", get(status::get_status))
+            .route(Committee::API_PATH, get(committee::get_committee))
             .route("/v1/proposals", post(requests::post_proposal))
             .route("/v1/heartbeats", get(progress::get_heartbeats))
             .route(

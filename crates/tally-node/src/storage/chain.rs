@@ -4,10 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Result;
+use bytes::Bytes;
 use tally_protocol::Committee;
 
-use super::Storage;
 use super::files::{PathContext, allow_missing, replace_file};
+use super::{Storage, SuccessionKeys};
 
 const FILE_NAME: &str = "committees.toml";
 
@@ -33,18 +34,30 @@ impl Storage {
 
     /// Returns every known committee. The latest is the running one, or its certified successor.
     pub fn get_chain(&self) -> Committee {
-        self.chain.read().clone()
+        self.chain.read().0.clone()
     }
 
-    /// Durably replaces the chain with what `update` makes of it.
+    /// Returns [`Self::get_chain`] as a committee file.
+    pub fn get_chain_text(&self) -> Bytes {
+        self.chain.read().1.clone()
+    }
+
+    pub fn get_succession_keys(&self) -> SuccessionKeys {
+        SuccessionKeys::new(&self.key_rounds.directory)
+    }
+
+    /// Durably replaces the chain with what `update` makes of it, and then erases the succession
+    /// keys of replaced committees.
     pub fn update_chain(&self, update: impl FnOnce(&Committee) -> Committee) -> Result<()> {
         let mut chain = self.chain.upgradable_read();
-        let (updated, path) = (update(&chain), self.key_rounds.directory.join(FILE_NAME));
-        let text = updated.to_toml();
-        if fs::read(&path).ok().as_deref() != Some(text.as_bytes()) {
-            replace_file(&path, &[text.as_bytes()])?;
+        let updated = update(&chain.0);
+        let text = Bytes::from(updated.to_toml());
+        if text == chain.1 {
+            return Ok(());
         }
-        chain.with_upgraded(|chain| *chain = updated);
+        replace_file(&self.key_rounds.directory.join(FILE_NAME), &[&text])?;
+        self.get_succession_keys().erase_retired_keys(&updated)?;
+        chain.with_upgraded(|chain| *chain = (updated, text));
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ mod log;
 mod owner;
 mod record;
 mod retention;
+mod succession_keys;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -24,6 +25,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Certificate, Checkpoint, Committee, RoundId, SigningKey, Timestamp};
@@ -41,6 +43,7 @@ use self::log::Log;
 use self::owner::{DirectoryLock, Owner, lock_directory};
 use self::record::RecordCodec;
 pub use self::retention::{StoredRound, get_available_bytes};
+pub use self::succession_keys::SuccessionKeys;
 use self::writer::DataStore;
 pub(crate) use self::writer::{Store, Writer, run_writer};
 
@@ -74,7 +77,8 @@ pub(crate) struct OpenRound {
 /// Both directories of one node, locked against other processes.
 pub(crate) struct Storage {
     committee: Committee,
-    chain: RwLock<Committee>,
+    /// The known committees, and their stored text.
+    chain: RwLock<(Committee, Bytes)>,
     /// Locked while a file of standings is written or opened.
     award_stores: Mutex<BTreeMap<RoundId, Weak<AwardStore>>>,
     codec: RecordCodec,
@@ -116,7 +120,7 @@ impl Storage {
         endings.sort_by_key(Ending::round);
         let storage = Self {
             committee: committee.clone(),
-            chain: RwLock::new(Self::read_chain(key_directory, committee)?),
+            chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
             codec,
             key_rounds,

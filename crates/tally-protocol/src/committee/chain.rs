@@ -94,6 +94,11 @@ pub struct ForkError {
 }
 
 impl Committee {
+    /// Where a node serves its chain.
+    pub const API_PATH: &str = "/v1/committee";
+    /// The longest committee file that a client reads. One committee of 21 takes about 20 kB.
+    pub const MAX_FILE_SIZE: usize = 8 << 20;
+
     /// Parses and checks the text of a committee file. The file is trusted, so its successions are
     /// only decoded.
     pub fn from_toml(text: &str) -> Result<Self, CommitteeError> {

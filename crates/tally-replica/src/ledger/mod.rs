@@ -8,6 +8,7 @@ mod endorsements;
 mod hold;
 mod key_generation;
 mod proposals;
+mod succession;
 mod voiding;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -27,6 +28,8 @@ use self::hold::HoldBallot;
 pub(crate) use self::hold::HoldDecision;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
+use self::succession::Successors;
+pub(crate) use self::succession::check_candidate;
 use self::voiding::Voiding;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
@@ -91,6 +94,7 @@ pub(crate) struct Ledger {
     pub terms: Option<Terms>,
     pub key_generation: KeyGeneration,
     pub voiding: Voiding,
+    pub successors: Successors,
     pub key_endorsements: Endorsements<RoundKeys>,
     pub round: Option<Arc<VerifiedRound>>,
     /// The seals of the open deadline.
@@ -175,11 +179,19 @@ impl Ledger {
             || !self.proposals.iter().any(ProposalState::is_late_void)
     }
 
+    /// Returns whether the log has neither opened nor cancelled the round, nor adopted a successor.
+    pub fn can_adopt_successor(&self) -> bool {
+        self.terms.is_none() && !self.is_cancelled() && self.successors.adopted.is_none()
+    }
+
     /// Returns why `motion` cannot take effect now.
     pub fn check_motion(&self, motion: &Motion) -> Result<(), &'static str> {
         let is_too_long = |text: &str| text.len() > Manifest::MAX_TEXT_LENGTH;
         match (motion, &self.terms) {
             _ if self.is_cancelled() => Err("the round is cancelled"),
+            _ if self.successors.adopted.is_some() => {
+                Err("the committee has adopted a successor, which runs this round once it starts")
+            }
             _ if motion.get_reason().is_some_and(is_too_long) => {
                 Err("the reason is longer than 200 bytes")
             }
@@ -383,6 +395,12 @@ impl Ledger {
                     self.open_claims();
                 }
             }
+            RecordBody::ApproveSuccessor(candidate) => {
+                if self.can_adopt_successor() {
+                    self.successors.add_approval(context, node, candidate);
+                }
+            }
+            RecordBody::SignSuccessor(signature) => self.successors.add_signature(node, *signature),
             RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. } => {}
         }
         if is_archived {

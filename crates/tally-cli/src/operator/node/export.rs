@@ -12,14 +12,13 @@ use tally_protocol::RoundId;
 use super::admin_client::AdminClient;
 use crate::archive::{ExpectedArchive, download_archive};
 use crate::exit::ExitStatus;
-use crate::files::CommitteeArgument;
+use crate::files::read_committee;
 use crate::output::Output;
 
 /// Save and audit an ended round's full archive, so that retention may delete the round's bids
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(after_help = "Example:
   tally node export --round 7 --archive /mnt/archives/round-7.archive --config node.toml
-  tally node export --round 3 --archive round-3.archive --round-committee previous.toml
 
 Exit codes: 0 exported, 1 the audit failed, 3 the round has not ended or no node has its archive.")]
 pub struct Arguments {
@@ -29,7 +28,7 @@ pub struct Arguments {
     /// Where to keep the archive. If this file exists, it is audited and nothing is downloaded.
     #[arg(long, value_name = "FILE")]
     archive: PathBuf,
-    /// The committee file of that round, if the committee has changed since.
+    /// The committee file of that round, if this node does not know that committee.
     #[arg(long, value_name = "FILE")]
     round_committee: Option<PathBuf>,
 }
@@ -44,10 +43,10 @@ pub async fn run(
         std::path::absolute(&arguments.archive)?,
     );
     let committee = match arguments.round_committee {
-        Some(path) => CommitteeArgument { path }.load()?,
+        Some(path) => read_committee(&path)?,
         None => setup.committee.clone(),
     };
-    let first_round = committee.file().first_round;
+    let first_round = committee.get_earliest_round();
     ensure!(
         round >= first_round,
         "the committee's first_round is {first_round}; give the file of round {round} as --round-committee"

@@ -7,6 +7,7 @@ mod logging;
 mod preflight;
 mod proposals;
 mod roster_changes;
+mod successor;
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -73,6 +74,7 @@ enum Command {
         /// The proposal's digest, from `tally node proposals`.
         digest: Digest,
     },
+    ApproveSuccessor(successor::Arguments),
     Export(export::Arguments),
 }
 
@@ -94,6 +96,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         }
         Some(Command::Approve { digest }) => {
             block_on(proposals::approve_proposal(digest, &load_setup()?, output))
+        }
+        Some(Command::ApproveSuccessor(approval)) => {
+            block_on(successor::run(approval, &load_setup()?, output))
         }
         Some(Command::Export(export)) => block_on(export::run(export, &load_setup()?, output)),
     }

@@ -53,7 +53,9 @@ impl RosterChanges {
         manifest: &Manifest,
     ) -> anyhow::Result<Option<Self>> {
         let client = Client::new(committee.clone())?;
-        let earlier_rounds = (committee.file().first_round.0..round.0).rev().map(RoundId);
+        let earlier_rounds = (committee.get_earliest_round().0..round.0)
+            .rev()
+            .map(RoundId);
         for id in earlier_rounds.take(MAX_EARLIER_ROUNDS) {
             if let Ok(previous) = client.get_round(id).await {
                 let previous = previous.manifest().carriers.listed();

@@ -1,4 +1,6 @@
-//! `tally committee`: assembles the committee file, and shows its fingerprint.
+//! `tally committee`: assembles and updates the committee file, and shows its fingerprint.
+
+mod update;
 
 use std::path::{Path, PathBuf};
 
@@ -6,11 +8,13 @@ use anyhow::{Context, ensure};
 use tally_protocol::{Committee, CommitteeFile, Digest, Manifest, Member, PublicKey, RoundId};
 use url::Url;
 
+pub use self::update::update_after_error;
+use self::update::update_file;
 use crate::exit::ExitStatus;
-use crate::files::{CommitteeArgument, read_file, write_file};
+use crate::files::{CommitteeArgument, read_committee, read_file, write_file};
 use crate::output::{Output, format_table};
 
-/// Assemble the committee file, or show its fingerprint
+/// Assemble or update the committee file, or show its fingerprint
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally committee assemble members/*.toml --exchange-key KEY
@@ -25,7 +29,8 @@ enum Command {
     /// Combine the firms' public parts. Nodes are numbered by name, so every firm gets the same file
     #[command(after_help = "Examples:
   tally committee assemble members/*.toml --exchange-key KEY --output committee.toml
-  tally committee assemble members/*.toml --exchange-key KEY --first-round 12 --output next.toml")]
+  tally committee assemble members/*.toml --exchange-key KEY --first-round 12 \\
+    --previous committee.toml --output next.toml")]
     Assemble {
         /// The files from `tally identity create`, one per node.
         #[arg(required = true, value_name = "MEMBER_FILE")]
@@ -39,6 +44,10 @@ enum Command {
         /// The first round. For a committee that replaces another, the one after its last.
         #[arg(long, value_name = "ROUND", default_value_t = 1)]
         first_round: u64,
+        /// The committee file in use. The new file keeps its committees for the rounds before
+        /// --first-round.
+        #[arg(long, value_name = "FILE")]
+        previous: Option<PathBuf>,
         /// The file to write.
         #[arg(long, value_name = "FILE", default_value = "committee.toml")]
         output: PathBuf,
@@ -56,6 +65,22 @@ Exit codes: 0 valid, 1 the fingerprint is not the expected one, 2 the file is in
         #[arg(long, value_name = "FINGERPRINT")]
         expect: Option<Digest>,
     },
+    /// Add the committee's certified successors, and its predecessors, to the committee file
+    #[command(after_help = "Examples:
+  tally committee update
+  tally committee update --accept FINGERPRINT
+
+Other commands do this by themselves when they need to.
+Exit codes: 0 the file has all that the nodes can prove, 1 there are two successors, or a change
+needs --accept, 3 no node answered.")]
+    Update {
+        #[command(flatten)]
+        committee: CommitteeArgument,
+        /// Accept the successor with this fingerprint, even with another exchange key or a lower
+        /// threshold.
+        #[arg(long, value_name = "FINGERPRINT")]
+        accept: Option<Digest>,
+    },
 }
 
 /// Runs the command.
@@ -66,6 +91,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             exchange_key,
             threshold,
             first_round,
+            previous,
             output,
         } => {
             let mut members = members
@@ -76,13 +102,22 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             if let Some([member, _]) = members.array_windows().find(|[a, b]| a.name == b.name) {
                 anyhow::bail!("the name {:?} appears twice", member.name);
             }
-            let committee = Committee::new(CommitteeFile {
+            let mut committee = Committee::new(CommitteeFile {
                 version: CommitteeFile::VERSION,
                 threshold: threshold.unwrap_or((2 * members.len()).div_ceil(3)),
                 first_round: RoundId(first_round),
                 exchange_key,
                 members,
             })?;
+            if let Some(path) = previous {
+                let previous = read_committee(&path)?;
+                ensure!(
+                    previous.id() == committee.id() || previous.file().first_round.0 < first_round,
+                    "--previous has another fingerprint, so --first-round must be after its first_round {}",
+                    previous.file().first_round
+                );
+                committee = committee.continue_chain(&previous);
+            }
             write_file(&output, |file| {
                 file.write_all(committee.to_toml().as_bytes())
             })?;
@@ -90,17 +125,28 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         }
         Command::Show { committee, expect } => {
             let committee = committee.load()?;
-            if let Some(expected) = expect.filter(|expected| expected != committee.id()) {
-                let error =
-                    anyhow::anyhow!("the fingerprint is {}; expected {expected}", committee.id());
-                return Err(ExitStatus::Failed.attach(error));
-            }
+            expect.map_or(Ok(()), |expected| check_fingerprint(&committee, expected))?;
             committee
         }
+        Command::Update { committee, accept } => update_file(&committee, accept, output)?.0,
     };
-    let value = serde_json::json!({ "fingerprint": committee.id(), "committee": committee.file() });
+    let predecessors: Vec<_> = committee.list_chain().skip(1).map(Committee::id).collect();
+    let value = serde_json::json!({
+        "fingerprint": committee.id(),
+        "committee": committee.file(),
+        "predecessors": predecessors,
+    });
     output.print_result(&value, || format_committee(&committee));
     Ok(ExitStatus::Success)
+}
+
+/// Fails unless the fingerprint of `committee` is `expected`.
+pub fn check_fingerprint(committee: &Committee, expected: Digest) -> anyhow::Result<()> {
+    let actual = *committee.id();
+    let error = || anyhow::anyhow!("the fingerprint is {actual}; expected {expected}");
+    (actual == expected)
+        .then_some(())
+        .ok_or_else(|| ExitStatus::Failed.attach(error()))
 }
 
 fn read_member(path: &Path) -> anyhow::Result<Member> {
@@ -171,8 +217,14 @@ fn format_committee(committee: &Committee) -> String {
                 api_url,
             ]
         });
+    let predecessors: String = (committee.list_chain().skip(1))
+        .map(|earlier| {
+            let (id, first_round) = (earlier.id(), earlier.file().first_round);
+            format!("Predecessor:  {id}, from round {first_round}\n")
+        })
+        .collect();
     format!(
-        "Fingerprint:  {}\nThreshold:    {} of {}\nFirst round:  {}\nExchange key: {}\n\n{}",
+        "Fingerprint:  {}\nThreshold:    {} of {}\nFirst round:  {}\nExchange key: {}\n{predecessors}\n{}",
         committee.id(),
         file.threshold,
         file.members.len(),

@@ -1,0 +1,87 @@
+//! Exports a carrier's proof of its awards, and checks one.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow};
+use tally_client::{AwardProof, AwardRecord, MAX_DOCUMENT_SIZE};
+use tally_protocol::Committee;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+
+use super::session::{Carrier, Session};
+use crate::exit::ExitStatus;
+use crate::files::{read_file, write_file};
+use crate::output::{Output, format_table};
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    /// Write a proof of the awarded lanes, for `tally carrier verify --award`. It shows which lanes
+    /// you claimed, and none of your prices.
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// Prove only this lane. It can be repeated.
+    #[arg(long = "lane", value_name = "LANE_ID", requires = "export")]
+    lane_ids: Vec<String>,
+}
+
+impl ExportArguments {
+    /// Writes the proof if `--export` is given, and returns its path.
+    pub fn export_proof(
+        &self,
+        session: &Session,
+        carrier: &Carrier,
+        record: Option<AwardRecord>,
+    ) -> anyhow::Result<Option<&Path>> {
+        let Some(path) = &self.export else {
+            return Ok(None);
+        };
+        let (round, name) = (&session.round, session.describe_round());
+        let record = record.ok_or_else(|| {
+            let error =
+                anyhow!("there is nothing to export without the exchange's notice for {name}");
+            ExitStatus::Unavailable.attach(error)
+        })?;
+        let entry = session.find_roster_entry(&carrier.key.public_key())?;
+        let entry = entry.context("the key is not on the roster")?;
+        let get_id = |lane| &session.get_lane(lane).id;
+        let proof = record.create_proof(round, (&carrier.key, entry), &carrier.book, |lane| {
+            self.lane_ids.is_empty() || self.lane_ids.contains(get_id(lane))
+        });
+        let is_proven = |id: &String| (proof.disclosures.iter()).any(|entry| get_id(entry.0) == id);
+        let cause = match self.lane_ids.iter().find(|id| !is_proven(id)) {
+            Some(id) => format!("lane {id:?} is not"),
+            None if proof.disclosures.is_empty() => "no lane is".to_owned(),
+            None => {
+                write_file(path, |file| file.write_all(&encode_versioned(&proof)))?;
+                return Ok(Some(path));
+            }
+        };
+        Err(ExitStatus::Failed.attach(anyhow!("{cause} awarded to you in {name}")))
+    }
+}
+
+pub fn verify_award(
+    committee: &Committee,
+    path: &Path,
+    output: &Output,
+) -> anyhow::Result<ExitStatus> {
+    let proof: AwardProof = read_file(path, MAX_DOCUMENT_SIZE as u64)
+        .and_then(|bytes| Ok(decode_versioned(&bytes)?))
+        .with_context(|| format!("cannot read --award {}", path.display()))?;
+    let proven = (proof.verify(committee))
+        .map_err(|error| ExitStatus::Failed.attach(anyhow!("the file proves no award: {error}")))?;
+    output.print_result(&proven, || {
+        let rows = proven.lanes.iter().map(|lane| {
+            let price = format!("{} {}", lane.clearing_price, lane.currency);
+            [lane.lane_id.clone(), price]
+        });
+        format!(
+            "{}\nThe exchange awarded these lanes of round {} ({}) to {:?}, whose key is {}.",
+            format_table(["lane", "clearing price"], rows),
+            proven.round,
+            proven.title,
+            proven.carrier.id,
+            proven.carrier.public_key
+        )
+    });
+    Ok(ExitStatus::Success)
+}

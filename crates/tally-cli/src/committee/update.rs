@@ -1,0 +1,110 @@
+//! Extends a committee file with the committees that its nodes report.
+
+use anyhow::{Context, anyhow};
+use tally_client::{Client, ClientError};
+use tally_protocol::api::ErrorCode;
+use tally_protocol::{Committee, Digest, RoundId};
+
+use crate::exit::ExitStatus;
+use crate::files::{CommitteeArgument, write_file};
+use crate::network::block_on;
+use crate::output::Output;
+
+/// Returns `trusted` with its certified successors, and the predecessors that their nodes agree on.
+async fn download_chain(trusted: &Committee) -> anyhow::Result<Committee> {
+    let mut chain = trusted.clone();
+    loop {
+        let reports = match Client::new(chain.clone())?.get_chains().await {
+            // The successor's nodes may not have started yet.
+            Err(_) if chain.id() != trusted.id() => return Ok(chain),
+            result => result?,
+        };
+        let extended = (reports.iter())
+            .try_fold(chain.clone(), |chain, served| {
+                chain.adopt_successors(served)
+            })
+            .map_err(|error| ExitStatus::Failed.attach(error))?;
+        if extended.id() == chain.id() {
+            return Ok(chain.adopt_predecessors(&reports));
+        }
+        chain = extended;
+    }
+}
+
+/// Fails unless `chain` keeps what the user trusts, or the user accepts it.
+fn confirm_changes(
+    chain: &Committee,
+    trusted: &Committee,
+    accepted: Option<Digest>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (changes, id) = (chain.list_trust_changes(trusted).join("; "), chain.id());
+    if let Some(accepted) = accepted {
+        let error = || anyhow!("the latest certified fingerprint is {id}, not {accepted}");
+        return (accepted == *id)
+            .then_some(())
+            .ok_or_else(|| ExitStatus::Failed.attach(error()));
+    }
+    let summary = format!("the committee has certified a successor, but {changes}");
+    let question =
+        format!("Warning: {summary}.\nHas the exchange confirmed the fingerprint {id} to you?");
+    if changes.is_empty() || output.ask_confirmation(&question) == Some(true) {
+        return Ok(());
+    }
+    Err(ExitStatus::Failed.attach(anyhow!(
+        "{summary}. If the exchange confirms this fingerprint, run `tally committee update --accept {id}`"
+    )))
+}
+
+/// Extends the committee file, and returns its chain and whether that has changed.
+pub fn update_file(
+    argument: &CommitteeArgument,
+    accepted: Option<Digest>,
+    output: &Output,
+) -> anyhow::Result<(Committee, bool)> {
+    let trusted = argument.load()?;
+    let chain = block_on(download_chain(&trusted))?;
+    confirm_changes(&chain, &trusted, accepted, output)?;
+    let has_changed = chain.list_chain().count() > trusted.list_chain().count();
+    if has_changed {
+        write_file(&argument.path, |file| {
+            file.write_all(chain.to_toml().as_bytes())
+        })
+        .context("the committee has changed, and --committee must name a writable file")?;
+        output.print_message(&format!(
+            "Updated {}: it covers the rounds from {} on, and its fingerprint is {}.",
+            argument.path.display(),
+            chain.get_earliest_round(),
+            chain.id()
+        ));
+    }
+    Ok((chain, has_changed))
+}
+
+/// Updates the committee file of a command that has failed with `error`, if the cause may be a
+/// committee that the file lacks. Returns whether the command should run again.
+pub fn update_after_error(
+    matches: &clap::ArgMatches,
+    error: &anyhow::Error,
+    output: &Output,
+) -> anyhow::Result<bool> {
+    let levels = std::iter::successors(Some(matches), |level| Some(level.subcommand()?.1));
+    let matches = levels.last().unwrap_or(matches);
+    let Ok(Some(path)) = matches.try_get_one("committee") else {
+        return Ok(false);
+    };
+    let argument = CommitteeArgument {
+        path: Clone::clone(path),
+    };
+    let code = ExitStatus::find_cause(error).and_then(ClientError::code);
+    let round = matches.try_get_one("round").ok().flatten().copied();
+    let is_earlier_round = (round.map(RoundId).zip(argument.load().ok()))
+        .is_some_and(|(round, committee)| round < committee.get_earliest_round());
+    if code != Some(ErrorCode::OtherCommittee) && !is_earlier_round {
+        return Ok(false);
+    }
+    match update_file(&argument, None, output) {
+        Err(error) if ExitStatus::find_cause::<ClientError>(&error).is_some() => Ok(false),
+        result => Ok(result?.1),
+    }
+}

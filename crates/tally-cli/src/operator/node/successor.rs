@@ -1,0 +1,87 @@
+//! `tally node approve-successor`: the operator's vote for the next committee.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use tally_node::NodeSetup;
+use tally_node::admin::Command;
+use tally_protocol::api::decode_base64;
+use tally_protocol::{Candidate, Certificate, Committee, Endorsement, Signed};
+
+use super::admin_client::AdminClient;
+use crate::exit::ExitStatus;
+use crate::files::{read_committee, read_file};
+use crate::output::Output;
+
+/// Approve the committee that is to run the current round and all later ones. An approval cannot be
+/// withdrawn
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  tally node approve-successor next.toml endorsements/* --expect FINGERPRINT --config node.toml
+
+Exit codes: 0 approved, 1 the fingerprint differs or the round is already open.")]
+pub struct Arguments {
+    /// The successor's committee file.
+    #[arg(value_name = "FILE")]
+    successor: PathBuf,
+    /// The files from `tally identity endorse`, of at least the successor's threshold.
+    #[arg(required = true, value_name = "ENDORSEMENT_FILE")]
+    endorsements: Vec<PathBuf>,
+    /// The successor's fingerprint, as the other firms have confirmed it.
+    #[arg(long, value_name = "FINGERPRINT")]
+    expect: tally_protocol::Digest,
+}
+
+fn read_endorsement(
+    path: &Path,
+    successor: &Committee,
+    expected: Endorsement,
+) -> anyhow::Result<Signed<Endorsement>> {
+    let bytes = read_file(path, 1 << 10)?;
+    let signed: Signed<Endorsement> = decode_base64(str::from_utf8(&bytes)?.trim())?;
+    ensure!(
+        signed.statement == expected,
+        "it is for another predecessor, or for a committee file with other content"
+    );
+    signed.verify(successor)?;
+    Ok(signed)
+}
+
+pub async fn run(
+    arguments: Arguments,
+    setup: &NodeSetup,
+    output: &Output,
+) -> anyhow::Result<ExitStatus> {
+    let successor = read_committee(&arguments.successor)?;
+    crate::committee::check_fingerprint(&successor, arguments.expect)?;
+    let statement = Endorsement::new(&setup.committee, successor.file());
+    let mut signatures = Vec::new();
+    for path in &arguments.endorsements {
+        let signed = read_endorsement(path, &successor, statement)
+            .with_context(|| format!("cannot use the endorsement {}", path.display()))?;
+        signatures.push((signed.signer, signed.signature));
+    }
+    let endorsement = Certificate::assemble(&successor, statement, signatures);
+    let candidate = Candidate {
+        successor: successor.file().clone(),
+        endorsement: endorsement.with_context(|| {
+            let threshold = successor.threshold();
+            format!("expected the endorsements of {threshold} distinct nodes of the successor")
+        })?,
+    };
+    let command = Command::ApproveSuccessor(candidate);
+    AdminClient::new(setup)?.send_command(command).await?;
+    let changes = (successor.without_chain()).list_trust_changes(&setup.committee);
+    let value = serde_json::json!({ "node": setup.node, "approved": statement.0, "trust_changes": changes });
+    output.print_result(&value, || {
+        let notes: String = (changes.iter())
+            .map(|change| format!("Every client will ask its user to confirm that {change}.\n"))
+            .collect();
+        format!(
+            "Node {} approves the successor {}.\n{notes}`tally node proposals` shows the approvals.",
+            setup.node,
+            successor.id()
+        )
+    });
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,361 @@
+//! The runbooks that replace disks and firms, and what must survive them, on node processes.
+
+#![allow(clippy::unwrap_used, reason = "helper functions of tests")]
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+use tally_node::NodeConfig;
+
+use crate::awards::{list_outcomes, run_as_carriers, submit_bids};
+use crate::carrier::list_field;
+use crate::operators::wait_until;
+use crate::workspace::Workspace;
+
+/// Runs round 1 to its end. Carrier A wins lanes ONE and TWO, and B wins TWO.
+fn run_first_round() -> Workspace {
+    let prices = [1100, 1200, 1300, 1400, 1500, 1600];
+    let workspace = submit_bids(&[("ONE".into(), 1, prices), ("TWO".into(), 2, prices)], "");
+    run_as_carriers(&workspace, "claim --wait", &["A", "B"]);
+    workspace.wait_for_round_everywhere(2);
+    workspace
+}
+
+impl Workspace {
+    fn wait_for_round_everywhere(&self, round: u64) {
+        self.wait_for_json("status", |report| {
+            let mut nodes = report["nodes"].as_array().unwrap().iter();
+            nodes.all(|node| node["status"]["round"] == round)
+        });
+    }
+
+    fn load_config(&self, node: usize) -> NodeConfig {
+        toml::from_str(&self.read_text(&format!("node-{node}.toml"))).unwrap()
+    }
+
+    fn wait_for_readiness_reply(&self, node: usize, expected: &str) {
+        let address = self.load_config(node).admin_listen.unwrap();
+        wait_until(|| {
+            let (mut stream, mut reply) = (TcpStream::connect(address).ok()?, String::new());
+            let request = "GET /ready HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n";
+            stream.write_all(request.as_bytes()).ok()?;
+            stream.read_to_string(&mut reply).ok()?;
+            reply.contains(expected).then_some(())
+        });
+    }
+
+    fn wait_for_readiness(&self, node: usize) {
+        self.wait_for_readiness_reply(node, "200 OK");
+    }
+
+    fn replace_data_disks(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            self.stop_node(node);
+            fs::remove_dir_all(self.get_path(&format!("data-{node}"))).unwrap();
+            self.restart_node(node);
+            self.wait_for_readiness(node);
+        }
+    }
+
+    /// Checks that the nodes serve the awards of round 1 to a device that has only the key of A.
+    #[track_caller]
+    fn assert_awards_are_served(&self, options: &str) {
+        let _ = fs::remove_dir_all(self.get_path("new"));
+        self.run_command("carrier restore A/secret.key --directory new", 0);
+        assert_eq!(
+            list_outcomes(self, &format!("new --round 1{options}"), 0),
+            json!(["awarded", "awarded"])
+        );
+    }
+
+    fn get_awards_check(&self) -> String {
+        let checks = self.wait_for_json("status", |_| true)["checks"].take();
+        let mut checks = checks.as_array().unwrap().iter();
+        let check = checks.find(|check| check["name"] == "awards");
+        check.map(Value::to_string).unwrap_or_default()
+    }
+
+    fn copy_file(&self, source: &str, target: &str) {
+        self.write_file(target, fs::read(self.get_path(source)).unwrap());
+    }
+
+    /// Assembles the committee of `firms`, and returns its fingerprint.
+    fn assemble_firms(&self, firms: &[usize], key_file: &str, options: &str) -> String {
+        let members: String = firms.iter().map(|n| format!("firm-{n}.toml ")).collect();
+        let key = self.run_json(&format!("exchange key show --key {key_file}"), 0);
+        let key = key["public_key"].as_str().unwrap();
+        let line = format!("committee assemble {members}--exchange-key {key} {options}");
+        self.run_json(&line, 0)["fingerprint"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    }
+
+    /// Prepares `next.toml` and its endorsements. Returns its fingerprint, and the command that
+    /// approves it.
+    fn prepare_successor(&self, firms: &[usize], key_file: &str, round: u64) -> (String, String) {
+        for node in firms {
+            let NodeConfig {
+                peer_listen,
+                api_listen,
+                ..
+            } = self.load_config(*node);
+            let line = format!(
+                "identity renew --key-directory keys-{node} --name firm-{node} --output \
+                 firm-{node}.toml --peer-address {peer_listen} --api-url http://{api_listen}"
+            );
+            self.run_command(&line, 0);
+        }
+        let options = format!("--first-round {round} --previous committee.toml --output next.toml");
+        let fingerprint = self.assemble_firms(firms, key_file, &options);
+        let mut approve = format!("node approve-successor --expect {fingerprint} next.toml");
+        for node in firms {
+            let line = format!(
+                "identity endorse next.toml --key-directory keys-{node} --output {node}.endorsement"
+            );
+            self.run_command(&line, 0);
+            approve += &format!(" {node}.endorsement");
+        }
+        (fingerprint, approve)
+    }
+
+    fn run_as_operators(&self, line: &str, nodes: &[usize], exit_code: i32) {
+        for node in nodes {
+            self.run_command(&format!("{line} --config node-{node}.toml"), exit_code);
+        }
+    }
+
+    fn wait_for_certified_successor(&self) {
+        self.wait_for_status(|status| {
+            status
+                .to_string()
+                .contains("start the committee's successor")
+        });
+    }
+
+    fn restart_nodes(&mut self, nodes: &[usize]) {
+        nodes.iter().for_each(|node| self.restart_node(*node));
+        nodes.iter().for_each(|node| self.wait_for_readiness(*node));
+    }
+}
+
+#[test]
+fn awards_survive_the_replacement_of_every_data_disk_and_retention() {
+    let mut workspace = run_first_round();
+    workspace.run_command("exchange award --round 1", 0);
+    workspace.replace_data_disks(1..=4);
+    workspace.assert_awards_are_served("");
+
+    for node in 1..=4 {
+        let mut config = workspace.load_config(node);
+        config.retention.period_days = 0;
+        workspace.write_file(&format!("node-{node}.toml"), config.to_toml().unwrap());
+    }
+    let export = "node export --round 1 --archive 1.archive";
+    workspace.run_as_operators(export, &[1, 2, 3, 4], 0);
+    workspace.restart_nodes(&[1, 2, 3, 4]);
+    for node in 1..=4 {
+        let path = workspace.get_path(&format!("data-{node}/round-1/batches-0"));
+        wait_until(|| (!path.exists()).then_some(()));
+    }
+    workspace.assert_awards_are_served("");
+    workspace.replace_data_disks(1..=4);
+    workspace.assert_awards_are_served("");
+    workspace.run_command("round result --round 1", 0);
+    assert!(workspace.get_awards_check().contains("have all published"));
+}
+
+#[test]
+fn nodes_report_missing_awards_until_a_peer_or_the_exchange_supplies_them() {
+    let mut workspace = run_first_round();
+    workspace.run_command("exchange award --round 1", 0);
+    let delete_notices = |workspace: &mut Workspace, nodes: &[usize]| {
+        (1..=4).for_each(|node| workspace.stop_node(node));
+        for node in nodes {
+            fs::remove_file(workspace.get_path(&format!("data-{node}/round-1/standings"))).unwrap();
+        }
+        nodes.iter().for_each(|node| workspace.restart_node(*node));
+    };
+    delete_notices(&mut workspace, &[1, 2, 3]);
+    workspace.wait_for_readiness_reply(1, "restoring the awards of round 1");
+    wait_until(|| (workspace.get_awards_check().contains("missing on")).then_some(()));
+    workspace.restart_node(4);
+    (1..=3).for_each(|node| workspace.wait_for_readiness(node));
+    workspace.stop_node(4);
+    workspace.assert_awards_are_served("");
+
+    delete_notices(&mut workspace, &[1, 2, 3, 4]);
+    (1..=4).for_each(|node| workspace.wait_for_readiness(node));
+    assert!(workspace.get_awards_check().contains("missing on"));
+    workspace.run_command("exchange award --round 1", 0);
+    wait_until(|| (workspace.get_awards_check().contains("have all published")).then_some(()));
+    workspace.assert_awards_are_served("");
+}
+
+#[test]
+fn carrier_keeps_its_notice_and_exports_an_award_that_verifies_offline() {
+    let mut workspace = run_first_round();
+    let export = "carrier awards --round 1 --export B.award --directory B";
+    workspace.assert_output(export, 3, "nothing to export");
+    workspace.run_command("exchange award --round 1", 0);
+    run_as_carriers(&workspace, "awards", &["A", "B"]);
+    (1..=4).for_each(|node| workspace.stop_node(node));
+
+    assert_eq!(
+        list_outcomes(&workspace, "B", 0),
+        json!(["above_clearing_price", "awarded"])
+    );
+    workspace.assert_output(&format!("{export} --lane ONE"), 1, "\"ONE\" is not awarded");
+    workspace.run_command(export, 0);
+    let verify = "carrier verify --directory nobody --award";
+    let proven = workspace.run_json(&format!("{verify} B.award"), 0);
+    assert_eq!(proven["carrier"]["id"], "B");
+    assert_eq!(list_field(&proven["lanes"], "lane_id"), json!(["TWO"]));
+    assert_eq!(proven["lanes"][0]["clearing_price"], "1200.00");
+    workspace.run_command(
+        "carrier awards --export A.award --lane ONE --directory A",
+        0,
+    );
+    let proven = workspace.run_json(&format!("{verify} A.award"), 0);
+    assert_eq!(list_field(&proven["lanes"], "lane_id"), json!(["ONE"]));
+
+    // The file ends with the lane's index and its disclosure of 81 bytes.
+    let mut forged = fs::read(workspace.get_path("B.award")).unwrap();
+    let lane_offset = forged.len() - 85;
+    forged[lane_offset] = 0;
+    workspace.write_file("forged.award", forged);
+    workspace.assert_output(
+        &format!("{verify} forged.award"),
+        1,
+        "not shown to be an award",
+    );
+    workspace.assemble_firms(&[1, 2, 3], "exchange.key", "--output other.toml");
+    let line = format!("{verify} B.award --committee other.toml");
+    workspace.assert_output(&line, 1, "proves no award");
+}
+
+#[test]
+fn earlier_rounds_work_after_a_firm_is_replaced_without_a_certified_succession() {
+    let mut workspace = run_first_round();
+    workspace.copy_file("committee.toml", "old.toml");
+    workspace.create_firm(5, |_, _| ());
+    workspace.assemble_firms(&[2, 3, 4, 5], "exchange.key", "--first-round 2");
+    workspace.copy_file("committee.toml", "new.toml");
+    workspace.stop_node(1);
+    workspace.start_next_node();
+    workspace.restart_nodes(&[2, 3, 4, 5]);
+
+    let old = " --committee old.toml";
+    workspace.run_command(&format!("round result --round 1{old}"), 0);
+    workspace.run_command(&format!("exchange award --round 1 --wait 1m{old}"), 0);
+    workspace.assert_awards_are_served(old);
+    workspace.assert_output(&format!("round status{old}"), 1, "one is outdated");
+
+    // The new file lacks the old committee, until a command needs it and the nodes agree on it.
+    let new = " --committee new.toml";
+    workspace.assert_output(&format!("exchange award --round 1{new}"), 0, "on 4 nodes");
+    workspace.replace_data_disks(2..=5);
+    workspace.run_as_operators("node export --round 1 --archive 1.archive", &[5], 0);
+    workspace.run_command(&format!("audit 1.archive{new}"), 0);
+    workspace.run_command(&format!("audit 1.archive{old}"), 0);
+    workspace.assert_awards_are_served(new);
+    workspace.run_command(&format!("carrier verify --directory new{new}"), 0);
+    workspace.run_command(&format!("carrier verify --directory A{new}"), 0);
+
+    // The new firm alone serves the old committee's round.
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    workspace.run_command(&format!("round archive --round 1{new}"), 0);
+    workspace.assert_awards_are_served(new);
+}
+
+#[test]
+fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
+    let mut workspace = run_first_round();
+    for name in ["carrier.toml", "stale.toml", "first.toml"] {
+        workspace.copy_file("committee.toml", name);
+    }
+    workspace.create_firm(5, |_, _| ());
+    let (fingerprint, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "exchange.key", 2);
+    let too_few = approve.replace(" 2.endorsement 3.endorsement", " --config node-1.toml");
+    workspace.assert_output(&too_few, 2, "endorsements of 3 distinct nodes");
+    workspace.run_as_operators(&approve, &[1, 2], 0);
+    workspace.wait_for_json("node proposals --config node-3.toml", |proposals| {
+        proposals[0]["approvals"] == json!([1, 2])
+    });
+    let update = "committee update --committee carrier.toml";
+    assert_ne!(workspace.run_json(update, 0)["fingerprint"], fingerprint);
+    workspace.run_as_operators(&approve, &[3], 0);
+    workspace.wait_for_certified_successor();
+    let create = "exchange create --lanes lanes.csv --step-count 16 --close +1h";
+    workspace.assert_output(create, 1, "has adopted a successor");
+    for node in 1..=4 {
+        let path = workspace.get_path(&format!("keys-{node}/succession-0"));
+        wait_until(|| (!path.exists()).then_some(()));
+    }
+    workspace.run_command("committee update", 0);
+    workspace.run_command(&format!("committee show --expect {fingerprint}"), 0);
+    workspace.stop_node(1);
+    workspace.start_next_node();
+    workspace.restart_nodes(&[2, 3, 4, 5]);
+
+    workspace.assert_output("exchange award", 0, "on 4 nodes");
+    workspace.run_command(create, 0);
+    let submit = "carrier submit A.csv --directory A --committee carrier.toml";
+    workspace.assert_output(submit, 0, "Updated carrier.toml");
+    workspace.assert_awards_are_served(" --committee carrier.toml");
+
+    // The exchange loses its key. An open round excludes a successor.
+    workspace.run_command("exchange key new --key second.key", 0);
+    let (fingerprint, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "second.key", 3);
+    let line = format!("{approve} --config node-2.toml");
+    workspace.assert_output(&line, 1, "expected the current round, 2");
+    workspace.run_command("exchange cancel --round 2 --reason test", 0);
+    workspace.wait_for_round_everywhere(3);
+    fs::remove_file(workspace.get_path("exchange.key")).unwrap();
+    workspace.run_as_operators(&approve, &[2, 3, 5], 0);
+    workspace.wait_for_certified_successor();
+    let accept = format!("committee update --accept {fingerprint}");
+    workspace.assert_output("committee update", 1, &accept);
+    workspace.run_command(&accept, 0);
+    workspace.restart_nodes(&[2, 3, 4, 5]);
+    workspace.run_command(&format!("{create} --key second.key"), 0);
+
+    let submit = submit.replace("carrier.toml", "stale.toml");
+    workspace.assert_output(&submit, 1, "from round 3, the exchange's key is");
+    assert_eq!(
+        workspace.read_text("stale.toml"),
+        workspace.read_text("first.toml")
+    );
+    workspace.run_command(&format!("{accept} --committee stale.toml"), 0);
+    workspace.run_command(&submit, 0);
+    workspace.assert_awards_are_served(" --committee stale.toml");
+
+    let options = "--first-round 2 --previous first.toml --output fork.toml";
+    workspace.assemble_firms(&[2, 3, 4], "second.key", options);
+    workspace.assert_output("round status --committee fork.toml", 1, "two successors");
+}
+
+#[test]
+fn opened_round_excludes_a_successor() {
+    let mut workspace = Workspace::new();
+    ["A", "B", "C", "D", "E"].map(|id| workspace.enrol_carrier(id));
+    let lanes = "lane_id,origin,destination,min_price,price_step,demand\nONE,x,y,1000,100,1\n";
+    workspace.write_file("lanes.csv", lanes);
+    workspace.start_committee(|_, _| ());
+    workspace.run_command("exchange cancel --round 1 --reason test", 0);
+    workspace.wait_for_round_everywhere(2);
+    let (_, approve) = workspace.prepare_successor(&[1, 2, 3], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2], 0);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.wait_for_json("status", |report| {
+        report["nodes"][2]["status"]["phase"] == "bidding"
+    });
+    let line = format!("{approve} --config node-3.toml");
+    workspace.assert_output(&line, 1, "round 2 is already open");
+    assert_eq!(
+        workspace.run_json("committee update", 0)["predecessors"],
+        json!([])
+    );
+}

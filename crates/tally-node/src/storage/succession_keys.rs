@@ -1,0 +1,67 @@
+//! The keys with which a node signs its committee's successor.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use tally_protocol::key_file::{create_key_file, read_key_file};
+use tally_protocol::{Committee, PublicKey, SigningKey};
+
+use super::files::{Series, erase_file, sync_directory};
+
+/// The files `succession-K` of a key directory. A firm has two while its committee is replaced.
+pub struct SuccessionKeys(Series);
+
+impl SuccessionKeys {
+    /// Names the keys of `key_directory`.
+    pub fn new(key_directory: &Path) -> Self {
+        Self(Series::new(key_directory, "succession"))
+    }
+
+    /// Returns the keys, oldest first. An interrupted erasure leaves a file that is no key.
+    fn read_keys(&self) -> Result<impl DoubleEndedIterator<Item = (PathBuf, SigningKey)>> {
+        let paths = self.0.list_paths()?.into_iter();
+        Ok(paths.filter_map(|path| match read_key_file(&path) {
+            Ok(key) => Some((path, key)),
+            Err(error) => {
+                tracing::warn!(%error, "ignored a succession key");
+                None
+            }
+        }))
+    }
+
+    /// Durably stores `key` as the latest one.
+    pub fn add_key(&self, key: &SigningKey) -> Result<()> {
+        let last = self.0.list_numbers()?.pop();
+        let path = self
+            .0
+            .get_path(last.map_or(0, |last| last.saturating_add(1)));
+        Ok(create_key_file(&path, key)?)
+    }
+
+    /// Returns the key that was added last.
+    pub fn read_latest_key(&self) -> Result<Option<SigningKey>> {
+        Ok(self.read_keys()?.next_back().map(|(_, key)| key))
+    }
+
+    /// Returns the secret of `public_key`, unless it is erased or lost.
+    pub fn find_key(&self, public_key: &PublicKey) -> Result<Option<SigningKey>> {
+        let mut keys = self.read_keys()?.map(|(_, key)| key);
+        Ok(keys.find(|key| key.public_key() == *public_key))
+    }
+
+    /// Erases the keys that only earlier committees of `chain` have.
+    pub(crate) fn erase_retired_keys(&self, chain: &Committee) -> Result<()> {
+        for (path, key) in self.read_keys()? {
+            let has_key = |committee: &Committee| {
+                let mut nodes = committee.nodes().iter();
+                nodes.any(|node| committee.get_succession_key(node) == Some(key.public_key()))
+            };
+            if !has_key(chain) && chain.list_chain().any(has_key) {
+                erase_file(&path)?;
+                sync_directory(&self.0.directory)?;
+                tracing::info!(path = %path.display(), "erased a succession key");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! Signs the successor that the log has adopted, and stores its certificate.
+
+use anyhow::Result;
+use tally_replica::{Config, Replica};
+
+use crate::storage::Storage;
+
+/// How far this run has followed the log's succession.
+#[derive(Default)]
+pub(crate) struct SuccessionProgress {
+    has_signed: bool,
+    signature_count: usize,
+}
+
+impl SuccessionProgress {
+    /// It reads and writes the key directory on the replica's thread, whose round takes no bids.
+    pub fn advance(
+        &mut self,
+        replica: &mut Replica,
+        config: &Config,
+        storage: &Storage,
+    ) -> Result<()> {
+        let Some(succession) = replica.get_succession() else {
+            return Ok(());
+        };
+        if !std::mem::replace(&mut self.has_signed, true) {
+            let (node, digest) = (replica.node(), *succession.candidate.digest());
+            if succession.signatures.iter().any(|entry| entry.0 == node) {
+                return Ok(());
+            }
+            let key = match config.committee.get_succession_key(node) {
+                Some(public_key) if public_key != config.identity.public_key() => {
+                    storage.get_succession_keys().find_key(&public_key)?
+                }
+                _ => Some(config.identity.clone()),
+            };
+            match key {
+                Some(key) => replica.add_successor_signature(key.sign(&digest)),
+                None => tracing::warn!("cannot sign the successor without the succession key"),
+            }
+            return Ok(());
+        }
+        // Later signatures are kept too, for a client that cannot verify some of the first.
+        let count = succession.signatures.len();
+        if std::mem::replace(&mut self.signature_count, count) != count
+            && let Ok(successor) = succession.verify(&config.committee)
+        {
+            storage.update_chain(|chain| successor.continue_chain(chain))?;
+            tracing::info!(successor = %successor.id(), signature_count = count, "certified the successor");
+        }
+        Ok(())
+    }
+}
