@@ -2,12 +2,14 @@
 
 import initializeModule, { Network } from "tally-web";
 
+import { openAwardCheck } from "./award-check";
 import { createCarrierView } from "./carrier/view";
 import { DocumentStore } from "./document-store";
 import { JobRunner } from "./jobs";
 import { Monitor } from "./monitor";
 import { createBanner } from "./round/banner";
 import { createRoundView } from "./round/view";
+import { Succession } from "./succession";
 import {
   closeRoundDialogs,
   createChangeGuard,
@@ -65,7 +67,7 @@ function openNotices(): void {
 }
 
 async function startPage(): Promise<void> {
-  const committeeText = new TextDecoder().decode(readEmbeddedBytes("committee"));
+  const pinnedText = new TextDecoder().decode(readEmbeddedBytes("committee"));
   const module = await WebAssembly.compile(readEmbeddedBytes("module")).catch((cause: unknown) => {
     throw new Error(
       "This browser cannot run the page. It needs Chrome or Edge 111, Firefox 128, Safari 16.4, or a later version.",
@@ -73,6 +75,8 @@ async function startPage(): Promise<void> {
     );
   });
   await initializeModule({ module_or_path: module });
+  const succession = await Succession.open(pinnedText);
+  const { committeeText } = succession;
   const network = new Network(committeeText, loadNodeSeed());
   const monitor = new Monitor(network, await DocumentStore.open(network));
   const jobs = new JobRunner(module, committeeText);
@@ -119,19 +123,31 @@ async function startPage(): Promise<void> {
         (round) => (location.hash = formatRoute(parseRoute().name, round)),
       ),
     ),
-    createElement("main", {}, createBanner(monitor), ...views.map((view) => view.element)),
+    createElement(
+      "main",
+      {},
+      succession.element,
+      createBanner(monitor),
+      ...views.map((view) => view.element),
+    ),
     createElement(
       "footer",
       {},
       `This file trusts only what ${threshold} of the ${nodes.length} nodes of one committee sign. Committee fingerprint: `,
       createElement("code", {}, fingerprint),
       " ",
+      createElement(
+        "button",
+        { className: "link", onclick: () => openAwardCheck(network) },
+        "Check an award",
+      ),
+      " ",
       createElement("button", { className: "link", onclick: openNotices }, "Licences"),
     ),
   );
   addEventListener("hashchange", applyRoute);
   applyRoute();
-  await monitor.run();
+  await Promise.all([monitor.run(), succession.watchNodes(monitor)]);
 }
 
 startPage().catch((error: unknown) => {

@@ -37,7 +37,7 @@ export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "bid_unk
 /// See [`CarrierAwards`].
 #[wasm_bindgen]
 #[derive(Default)]
-pub struct Awards(CarrierAwards);
+pub struct Awards(pub(crate) CarrierAwards);
 
 #[wasm_bindgen]
 impl Awards {

@@ -18,8 +18,10 @@ macro_rules! define_views {
     )+};
 }
 
+mod award_proof;
 mod awards;
 mod book;
+mod chain;
 mod identity;
 mod job;
 mod network;

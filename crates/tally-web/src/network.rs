@@ -1,5 +1,7 @@
 //! The pinned committee, and what the page has learnt about its nodes.
 
+use std::cell::Cell;
+
 use tally_client::{NodeHealth, decode_ending, decode_round};
 use tally_protocol::{Committee, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
@@ -42,6 +44,7 @@ define_views! {
 pub struct Network {
     pub(crate) committee: Committee,
     pub(crate) health: NodeHealth,
+    pub(crate) has_seen_other_committee: Cell<bool>,
 }
 
 #[wasm_bindgen]
@@ -52,6 +55,7 @@ impl Network {
         let committee = Committee::from_toml(committee_text)?;
         Ok(Self {
             health: NodeHealth::new(&committee, seed.into()),
+            has_seen_other_committee: Cell::default(),
             committee,
         })
     }

@@ -40,6 +40,7 @@ macro_rules! export_operations {
             #[wasm_bindgen(js_name = handleResponse)]
             pub fn handle_response(&mut self, now_ms: f64, network: &Network, id: u32, request: &HttpRequest, response: HttpResponse) {
                 let (now, health) = (convert_time(now_ms), &network.health);
+                network.observe_response(&response.0);
                 health.handle_response(now, &request.request, &response.0);
                 self.machine.handle_response(now, health, RequestId(id), response.0);
             }
@@ -108,6 +109,10 @@ impl Download {
     #[wasm_bindgen(constructor)]
     pub fn new(network: &Network, round: f64, resource: &str, now_ms: f64) -> Self {
         let document = Document::new(&network.committee, RoundId(round as u64), resource);
+        Self::from_document(document, now_ms)
+    }
+
+    pub(crate) fn from_document(document: Document, now_ms: f64) -> Self {
         Self {
             machine: tally_client::Download::new(document, convert_time(now_ms), None),
         }

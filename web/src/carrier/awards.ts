@@ -103,8 +103,16 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     ];
   const saveDispute = () =>
     saveFile(`round-${session.round.terms.id}.dispute`, session.exportDispute());
+  const saveProof = () =>
+    saveFile(`round-${session.round.terms.id}.award`, session.exportAwardProof());
+  const canProve = countLanes("awarded") > 0 && !session.round.terms.hasPublicClaims;
   return [
     createElement("p", {}, `You were awarded ${formatCount(countLanes("awarded"), "lane")}.`),
+    canProve && createRow(actions.createButton("Download the proof", saveProof)),
+    canProve &&
+      createHint(
+        "Anyone can check the proof offline. It shows which lanes you claimed, and none of your prices.",
+      ),
     countLanes("invalid_notice") > 0 &&
       createNotice(
         "error",

@@ -153,6 +153,10 @@ export class Session extends Observable {
     return this.awards.describeDispute(this.round.core, this.identity, this.#book);
   }
 
+  exportAwardProof(): Uint8Array {
+    return this.awards.exportProof(this.round.core, this.identity, this.#book);
+  }
+
   exportDispute(): Uint8Array {
     return this.awards.exportDispute(this.round.core, this.identity, this.#book);
   }

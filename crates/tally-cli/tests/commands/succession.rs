@@ -340,7 +340,9 @@ fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
 #[test]
 fn opened_round_excludes_a_successor() {
     let mut workspace = Workspace::new();
-    ["A", "B", "C", "D", "E"].map(|id| workspace.enrol_carrier(id));
+    for id in ["A", "B", "C", "D", "E"] {
+        workspace.enrol_carrier(id);
+    }
     let lanes = "lane_id,origin,destination,min_price,price_step,demand\nONE,x,y,1000,100,1\n";
     workspace.write_file("lanes.csv", lanes);
     workspace.start_committee(|_, _| ());

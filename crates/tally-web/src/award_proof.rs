@@ -1,0 +1,70 @@
+//! Exports a carrier's proof of its awards, and checks one.
+
+use tally_client::{AwardProof, AwardRecord};
+use tally_protocol::Price;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tsify::{Ts, Tsify};
+use wasm_bindgen::prelude::*;
+
+use crate::awards::Awards;
+use crate::book::Book;
+use crate::identity::Identity;
+use crate::network::Network;
+use crate::round::Round;
+
+define_views! {
+    /// See [`tally_client::ProvenLane`].
+    pub struct ProvenLaneView {
+        id: String,
+        clearing_price: Price,
+        currency: String,
+    }
+
+    /// See [`tally_client::ProvenAwards`].
+    pub struct ProvenAwardsView {
+        round: u64,
+        title: String,
+        carrier_id: String,
+        lanes: Vec<ProvenLaneView>,
+    }
+}
+
+#[wasm_bindgen]
+impl Awards {
+    /// Returns the file for `tally carrier verify --award`, with every awarded lane.
+    #[wasm_bindgen(js_name = exportProof)]
+    pub fn export_proof(
+        &self,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+    ) -> Result<Vec<u8>, JsError> {
+        let record = AwardRecord::new(round.get_overview()?.clone(), &self.0);
+        let (record, entry) = (record.zip(round.find_entry(&identity.0.public_key())))
+            .ok_or_else(|| JsError::new("the notice or the roster entry is not loaded"))?;
+        let carrier = (&identity.0, entry.clone());
+        let proof = record.create_proof(&round.verified, carrier, &book.book, |_| true);
+        Ok(encode_versioned(&proof))
+    }
+}
+
+#[wasm_bindgen]
+impl Network {
+    /// Checks any carrier's proof of its awards, without a request.
+    #[wasm_bindgen(js_name = verifyAwardProof)]
+    pub fn verify_award_proof(&self, bytes: &[u8]) -> Result<Ts<ProvenAwardsView>, JsError> {
+        let proven = decode_versioned::<AwardProof>(bytes)?.verify(&self.committee)?;
+        let lanes = proven.lanes.into_iter().map(|lane| ProvenLaneView {
+            id: lane.lane_id,
+            clearing_price: lane.clearing_price,
+            currency: lane.currency,
+        });
+        let view = ProvenAwardsView {
+            round: proven.round.0,
+            title: proven.title,
+            carrier_id: proven.carrier.id,
+            lanes: lanes.collect(),
+        };
+        Ok(view.into_ts()?)
+    }
+}
