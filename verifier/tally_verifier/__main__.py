@@ -62,7 +62,7 @@ def main(command_line: list[str] | None = None) -> ExitCode:
         return ExitCode.UNUSABLE_INPUT
 
     print(f"Verification passed: round {report.round_id} is in the state {report.state}.")
-    print(f"  Committee  {committee.id.hex()}")
+    print(f"  Committee  {committee.get_round_committee(report.round_id).id.hex()}")
     if report.cancellation:
         print(f"  Ending     {report.cancellation.kind}")
         if report.cancellation.kind == "late_void":

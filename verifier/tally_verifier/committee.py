@@ -19,6 +19,8 @@ _FILE_FIELDS = {
     "first_round": int,
     "exchange_key": str,
     "node": list,
+    "succession": str,
+    "predecessor": list,
 }
 _NODE_FIELDS = {
     "name": str,
@@ -26,8 +28,9 @@ _NODE_FIELDS = {
     "peer_address": str,
     "api_url": str,
     "api_certificate": str,
+    "succession_key": dict,
 }
-_OPTIONAL_FIELDS = {"api_certificate"}
+_OPTIONAL_FIELDS = {"api_certificate", "succession_key", "succession", "predecessor"}
 
 
 @dataclass(frozen=True)
@@ -36,6 +39,13 @@ class Committee:
     first_round: int
     exchange_key: bytes
     node_keys: list[bytes]
+    predecessor: "Committee | None" = None
+
+    def get_round_committee(self, round_id: int) -> "Committee":
+        """Return the committee of the chain that runs `round_id`, or the earliest one (4.6)."""
+        if round_id < self.first_round and self.predecessor:
+            return self.predecessor.get_round_committee(round_id)
+        return self
 
     @cached_property
     def id(self) -> bytes:
@@ -76,15 +86,30 @@ def parse_committee(data: bytes) -> Committee:
     except ValueError as error:
         raise InvalidValueError(f"invalid TOML: {error}") from error
     _check_fields(table, _FILE_FIELDS)
+    earlier_tables = table.pop("predecessor", [])
+    require(len(earlier_tables) <= 255, f"{len(earlier_tables)} predecessors exceed 255")
+    chain = None
+    for earlier_table in reversed(earlier_tables):
+        chain = _parse_table(earlier_table, chain)
+    return _parse_table(table, chain)
+
+
+def _parse_table(table: Any, predecessor: Committee | None) -> Committee:
+    _check_fields(table, _FILE_FIELDS)
+    require("predecessor" not in table, "a predecessor table has predecessor tables")
     for node in table["node"]:
         _check_fields(node, _NODE_FIELDS)
-    require(table["version"] == 1, f"version is {table['version']}, expected 1")
+    require(table["version"] in (1, 3), f"version is {table['version']}, expected 1 or 3")
     threshold, first_round, node_count = (
         table["threshold"],
         table["first_round"],
         len(table["node"]),
     )
     require(0 <= first_round < 2**64, f"first_round {first_round} is not a u64")
+    require(
+        predecessor is None or predecessor.first_round < first_round,
+        f"first_round {first_round} is not after the predecessor's",
+    )
     require(2 <= node_count <= 64, f"the node count {node_count} is not in 2..64")
     require(
         threshold <= node_count < 2 * threshold,
@@ -93,7 +118,7 @@ def parse_committee(data: bytes) -> Committee:
     exchange_key = _parse_key(table["exchange_key"])
     node_keys = [_parse_key(node["public_key"]) for node in table["node"]]
     require(len({exchange_key, *node_keys}) == node_count + 1, "two keys are equal")
-    return Committee(threshold, first_round, exchange_key, node_keys)
+    return Committee(threshold, first_round, exchange_key, node_keys, predecessor)
 
 
 def _check_fields(table: Any, field_types: Mapping[str, type]) -> None:

@@ -30,9 +30,10 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
     """Verify an archive in memory, or raise `InvalidArchiveError` for the first failed check."""
     archive = group_entries(read_entries(stream))
     setup = archive.setup
+    round_id = (archive.round.keys if archive.round else setup[0]).statement.round
+    committee = committee.get_round_committee(round_id)
     with attribute_errors("2.2", "round"):
         round_ = VerifiedRound(committee, archive.round) if archive.round else None
-    round_id = round_.id if round_ else setup[0].statement.round
     with attribute_errors("2.3", f"round {round_id}"):
         require(round_id >= committee.first_round, f"first_round is {committee.first_round}")
     check_signatures(committee, round_id, setup + archive.shares)

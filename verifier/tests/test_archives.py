@@ -162,6 +162,19 @@ def test_different_committee_file(old, new, exit_code, expected_text, tmp_path, 
     assert expected_text in capsys.readouterr().err
 
 
+ROUND = Sample("completed").round.keys.round
+
+
+@pytest.mark.parametrize(("first_round", "exit_code"), [(1, 2), (ROUND, 1), (ROUND + 1, 0)])
+def test_round_is_checked_against_its_committee_of_the_chain(first_round, exit_code, tmp_path):
+    text, path = COMMITTEE_PATH.read_text(), tmp_path / "committee.toml"
+    successor = text.replace("version = 1", "version = 3").replace("threshold = 3", "threshold = 4")
+    successor = successor.replace("first_round = 1", f"first_round = {first_round}")
+    predecessor = text.replace("[[node]]", "[[predecessor.node]]")
+    path.write_text(f"{successor}\n[[predecessor]]\n{predecessor}")
+    assert run_verifier(COMPLETED_PATH, committee_path=path) == exit_code
+
+
 def test_exit_codes_for_missing_file_and_missing_checkpoint(tmp_path):
     path = tmp_path / "archive"
     assert run_verifier(path) == 2

@@ -44,6 +44,15 @@ impl Document {
         }
     }
 
+    /// Names a node's chain of committees.
+    pub fn for_chain(committee: &Committee) -> Self {
+        Self {
+            path: Committee::API_PATH.to_owned(),
+            subject: "the chain of committees".to_owned(),
+            ..Self::new(committee, committee.file().first_round, "")
+        }
+    }
+
     /// Signs the request for each node, as a document that says who bid where needs. `wall_time` is
     /// the caller's clock.
     #[must_use]

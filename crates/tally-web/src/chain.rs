@@ -102,10 +102,6 @@ impl Network {
     /// Starts to download a node's chain.
     #[wasm_bindgen(js_name = createChainDownload)]
     pub fn create_chain_download(&self, now_ms: f64) -> Download {
-        let document = Document {
-            path: Committee::API_PATH.to_owned(),
-            subject: "the chain of committees".to_owned(),
-        };
-        Download::from_document(document, now_ms)
+        Download::from_document(Document::for_chain(&self.committee), now_ms)
     }
 }

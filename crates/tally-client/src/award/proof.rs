@@ -1,4 +1,4 @@
-//! A carrier's own copy of its notice, and its proof of an award (awards.md section 8.2).
+//! A carrier's own copy of its notice, and its proof of an award (awards.md section 8).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;

@@ -1,5 +1,5 @@
 //! The operators' approvals of a successor, and the nodes' signatures on the adopted one
-//! (replication.md, section 4.3).
+//! (replication.md, section 7).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
