@@ -1,6 +1,6 @@
 //! What the clients of one round sent and got back. Times are in milliseconds after the close.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -126,8 +126,8 @@ pub struct History {
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
-    /// When the last bid arrived that a full link had delayed by more than `grace`.
-    pub congestion_end_ms: Option<i64>,
+    /// For each bid, the time that links of limited bandwidth need to carry it, if there are any.
+    pub transfer_ends_ms: BTreeMap<ItemId, i64>,
     /// When an extension fixed the close. It makes up for any earlier outage.
     pub extension_ms: Option<i64>,
     /// When a node first showed an outage hold of this close.
@@ -160,7 +160,7 @@ impl History {
             timeline: Timeline::default(),
             result: None,
             closed_set_ms: None,
-            congestion_end_ms: None,
+            transfer_ends_ms: BTreeMap::new(),
             extension_ms: None,
             hold_ms: None,
             release_ms: None,

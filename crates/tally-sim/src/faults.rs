@@ -196,7 +196,9 @@ impl Simulation<'_> {
         host.disk
             .current_cache()
             .apply_damage(&foreign_cache, &mut self.random);
-        self.checker.observe_durable_batches(node, &mut host.disk);
+        self.checker
+            .observe_durable_batches(node, &mut host.disk, self.queue.now());
+        self.checker.observe_crash(node, &host.disk);
         self.fail_requests(node);
         // A killed process closes its connections. A machine that loses power does not.
         if was_running && self.random.random() {

@@ -177,6 +177,7 @@ impl Simulation<'_> {
         match task {
             HostTask::EnterLink(sender, envelope) => self.queue_on_link(node, sender, envelope),
             HostTask::Receive(sender, envelope) => {
+                self.checker.observe_arrival(node, &envelope);
                 if self.accept_message(node, sender, &envelope)? {
                     self.queue_event(node, Event::Message(sender, envelope));
                 }
@@ -312,7 +313,8 @@ impl Simulation<'_> {
                     host.disk
                         .sync_writes(directory, host.disk.count_unsynced(directory));
                 }
-                self.checker.observe_durable_batches(node, &mut host.disk);
+                self.checker
+                    .observe_durable_batches(node, &mut host.disk, self.queue.now());
                 host.disk.end_round(certificate);
                 host.stop_replica();
                 host.boot_time = boot_time;
@@ -373,7 +375,8 @@ impl Simulation<'_> {
         if crash_side != Some(SyncSide::Before) {
             let write_count = host.disk.sync_writes(directory, write_count);
             host.is_syncing[directory as usize] = false;
-            self.checker.observe_durable_batches(node, &mut host.disk);
+            self.checker
+                .observe_durable_batches(node, &mut host.disk, self.queue.now());
             self.queue_event(
                 node,
                 Event::Synced {

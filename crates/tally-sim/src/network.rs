@@ -99,8 +99,6 @@ impl Simulation<'_> {
     pub(crate) fn queue_on_link(&mut self, node: NodeId, sender: NodeId, envelope: Envelope) {
         let byte_count = envelope.encode().iter().map(|part| part.len()).sum();
         let delay = self.reserve_link(node, byte_count, envelope.is_bulk());
-        self.checker
-            .observe_transfer(node, &envelope, self.queue.now(), delay);
         let task = HostTask::Receive(sender, envelope);
         self.queue.schedule_after(delay, Task::Host(node, task));
     }

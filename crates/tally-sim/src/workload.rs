@@ -78,7 +78,7 @@ impl Simulation<'_> {
                 plan.lane_count - 1
             };
             let lanes: Vec<_> = (0..lane_count).collect();
-            for lanes in lanes.chunks(plan.max_submission_size) {
+            for lanes in lanes.chunks(plan.max_submission_size.min(Submission::MAX_ITEMS)) {
                 let time = self.draw_bid_time(plan, close_time);
                 self.schedule_intent(
                     time,
@@ -241,6 +241,7 @@ impl Simulation<'_> {
                 defect,
             ));
         }
+        claims.truncate(Submission::MAX_ITEMS);
         self.sign_items(round, carrier_index, ItemKind::Claim, claims)
     }
 

@@ -21,8 +21,10 @@ const SYNC_TIMEOUT_MS: i64 = 500;
 /// Decides whether the precondition of P7 held for an entry node.
 struct Precondition<'a> {
     run: &'a Run<'a>,
-    /// The outcomes of [`Self::has_group`], by entry node and the period of the arrival.
-    cache: HashMap<(NodeId, RangeInclusive<usize>), bool>,
+    /// When the bid that is being judged had crossed a link of limited bandwidth, or else 0.
+    transfer_end_ms: i64,
+    /// The outcomes of [`Self::has_group`], by entry node and the periods from the arrival on.
+    cache: HashMap<(NodeId, [RangeInclusive<usize>; 2]), bool>,
 }
 
 /// Returns whether `size` of `candidates` are all in each other's `neighbours`.
@@ -43,9 +45,8 @@ impl Precondition<'_> {
     /// Returns "around the close" for a bid that arrives at `arrival_ms`.
     fn get_interval(&self, arrival_ms: i64) -> RangeInclusive<i64> {
         let grace_ms = self.run.get_grace_ms();
-        // P7 excludes longer delays altogether. It is still checked if nodes outlast the transfer.
-        let transfer_end_ms = self.run.history.congestion_end_ms.unwrap_or(0);
-        let end_ms = (GRACE_PERIOD_COUNT * grace_ms).max(transfer_end_ms + grace_ms);
+        // No protocol saves a bid whose entry node fails before the link has carried it.
+        let end_ms = (GRACE_PERIOD_COUNT * grace_ms).max(self.transfer_end_ms + grace_ms);
         arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(end_ms)
     }
 
@@ -79,9 +80,10 @@ impl Precondition<'_> {
                 .filter(|node| !run.is_correct(period.get_state(*node)));
             faulty_nodes.count() < run.committee.weak_quorum()
         };
+        let periods = [&(arrival_ms..=arrival_ms), &interval];
         let key = (
             entry_node,
-            timeline.find_period_indices(&(arrival_ms..=arrival_ms)),
+            periods.map(|times| timeline.find_period_indices(times)),
         );
         *self.cache.entry(key).or_insert_with(|| {
             let neighbours: HashMap<_, NodeSet> = nodes.iter().map(find_neighbours).collect();
@@ -165,10 +167,12 @@ fn is_synced(run: &Run, upload: &Upload) -> bool {
 pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
     let mut precondition = Precondition {
         run,
+        transfer_end_ms: 0,
         cache: HashMap::new(),
     };
     let mut checked_slots = HashSet::new();
     for send in run.get_bids().filter(|send| send.defect.is_none()) {
+        precondition.transfer_end_ms = *run.history.transfer_ends_ms.get(&send.id).unwrap_or(&0);
         let is_stored = || {
             let disks = run
                 .inventories

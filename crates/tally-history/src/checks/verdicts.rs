@@ -253,11 +253,17 @@ impl History {
     }
 }
 
+/// In a round with a result, only the lack of a quorum excuses a client's timeout.
 pub(super) fn check_unknown_verdicts(run: &Run, check: &mut Check) {
     let history = run.history;
+    let had_quorum = |send: &SendRecord| {
+        let start_ms = send.ended_at_ms - VERDICT_TIMEOUT.as_millis() as i64;
+        let mut nodes = run.committee.nodes().iter();
+        nodes.any(|node| run.is_in_quorum(node, &(start_ms..=send.ended_at_ms)))
+    };
     for (send, answer) in history.sends.iter().filter(|_| history.result.is_some()) {
         let is_dropped = matches!(answer, Answer::Unknown)
-            && history.is_verdict_due(send.sent_at_ms, send.ended_at_ms);
+            && (had_quorum(send) || history.is_verdict_due(send.sent_at_ms, send.ended_at_ms));
         check.add_case(!is_dropped, || {
             format!(
                 "{} had no verdict at {} ms",

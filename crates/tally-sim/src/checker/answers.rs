@@ -176,6 +176,7 @@ impl Checker<'_> {
             "node {node} answers {answers:?} to a request for {item_ids:?}"
         );
         for (id, answer) in &answers.items {
+            self.check_reason_is_final(round, (node, host.generation, *id), answer)?;
             match answer {
                 Answer::Decided { receipt, first } => {
                     require!(
@@ -202,6 +203,38 @@ impl Checker<'_> {
                 }
                 Answer::Unknown => {}
             }
+        }
+        Ok(())
+    }
+
+    /// Checks that a replica gives one reason for an item. The key is the node, the replica's
+    /// generation and the item.
+    fn check_reason_is_final(
+        &mut self,
+        round: RoundId,
+        key: (NodeId, u64, ItemId),
+        answer: &Answer,
+    ) -> Result<(), Violation> {
+        let reason = match answer {
+            Answer::Refused(Reason::RoundCancelled) => return Ok(()),
+            // These are about one submission, and another one can have the same item.
+            Answer::Refused(Reason::BadSignature | Reason::UnknownCarrier) => return Ok(()),
+            Answer::Refused(reason) => Some(*reason),
+            Answer::Duplicate { .. } => Some(Reason::Duplicate),
+            Answer::Decided { receipt, .. } => receipt.outcome.refusal,
+            Answer::Unknown => None,
+        };
+        if let Some(reason) = reason {
+            let first = *self
+                .get_round_mut(round)
+                .refusals
+                .entry(key)
+                .or_insert(reason);
+            require!(
+                Promise::P2,
+                first == reason,
+                "(node, generation, item) {key:?} is refused as {first} and then as {reason}"
+            );
         }
         Ok(())
     }

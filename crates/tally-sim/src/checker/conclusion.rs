@@ -9,8 +9,8 @@ use tally_crypto::threshold::{
 };
 use tally_history::LaneBounds;
 use tally_protocol::{
-    CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, ItemId, ItemKind, LaneIndex,
-    PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
+    CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, ItemId, ItemKind,
+    LANES_PER_CHUNK, LaneIndex, PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
 };
 use tally_replica::BatchSource;
 
@@ -19,6 +19,11 @@ use crate::carriers::Client;
 use crate::fixture::{MIN_BIDS, get_round_id};
 use crate::host::Host;
 use crate::{Fault, Promise, Report, Violation};
+
+/// Returns those of the decrypted lanes' `totals` that one record of shares covers.
+pub(crate) fn select_chunk(totals: &[EncodedTotal], chunk: u32) -> &[EncodedTotal] {
+    (totals.chunks(LANES_PER_CHUNK).nth(chunk as usize)).unwrap_or_default()
+}
 
 impl RoundRecord {
     /// Iterates over the counted bids of `lane`.
@@ -103,7 +108,7 @@ impl RoundRecord {
             let outcome = verify_decryption_shares(
                 &keys,
                 &set.get_share_context(*chunk),
-                &totals,
+                select_chunk(&totals, *chunk),
                 node.0,
                 shares,
             );

@@ -1,14 +1,14 @@
 //! Records the faults and the clients' sends as a [`History`], and applies the checks that the
 //! simulator shares with runs of real processes.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use tally_client::{ItemReport, Verdict};
 use tally_history::{
     Check, CheckOptions, History, NodeState, ProcessState, SendRecord, Upload, check_verdicts,
 };
-use tally_protocol::{CarrierIndex, ItemKind, NodeId, Reason, RoundId};
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, NodeId, Reason, RoundId};
 
 use super::{Checker, require};
 use crate::carriers::Client;
@@ -19,6 +19,8 @@ use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
 const MIN_SEND_DELAY: Duration = Duration::from_millis(500);
 /// The number of grace periods by which the threat model lets malicious nodes delay a close.
 const MAX_CLOSE_DELAY_PERIODS: i64 = 9;
+/// The bytes that a link may carry for each byte of a bid, with uploads, hints and votes.
+const LINK_OVERHEAD: f64 = 1.5;
 
 impl Checker<'_> {
     /// Notes the damage that `fault` does to data directories when it starts.
@@ -152,6 +154,33 @@ impl Checker<'_> {
         }
     }
 
+    /// Returns for each bid when the slowest limited link can have carried all bids, or when a quorum
+    /// had it if that is earlier. So the nodes' own queues never make it later.
+    fn list_transfer_ends(&self, round: RoundId) -> BTreeMap<ItemId, i64> {
+        let rates = (self.scenario.faults.iter()).filter_map(|scheduled| match scheduled.fault {
+            Fault::LimitedBandwidth {
+                bytes_per_second, ..
+            } => Some(bytes_per_second),
+            _ => None,
+        });
+        let Some(bytes_per_second) = rates.min() else {
+            return BTreeMap::new();
+        };
+        let items = self.get_round(round).items.iter();
+        let mut bids = Vec::from_iter(items.filter(|(_, facts)| facts.kind == ItemKind::Bid));
+        bids.sort_by_key(|(_, facts)| facts.created_at);
+        let link_end = bids.iter().fold(Duration::ZERO, |end, (_, facts)| {
+            let byte_count = facts.content.item.bytes.len() as f64 * LINK_OVERHEAD;
+            end.max(facts.created_at)
+                + Duration::from_secs_f64(byte_count / bytes_per_second as f64)
+        });
+        let get_end_ms = |id: &ItemId| {
+            let time = self.replication_times.get(id).unwrap_or(&link_end);
+            (*id, self.to_history_time(round, link_end.min(*time)))
+        };
+        bids.iter().map(|(id, _)| get_end_ms(id)).collect()
+    }
+
     /// Checks what the clients of `round` sent and got back, in a run that ends at `now`.
     pub(super) fn check_history(
         &self,
@@ -183,7 +212,7 @@ impl Checker<'_> {
         });
         let convert_time = |time: Option<Duration>| Some(self.to_history_time(round, time?));
         history.closed_set_ms = convert_time(record.closed_set_time);
-        history.congestion_end_ms = convert_time(record.congestion_end_time);
+        history.transfer_ends_ms = self.list_transfer_ends(round);
         history.claim_period_end_ms = convert_time(record.claim_seal_time);
         history.extension_ms = convert_time(record.extension_time);
         let close_time = record.model.close_time.unwrap_or_default();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Certificate, Checkpoint, ItemKind, RecordBody, RoundId};
-use tally_replica::{BatchId, Block, Commit, Envelope, Message, Write};
+use tally_replica::{ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write};
 
 use super::{Checker, ObservedNode, require};
 use crate::fixture::{get_round_index, to_simulated_time};
@@ -75,7 +75,11 @@ impl Checker<'_> {
         let node = observed.node;
         match write {
             Write::Batch(batch) => _ = self.batches.insert(batch.id(), batch.clone()),
-            Write::ArchivePlan(_) => _ = self.get_round_mut(round).plan_writers.insert(node),
+            Write::ArchivePlan(bytes) => {
+                if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) {
+                    self.get_round_mut(round).plan_writers.insert(node);
+                }
+            }
             Write::Commit(bytes) => {
                 let commit: Commit =
                     decode_versioned(bytes).expect("a commit record is an encoded Commit");
@@ -178,10 +182,9 @@ impl Checker<'_> {
         let (round, files) = (envelope.round, host.disk.current_files());
         match &envelope.message {
             Message::Acknowledge(signed) if signed.signer == node => {
-                // A node relays certificates, which can include what it signed before it lost data.
-                if !self.acknowledgements.insert(signed.signature)
-                    && self.data_loss_counts.contains_key(&node)
-                {
+                // A peer can return what a node signed before it lost data, and the node relays that.
+                let returned = self.returned_acknowledgements.get(&node);
+                if returned.is_some_and(|signatures| signatures.contains(&signed.signature)) {
                     return Ok(());
                 }
                 let missing = signed

@@ -33,10 +33,11 @@ use tally_protocol::{
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
 use self::answers::{Arrival, OpenRequest};
+pub(crate) use self::conclusion::select_chunk;
 use self::model::LogModel;
 use self::votes::SignedBlocks;
 use crate::disk::Disk;
-use crate::fixture::get_round_index;
+use crate::fixture::{get_round_id, get_round_index};
 use crate::host::Host;
 use crate::{Milestone, Scenario};
 
@@ -77,16 +78,14 @@ pub(crate) struct RoundRecord {
     refused_items: BTreeSet<ItemId>,
     /// The arrivals of submissions, by the client's index and the request.
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
-    /// The nodes that have begun to store the certified round.
+    /// The nodes that have the certified round on their disks, or are writing it.
     plan_writers: NodeSet,
     /// The latest close that each honest node has learned of.
     known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
-    /// The batches of bids that have entered a limited link, each with the link's node.
-    transfers: BTreeSet<(BatchId, NodeId)>,
-    /// When the last of them arrived that took longer than `grace`.
-    congestion_end_time: Option<Duration>,
+    /// The reason for which each node has refused an item since its replica started.
+    refusals: BTreeMap<(NodeId, u64, ItemId), Reason>,
     /// When an honest node first showed an outage hold, for each close.
     hold_times: BTreeMap<Timestamp, Duration>,
     /// When a node first committed an extension.
@@ -129,8 +128,10 @@ pub(crate) struct Checker<'a> {
     batches: BTreeMap<BatchId, Arc<Batch>>,
     /// The nodes on whose disks each item has been durable.
     holders: BTreeMap<ItemId, NodeSet>,
-    /// The signatures of the acknowledgements that their signers have sent.
-    acknowledgements: HashSet<Signature>,
+    /// When each item had been durable on the disks of a quorum.
+    replication_times: BTreeMap<ItemId, Duration>,
+    /// The acknowledgements that peers have relayed to their signers since those last crashed.
+    returned_acknowledgements: BTreeMap<NodeId, HashSet<Signature>>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -157,7 +158,8 @@ impl<'a> Checker<'a> {
                 .collect(),
             batches: BTreeMap::new(),
             holders: BTreeMap::new(),
-            acknowledgements: HashSet::new(),
+            replication_times: BTreeMap::new(),
+            returned_acknowledgements: BTreeMap::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
             timeline: Timeline::default(),
@@ -203,28 +205,34 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Notes that `envelope` enters the limited link of `node` at `time`, and arrives `delay` later.
-    pub(crate) fn observe_transfer(
-        &mut self,
-        node: NodeId,
-        envelope: &Envelope,
-        time: Duration,
-        delay: Duration,
-    ) {
-        if let Message::Batch(batch) = &envelope.message
-            && batch.id().kind == Some(ItemKind::Bid)
-            && let Some(record) = self.rounds.get_mut(get_round_index(envelope.round))
-            && record.transfers.insert((batch.id(), node))
-            && delay > Duration::from_millis(self.scenario.grace_ms.into())
+    pub(crate) fn observe_arrival(&mut self, node: NodeId, envelope: &Envelope) {
+        if let Message::Acknowledge(signed) = &envelope.message
+            && signed.signer == node
         {
-            record.congestion_end_time = record.congestion_end_time.max(Some(time + delay));
+            let signatures = self.returned_acknowledgements.entry(node).or_default();
+            signatures.insert(signed.signature);
         }
     }
 
-    pub(crate) fn observe_durable_batches(&mut self, node: NodeId, disk: &mut Disk) {
+    /// Forgets what `node` had only in memory. `disk` is what the crash has left.
+    pub(crate) fn observe_crash(&mut self, node: NodeId, disk: &Disk) {
+        self.returned_acknowledgements.remove(&node);
+        for (index, record) in self.rounds.iter_mut().enumerate() {
+            let files = disk.get_files(get_round_id(index));
+            let plan = files.and_then(|files| files.read_archive_plan());
+            if plan.is_none_or(|plan| plan.round.is_none()) {
+                record.plan_writers.remove(node);
+            }
+        }
+    }
+
+    pub(crate) fn observe_durable_batches(&mut self, node: NodeId, disk: &mut Disk, now: Duration) {
         for batch in disk.newly_durable.drain(..) {
             for (id, _) in batch.items() {
-                self.holders.entry(id).or_default().insert(node);
+                let holders = self.holders.entry(id).or_default();
+                if holders.insert(node) && holders.len() == self.committee.threshold() {
+                    self.replication_times.insert(id, now);
+                }
             }
         }
     }

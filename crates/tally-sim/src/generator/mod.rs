@@ -64,6 +64,8 @@ impl Scenario {
         }
         if node_count <= 7 && generator.random.random_bool(0.04) {
             generator.add_overload();
+        } else if node_count <= 7 && generator.random.random_bool(0.03) {
+            generator.add_fleets();
         }
         generator.scenario
     }
@@ -327,6 +329,31 @@ impl Generator {
                 end: FaultEnd::At(Milestone::Shares.offset_by(0)),
                 fault,
             });
+        }
+    }
+
+    /// Gives the first round more lanes than one record of shares covers, and a few carriers that bid
+    /// on all of them. Half of these rounds have limited links.
+    fn add_fleets(&mut self) {
+        let max_submission_size = self.choose(&[80, usize::MAX]);
+        self.scenario.rounds[0] = RoundPlan {
+            burst_period_ms: self.choose(&[300, 4_000]),
+            carrier_count: self.random.random_range(4..=6),
+            lane_count: self.random.random_range(130..=270),
+            step_count: 4,
+            max_submission_size,
+            ..self.scenario.rounds[0]
+        };
+        self.scenario.portable_nodes = NodeSet::default();
+        if self.random.random() {
+            let (all_nodes, some_nodes) = (self.scenario.nodes(), self.choose_node_set());
+            let links = Fault::LimitedBandwidth {
+                nodes: self.choose(&[all_nodes, some_nodes]),
+                bytes_per_second: self.random.random_range(150_000..=800_000),
+                buffer_ms: self.choose(&[50, 300, 10_000]),
+            };
+            let end = FaultEnd::At(Milestone::Shares.offset_by(0));
+            self.schedule_fault(Milestone::Open.offset_by(0), end, links);
         }
     }
 

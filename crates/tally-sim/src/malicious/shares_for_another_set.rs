@@ -7,6 +7,7 @@ use tally_replica::Message;
 
 use super::context::RecordReplacer;
 use super::{Behaviour, Context};
+use crate::checker::select_chunk;
 
 #[derive(Default)]
 pub(super) struct SharesForAnotherSet {
@@ -51,7 +52,7 @@ fn forge_shares(context: &mut Context) -> Option<RecordBody> {
         &keys,
         &key_share,
         &share_context,
-        &record.compute_totals(&round, 1),
+        select_chunk(&record.compute_totals(&round, 1), 0),
         context.random,
     );
     Some(RecordBody::Shares { chunk: 0, shares })

@@ -185,7 +185,7 @@ fn queued_heartbeats_do_not_shorten_the_hold() {
             Fault::Pause(select_nodes(nodes)),
         );
     }
-    assert_sealed_after(&run_to_end(&scenario), Close, 19_000 + HOLD_MS - 200);
+    assert_sealed_after(&run_to_result(&scenario), Close, 19_000 + HOLD_MS - 200);
 }
 
 #[test]

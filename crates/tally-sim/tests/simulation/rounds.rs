@@ -138,3 +138,17 @@ fn node_skips_a_round_by_checkpoint_and_is_needed_in_the_next() {
     scenario.rounds.push(RoundPlan::default());
     assert!(run_to_result(&scenario).skipped_round_count >= 1);
 }
+
+/// The shares take three records, and each carrier's bids two submissions.
+#[test]
+fn round_with_three_hundred_lanes_keeps_every_promise() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    let plan = &mut scenario.rounds[0];
+    (plan.lane_count, plan.carrier_count, plan.step_count) = (300, 5, 4);
+    (plan.burst_period_ms, plan.claim_period_ms) = (4_000, 15_000);
+    let report = run_to_result(&scenario);
+    assert!(
+        report.counted_bid_count >= 4 * 299 && report.claim_count > 0,
+        "{report:?}"
+    );
+}

@@ -310,7 +310,7 @@ impl Fixture {
 
 type Change = fn(&mut Fixture);
 
-const VIOLATIONS: [(&str, Change); 38] = [
+const VIOLATIONS: [(&str, Change); 39] = [
     ("receipt_has_quorum", |run| {
         _ = Arc::make_mut(&mut run.history.roots[1]).signatures.pop()
     }),
@@ -359,6 +359,10 @@ const VIOLATIONS: [(&str, Change); 38] = [
         run.set_send_time(LATE, -1_000)
     }),
     ("bid_is_not_dropped_silently", |run| {
+        run.history.sends[LATE].1 = Answer::Unknown
+    }),
+    ("bid_is_not_dropped_silently", |run| {
+        run.history.sends[LATE].0.ended_at_ms = 2_500;
         run.history.sends[LATE].1 = Answer::Unknown
     }),
     ("nodes_have_one_log", |run| {
