@@ -30,8 +30,8 @@ mod watch;
 
 pub use award::{
     AwardKeyMismatch, AwardProof, AwardProofError, AwardRecord, Awards, CarrierAwards, Dispute,
-    DisputeError, LaneOutcome, NonDeclarer, OutcomeKind, ProvenAwards, ProvenFault, ProvenLane,
-    Publication, decode_declarations, decode_notice, decode_openings, decode_standing,
+    DisputeError, LaneNotShort, LaneOutcome, NonDeclarer, OutcomeKind, ProvenAwards, ProvenFault,
+    ProvenLane, Publication, decode_declarations, decode_notice, decode_openings, decode_standing,
     decode_totals,
 };
 pub use book::{

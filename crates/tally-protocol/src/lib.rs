@@ -38,7 +38,7 @@ pub use award::{
     AwardError, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned, LaneAward,
     LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
     PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, StandingTree,
-    count_awards, derive_award_secret, derive_blinding, draw_awards,
+    count_awards, create_shortfall, derive_award_secret, derive_blinding, draw_awards,
 };
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};

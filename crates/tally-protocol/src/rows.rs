@@ -110,9 +110,19 @@ pub enum AwardStatus {
     Shortfall,
     /// The demand is awarded or short, and only the exchange knows which.
     Undisclosed,
+    /// The lane is provably short, and the exchange offers its whole demand again.
+    Relisted,
 }
 
 impl AwardStatus {
+    fn from_unmet_demand(is_relisted: bool) -> Self {
+        if is_relisted {
+            Self::Relisted
+        } else {
+            Self::Shortfall
+        }
+    }
+
     /// The code in JSON and CSV.
     pub fn code(self) -> &'static str {
         match self {
@@ -120,6 +130,7 @@ impl AwardStatus {
             Self::Unsuccessful => "unsuccessful",
             Self::Shortfall => "shortfall",
             Self::Undisclosed => "undisclosed",
+            Self::Relisted => "relisted",
         }
     }
 }
@@ -175,7 +186,8 @@ pub fn list_awards<'a>(
             let fields = carriers.iter().map(|carrier| (status, Some(*carrier), 1));
             rows.extend(fields.filter_map(create_row));
         }
-        rows.extend(create_row((AwardStatus::Shortfall, None, award.shortfall)));
+        let status = AwardStatus::from_unmet_demand(award.is_relisted);
+        rows.extend(create_row((status, None, award.shortfall)));
     }
     rows
 }
@@ -192,7 +204,11 @@ pub fn list_award_counts<'a>(
             (AwardStatus::Awarded, None, count.awarded),
             (AwardStatus::Unsuccessful, None, count.unsuccessful),
             (AwardStatus::Undisclosed, None, count.undisclosed),
-            (AwardStatus::Shortfall, None, count.shortfall),
+            (
+                AwardStatus::from_unmet_demand(count.is_relisted),
+                None,
+                count.shortfall,
+            ),
         ];
         let create_row = |fields| create_award_row(manifest, results, count.lane, fields);
         rows.extend(fields.into_iter().filter_map(create_row));

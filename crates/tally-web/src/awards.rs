@@ -1,6 +1,6 @@
 //! The carrier's declarations and awards.
 
-use tally_client::{CarrierAwards, LaneOutcome, decode_notice, decode_standing};
+use tally_client::{CarrierAwards, LaneOutcome, decode_notice, decode_openings, decode_standing};
 use tally_protocol::encoding::{decode, encode_versioned};
 use tally_protocol::{Item, LaneIndex, Price};
 use tsify::Ts;
@@ -24,6 +24,8 @@ define_views! {
         #[tsify(type = "OutcomeCode")]
         code: &'static str,
         explanation: String,
+        /// Whether [`Awards::add_openings`] is needed to check the outcome.
+        needs_openings: bool,
     }
 }
 
@@ -31,7 +33,7 @@ define_views! {
 const OUTCOME_CODES: &str = r#"
 export type OutcomeCode = "awarded" | "lost_draw" | "bid_not_counted" | "bid_unknown"
   | "no_clearing_price" | "above_clearing_price" | "not_claimed" | "claimed" | "can_claim"
-  | "invalid_notice" | "withdrawn";
+  | "invalid_notice" | "withdrawn" | "relisted";
 "#;
 
 /// See [`CarrierAwards`].
@@ -75,6 +77,16 @@ impl Awards {
         Ok(())
     }
 
+    /// Verifies and adds the exchange's public statement.
+    #[wasm_bindgen(js_name = addOpenings)]
+    pub fn add_openings(&mut self, round: &Round, bytes: &[u8]) -> Result<(), JsError> {
+        let standing = self.0.standing.as_ref();
+        let standing = standing.ok_or_else(|| JsError::new("the standing is not loaded"))?;
+        let checkpoint = &standing.checkpoint.statement;
+        self.0.openings = Some(decode_openings(&round.verified, checkpoint, bytes)?);
+        Ok(())
+    }
+
     /// See [`CarrierAwards::is_awaiting_notice`].
     #[wasm_bindgen(getter, js_name = isAwaitingNotice)]
     pub fn is_awaiting_notice(&self) -> bool {
@@ -109,6 +121,7 @@ impl Awards {
                 price: outcome.step.map(get_price),
                 clearing_price: outcome.summary.clearing_step.map(get_price),
                 code: outcome.kind.code(),
+                needs_openings: outcome.needs_openings(),
                 explanation: outcome.explain(manifest.award_rule),
             }
         }))

@@ -83,6 +83,7 @@ define_views! {
         unfilled: Option<u32>,
         #[serde(skip_serializing_if = "Option::is_none")]
         undisclosed: Option<u32>,
+        is_relisted: bool,
     }
 
     /// The ids of a lane's claimants, in draw order.
@@ -230,7 +231,9 @@ impl Round {
                     .totals
                     .as_ref()
                     .ok_or_else(|| JsError::new("the totals are not loaded"))?;
-                let openings = decode_openings(&self.verified, published, bytes)?;
+                let openings =
+                    decode_openings(&self.verified, &published.checkpoint.statement, bytes)?
+                        .statement;
                 self.counts = count_awards(
                     &self.verified,
                     self.get_summaries()?,
@@ -294,6 +297,7 @@ impl Round {
                     None => Some(lane.demand),
                 },
                 undisclosed: count.map(|count| count.undisclosed),
+                is_relisted: count.is_some_and(|count| count.is_relisted),
             }
         }))
     }

@@ -36,6 +36,7 @@ const BADGES: Record<OutcomeCode, [Tone, string]> = {
   bid_not_counted: ["neutral", "Not counted"],
   bid_unknown: ["warning", "Not yet known"],
   withdrawn: ["neutral", "Lane withdrawn"],
+  relisted: ["warning", "Lane re-listed"],
   no_clearing_price: ["neutral", "No clearing price"],
   above_clearing_price: ["neutral", "Above the clearing price"],
   not_claimed: ["neutral", "Not claimed"],

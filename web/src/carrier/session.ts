@@ -243,6 +243,9 @@ export class Session extends Observable {
           (bytes) => awards.addNotice(round.core, bytes),
           identity,
         );
+      this.refresh();
+      if (this.outcomes.some((outcome) => outcome.needsOpenings))
+        await round.loadResource("awards", (bytes) => awards.addOpenings(round.core, bytes));
       this.awardsError = undefined;
     } catch (error) {
       this.awardsError = error instanceof UnpublishedDocumentError ? undefined : formatError(error);

@@ -67,7 +67,9 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
     no_bids: "No carrier bid on this lane.",
     withdrawn: "The exchange withdrew the lane before the close, so its total stays encrypted.",
   };
-  const explanation = explanations[status];
+  const explanation = row.isRelisted
+    ? "The exchange has proved that fewer qualifying bids were claimed than the demand. It awards the lane to nobody, and offers it again."
+    : explanations[status];
   const dialog = openRoundDialog(
     createElement("span", {}, ...renderLane(lane)),
     createDetailList(lane),
@@ -176,8 +178,9 @@ export function createResultsCard(
       },
       {
         title: "Unfilled",
-        render: ({ unfilled }) =>
-          !!unfilled && createBadge("warning", `${formatCount(unfilled)} short`),
+        render: ({ unfilled, isRelisted }) =>
+          !!unfilled &&
+          createBadge("warning", isRelisted ? "Re-listed" : `${formatCount(unfilled)} short`),
       },
     );
     filters.Unfilled = (row) => !!row.unfilled;

@@ -141,7 +141,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let saved = session.read_carrier()?;
     let Documents {
         summaries,
-        awards,
+        mut awards,
         record,
         delay,
     } = load_documents(&session, &saved)?;
@@ -155,7 +155,23 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         ));
         Ok(saved)
     })?;
-    let outcomes = awards.list_outcomes(&session.round, &summaries, &carrier.key, &carrier.book);
+    let list_outcomes = |awards: &CarrierAwards| {
+        awards.list_outcomes(&session.round, &summaries, &carrier.key, &carrier.book)
+    };
+    let mut outcomes = list_outcomes(&awards);
+    if let Some(standing) = &awards.standing
+        && outcomes.iter().any(LaneOutcome::needs_openings)
+    {
+        let openings =
+            (session.client).get_openings(&session.round, &standing.checkpoint.statement);
+        match session.runtime.block_on(openings) {
+            Ok(openings) => awards.openings = Some(openings),
+            Err(error) => output.print_message(&format!(
+                "Warning: the exchange's proof for a re-listed lane is not checked: {error}."
+            )),
+        }
+        outcomes = list_outcomes(&awards);
+    }
     let rows: Vec<_> = outcomes
         .iter()
         .map(|outcome| OutcomeRow::new(&session, outcome))
@@ -205,9 +221,14 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         });
         format!("{table}\n{conclusion}\n{export}")
     });
-    Ok(match (disputed, awards.is_final()) {
-        (Some(_), _) => ExitStatus::Failed,
-        (None, true) => ExitStatus::Success,
-        (None, false) => ExitStatus::Unavailable,
-    })
+    Ok(
+        match (
+            disputed,
+            awards.is_final() && !outcomes.iter().any(LaneOutcome::needs_openings),
+        ) {
+            (Some(_), _) => ExitStatus::Failed,
+            (None, true) => ExitStatus::Success,
+            (None, false) => ExitStatus::Unavailable,
+        },
+    )
 }

@@ -11,6 +11,7 @@ use tally_protocol::{Declarations, LaneAward, LaneSummary, Manifest, NodeSet};
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
 use super::key::KeyArgument;
+use super::relist::RelistArguments;
 use super::revoked::RevokedAwards;
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
@@ -18,7 +19,7 @@ use crate::files::write_private_file;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_nodes, format_table};
 use crate::round::{
-    Milestone, RoundArguments, explain_cancellation, is_cancelled, summarize_awards,
+    Milestone, RoundArguments, explain_cancellation, is_cancelled, list_lane_ids, summarize_awards,
 };
 
 /// The number of non-declarers that are printed as text.
@@ -48,6 +49,8 @@ pub struct Arguments {
     /// Write the awards of carriers that were since suspended, re-keyed or removed, as a lane sheet.
     #[arg(long, value_name = "FILE")]
     revoked: Option<PathBuf>,
+    #[command(flatten)]
+    relist: RelistArguments,
     /// Derive the awards and write the files, but post nothing.
     #[arg(long)]
     dry_run: bool,
@@ -228,7 +231,12 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             round.manifest(),
             output.start_progress("Deriving the awards"),
         );
-        let awards = Awards::derive(&round, &key, &summaries, &published.declarations)?;
+        let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations)?;
+        let openings = client
+            .get_openings(&round, &published.checkpoint.statement)
+            .await;
+        let openings = openings.ok().map(|signed| signed.statement);
+        let relisted_lanes = (arguments.relist).apply(manifest, &mut awards, openings.as_ref())?;
         let lane_awards = awards.list_lane_awards();
         let rows = list_awards(manifest, &summaries, &lane_awards);
         let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
@@ -270,7 +278,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                     .first()
                     .map_or(String::new(), |error| format!(" ({error})"));
                 return Err(ExitStatus::Unavailable.attach(anyhow!(
-                    "{count} nodes have the notices of round {id}, and {threshold} are needed{example}; run the command again"
+                    "{count} nodes have the notices of round {id}, and {threshold} are needed{example}; run the same command again"
                 )));
             }
             notice_count = publication.notices.len();
@@ -282,6 +290,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "awarded_count": lane_awards.iter().map(|award| award.winners.len()).sum::<usize>(),
             "shortfall": lane_awards.iter().map(|award| u64::from(award.shortfall)).sum::<u64>(),
             "unfilled_lane_count": unfilled_lanes.len(),
+            "relisted_lanes": list_lane_ids(manifest, &relisted_lanes),
             "notice_count": notice_count,
             "nodes": nodes.iter().collect::<Vec<_>>(),
             "short_lanes": shortfalls.lanes,

@@ -5,6 +5,7 @@ mod award;
 mod create;
 mod key;
 mod proposal;
+mod relist;
 mod revoked;
 mod roster;
 mod withdraw;

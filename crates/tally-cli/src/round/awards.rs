@@ -38,6 +38,8 @@ pub struct Arguments {
 
 enum Content {
     Carriers(Vec<LaneAward>),
+    /// The awards if the exchange re-lists no lane, which its missing statement would tell.
+    UnpostedCarriers(Vec<LaneAward>),
     Counts {
         counts: Vec<LaneCount>,
         has_openings: bool,
@@ -59,10 +61,19 @@ async fn fetch_awards(
     let content = if round.manifest().format == Format::V1 {
         Content::Carriers(client.get_public_awards(&round).await?)
     } else if let Some(key) = key {
-        let declarations = client.get_declarations(&round, key).await?.declarations;
-        Content::Carriers(
-            Awards::derive(&round, key, &summaries, &declarations)?.list_lane_awards(),
-        )
+        let published = client.get_declarations(&round, key).await?;
+        let mut awards = Awards::derive(&round, key, &summaries, &published.declarations)?;
+        match client
+            .get_openings(&round, &published.checkpoint.statement)
+            .await
+        {
+            Ok(signed) => {
+                awards
+                    .relist_lanes(&Vec::from_iter(signed.statement.relisted_lanes.into_keys()))?;
+                Content::Carriers(awards.list_lane_awards())
+            }
+            Err(_) => Content::UnpostedCarriers(awards.list_lane_awards()),
+        }
     } else {
         let (published, openings) = client.get_totals(&round).await?;
         Content::Counts {
@@ -87,7 +98,7 @@ fn convert_archive(documents: Documents, key: Option<&SigningKey>) -> anyhow::Re
         report.declarations.as_ref().zip(key),
     ) {
         (None, _) => Content::Carriers(draw_awards(round.manifest(), &result, &report.claims)),
-        (Some(_), Some(((_, declarations), key))) => Content::Carriers(
+        (Some(_), Some(((_, declarations), key))) => Content::UnpostedCarriers(
             Awards::derive(&round, key, &summaries, declarations)?.list_lane_awards(),
         ),
         (Some(totals), None) => {
@@ -105,15 +116,18 @@ fn convert_archive(documents: Documents, key: Option<&SigningKey>) -> anyhow::Re
 
 /// Returns, for example, `5 awarded, 1 lost the draw, and a shortfall of 1`.
 pub fn summarize_awards(rows: &[AwardRow]) -> String {
-    use AwardStatus::{Awarded, Shortfall, Undisclosed, Unsuccessful};
+    use AwardStatus::{Awarded, Relisted, Shortfall, Undisclosed, Unsuccessful};
 
-    let [awarded, unsuccessful, shortfall, undisclosed] =
-        [Awarded, Unsuccessful, Shortfall, Undisclosed].map(|status| {
+    let [awarded, unsuccessful, shortfall, undisclosed, relisted] =
+        [Awarded, Unsuccessful, Shortfall, Undisclosed, Relisted].map(|status| {
             let selected = rows.iter().filter(|row| row.status == status);
             selected.map(|row| u64::from(row.count)).sum::<u64>()
         });
-    let known =
+    let mut known =
         format!("{awarded} awarded, {unsuccessful} lost the draw, and a shortfall of {shortfall}");
+    if relisted > 0 {
+        known += &format!("; a demand of {relisted} is re-listed");
+    }
     match undisclosed {
         0 => known,
         _ => format!("{known}; the outcome of a demand of {undisclosed} is undisclosed"),
@@ -138,16 +152,19 @@ pub fn print_awards(arguments: &Arguments, output: &Output) -> anyhow::Result<()
         })?
     };
     let mut rows = match &content {
-        Content::Carriers(awards) => list_awards(round.manifest(), &summaries, awards),
+        Content::Carriers(awards) | Content::UnpostedCarriers(awards) => {
+            list_awards(round.manifest(), &summaries, awards)
+        }
         Content::Counts { counts, .. } => list_award_counts(round.manifest(), &summaries, counts),
     };
     if let Content::Counts {
         has_openings: false,
         ..
-    } = content
+    }
+    | Content::UnpostedCarriers(_) = content
     {
         output.print_message(match source.is_archive() {
-            true => "An archive lacks the counts that the exchange posts afterwards.",
+            true => "An archive lacks what the exchange posts afterwards: the counts, and the lanes that it re-lists.",
             false => "The exchange has not posted the awards yet.",
         });
     }

@@ -72,7 +72,7 @@ pub fn list_outcomes(workspace: &Workspace, directory: &str, exit_code: i32) -> 
     list_field(&report["lanes"], "outcome")
 }
 
-fn export_awards(workspace: &Workspace, options: &str) -> String {
+pub fn export_awards(workspace: &Workspace, options: &str) -> String {
     workspace.run_command(
         &format!("round awards --round 1 --output awards.csv{options}"),
         0,

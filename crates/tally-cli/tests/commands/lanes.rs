@@ -1,8 +1,18 @@
 //! Withdrawing and re-listing lanes, on a committee of four node processes.
 
 use serde_json::json;
+use tally_client::{Awards, Dispute};
+use tally_crypto::bid::award::Decision;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::key_file::read_key_file;
+use tally_protocol::{ExchangeSigned, LaneIndex};
+use tokio::runtime::Runtime;
 
-use crate::awards::{CARRIERS, list_outcomes, run_as_carriers, submit_bids};
+use crate::awards::{
+    CARRIERS, connect_client, export_awards, list_outcomes, run_as_carriers, submit_bids,
+};
+use crate::carrier::list_field;
+use crate::workspace::Workspace;
 
 const PRICES: [u32; 6] = [1000, 1200, 1300, 1400, 1500, 1600];
 
@@ -36,4 +46,110 @@ fn withdrawn_lane_is_never_decrypted_and_the_others_are_awarded() {
         (&audit["lanes"]["withdrawn"], &audit["lanes"]["cleared"]),
         (&json!(1), &json!(1))
     );
+}
+
+/// Carrier A bids the lowest price on the first two lanes, and never claims. B qualifies on all three.
+fn claim_without_the_floor_bidder(options: &str) -> Workspace {
+    let lanes = [
+        ("SHORT".to_owned(), 3, PRICES),
+        ("KEPT".to_owned(), 2, PRICES),
+        ("FULL".to_owned(), 1, [1700, 1200, 1300, 1400, 1500, 1600]),
+    ];
+    let workspace = submit_bids(&lanes, options);
+    run_as_carriers(&workspace, "claim --wait 2m", &CARRIERS[1..]);
+    workspace.run_command("round awards --public --wait 2m", 0);
+    workspace
+}
+
+#[test]
+fn short_lane_is_relisted_whole_with_a_proof_that_its_bidders_check() {
+    let workspace = claim_without_the_floor_bidder(" --award-rule cheapest-first");
+    workspace.assert_output(
+        "exchange award --relist FULL",
+        2,
+        "\"FULL\" cannot be re-listed",
+    );
+    let report = workspace.run_json("exchange award --relist-all --dry-run", 0);
+    assert_eq!(report["relisted_lanes"], json!(["SHORT", "KEPT"]));
+    workspace.run_command("exchange award --relist SHORT", 0);
+
+    let report = workspace.run_json("carrier awards --directory B", 0);
+    assert_eq!(
+        list_field(&report["lanes"], "outcome"),
+        json!(["relisted", "awarded", "awarded"])
+    );
+    assert!(
+        report["lanes"][0]["explanation"]
+            .as_str()
+            .unwrap()
+            .contains("has proved")
+    );
+    assert_eq!(list_outcomes(&workspace, "F", 0)[0], "relisted");
+    for options in ["", " --public"] {
+        let text = export_awards(&workspace, options);
+        assert!(
+            text.starts_with("SHORT,1300.00,relisted,,3\nKEPT,"),
+            "{text}"
+        );
+    }
+
+    workspace.assert_output("exchange award --relist-all", 2, "already published");
+    let report = workspace.run_json("exchange award --unfilled next.csv", 0);
+    assert_eq!(report["relisted_lanes"], json!(["SHORT"]));
+    let line = "exchange create --lanes next.csv --step-count 16 --close +1h --dry-run";
+    assert_eq!(
+        list_field(&workspace.run_json(line, 0)["lanes"], "demand"),
+        json!([3, 1])
+    );
+}
+
+#[test]
+fn relisting_of_a_filled_lane_is_provably_wrong() {
+    let workspace = claim_without_the_floor_bidder("");
+    Runtime::new().unwrap().block_on(async {
+        let (client, round) = connect_client(&workspace).await;
+        let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
+        let summaries = client.get_lane_summaries(&round).await.unwrap();
+        let published = client.get_declarations(&round, &key).await.unwrap();
+        let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations).unwrap();
+        awards.relist_lanes(&[LaneIndex(0)]).unwrap();
+        awards.decisions[2].fill(Decision::Relisted);
+        let mut publication = awards.create_publication(&published.checkpoint.statement);
+        let mut openings = publication.openings.statement;
+        let proof = openings.relisted_lanes[&LaneIndex(0)].clone();
+        openings.relisted_lanes.insert(LaneIndex(2), proof);
+        publication.openings = ExchangeSigned::new(round.committee(), &key, openings);
+        assert!(
+            client
+                .publish_awards(round.id(), &publication)
+                .await
+                .0
+                .len()
+                >= 3
+        );
+    });
+    workspace.assert_output(
+        "round awards --public",
+        1,
+        "re-lists lane \"FULL\" without proving",
+    );
+    let report = workspace.run_json("carrier awards --directory B", 1);
+    let expected = json!(["relisted", "awarded", "invalid_notice"]);
+    assert_eq!(list_field(&report["lanes"], "outcome"), expected);
+    let path = report["dispute_file"].as_str().unwrap();
+    let line = format!("carrier verify --dispute {path}");
+    workspace.assert_output(&line, 0, "without proving that it is short");
+
+    // A carrier cannot remove a proof to accuse the exchange.
+    let bytes = std::fs::read(workspace.get_path(path)).unwrap();
+    let mut dispute: Dispute = decode_versioned(&bytes).unwrap();
+    dispute
+        .openings
+        .as_mut()
+        .unwrap()
+        .statement
+        .relisted_lanes
+        .clear();
+    workspace.write_file(path, encode_versioned(&dispute));
+    workspace.assert_output(&line, 1, "signature is invalid");
 }

@@ -1,10 +1,12 @@
 //! A carrier's proof that the exchange signed a wrong notice (awards.md section 8).
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_crypto::bid::award::{DISCLOSURE_SIZE, NoticeFault};
+use tally_crypto::bid::award::{DISCLOSURE_SIZE, Decision, NoticeFault};
 use tally_protocol::{
-    AwardError, CertifiedRound, Committee, ExchangeSigned, LaneIndex, Notice, PublicKey,
-    PublishedStanding, RoundError, RoundId, VerifiedRound,
+    AwardError, CertifiedRound, Committee, ExchangeSigned, LaneIndex, LaneOpenings, Notice,
+    PublicKey, PublishedStanding, RoundError, RoundId, VerifiedRound,
 };
 
 /// Evidence that anyone can check with the committee file. It reveals the carrier's answer on one
@@ -21,6 +23,28 @@ pub struct Dispute {
     pub lane: LaneIndex,
     /// What opens the notice of that lane.
     pub disclosure: [u8; DISCLOSURE_SIZE],
+    /// The exchange's public statement, which a dispute about a re-listed lane needs.
+    #[borsh(
+        serialize_with = "serialize_trailing",
+        deserialize_with = "deserialize_trailing"
+    )]
+    pub openings: Option<ExchangeSigned<LaneOpenings>>,
+}
+
+/// `None` has no bytes, as in the disputes of version 2.
+fn serialize_trailing<T: BorshSerialize>(
+    value: &Option<T>,
+    writer: &mut impl Write,
+) -> io::Result<()> {
+    value.iter().try_for_each(|value| value.serialize(writer))
+}
+
+fn deserialize_trailing<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Option<T>> {
+    let mut rest = Vec::new();
+    reader.read_to_end(&mut rest)?;
+    (!rest.is_empty())
+        .then(|| borsh::from_slice(&rest))
+        .transpose()
 }
 
 /// What a valid [`Dispute`] proves.
@@ -69,11 +93,23 @@ impl Dispute {
         let verdict = (standing.lanes[index].to_position(&round, &standing.public_key))
             .verify_disclosure(&self.disclosure, notice)
             .ok_or(DisputeError::Disclosure)?;
+        let fault = match (verdict, &self.openings) {
+            (Err(fault), _) => fault,
+            (Ok(Decision::Relisted), Some(openings)) => {
+                openings.verify(&round, &self.standing.checkpoint.statement)?;
+                let total = standing.lanes[index].total;
+                if (openings.statement).proves_shortfall(&round, self.lane, total) {
+                    return Err(DisputeError::NoFault);
+                }
+                NoticeFault::UnprovenShortfall
+            }
+            (Ok(_), _) => return Err(DisputeError::NoFault),
+        };
         Ok(ProvenFault {
             round: round.id(),
             lane_id: round.manifest().lanes[self.lane.0 as usize].id.clone(),
             carrier: standing.public_key,
-            fault: verdict.err().ok_or(DisputeError::NoFault)?,
+            fault,
         })
     }
 }

@@ -1,6 +1,7 @@
 //! The exchange's side: decrypts the answers, applies the award rule and seals the notices.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use tally_crypto::bid::award::{
@@ -8,7 +9,8 @@ use tally_crypto::bid::award::{
 };
 use tally_protocol::{
     CarrierIndex, Checkpoint, Declarations, ExchangeSigned, LaneAward, LaneIndex, LaneOpenings,
-    LaneSummary, Notice, Ranking, SigningKey, Statement, VerifiedRound, derive_award_secret,
+    LaneSummary, Notice, Ranking, SigningKey, Statement, VerifiedRound, create_shortfall,
+    derive_award_secret,
 };
 
 /// The most declarations that one thread decrypts at a time.
@@ -18,6 +20,11 @@ const JOB_SIZE: usize = 1_024;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the round's award_key was not derived from this exchange key")]
 pub struct AwardKeyMismatch;
+
+/// A lane cannot be re-listed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("lane {0:?} cannot be re-listed: it has no clearing price, or its winners meet the demand")]
+pub struct LaneNotShort(String);
 
 /// The decision on every declaration of a round. It names the winners, so keep it private.
 #[derive(Debug)]
@@ -30,6 +37,7 @@ pub struct Awards<'a> {
     /// For each lane, the counts ahead of each rank, then those of all answers.
     counts: Vec<Vec<AnswerCounts>>,
     notice_keys: Vec<Vec<NoticeKey>>,
+    relisted_lanes: BTreeSet<LaneIndex>,
     /// For each lane of the manifest, the decision on each declarer, in the order of the draw.
     pub decisions: Vec<Vec<Decision>>,
 }
@@ -94,8 +102,37 @@ impl<'a> Awards<'a> {
             declarations,
             counts,
             notice_keys,
+            relisted_lanes: BTreeSet::new(),
             decisions,
         })
+    }
+
+    /// Returns the cleared lanes whose declarers do not meet the demand.
+    pub fn list_short_lanes(&self) -> Vec<LaneIndex> {
+        let lanes = (0..self.summaries.len() as u32).map(LaneIndex);
+        lanes.filter(|lane| self.is_short(*lane)).collect()
+    }
+
+    fn is_short(&self, lane: LaneIndex) -> bool {
+        self.round.manifest().get_lane(lane).is_some_and(|terms| {
+            self.summaries[lane.0 as usize].clearing_step.is_some()
+                && self.get_total_counts(lane).supply() < terms.demand
+        })
+    }
+
+    /// Awards each of the short `lanes` to nobody.
+    pub fn relist_lanes(&mut self, lanes: &[LaneIndex]) -> Result<(), LaneNotShort> {
+        if let Some(lane) = lanes.iter().find(|lane| !self.is_short(**lane)) {
+            let terms = self.round.manifest().get_lane(*lane);
+            return Err(LaneNotShort(
+                terms.map_or_else(|| lane.to_string(), |terms| terms.id.clone()),
+            ));
+        }
+        for lane in lanes {
+            self.decisions[lane.0 as usize].fill(Decision::Relisted);
+            self.relisted_lanes.insert(*lane);
+        }
+        Ok(())
     }
 
     /// Returns the awards of every cleared lane.
@@ -107,13 +144,14 @@ impl<'a> Awards<'a> {
                 match decision {
                     Decision::Awarded => winners.push(carrier),
                     Decision::Outranked => unsuccessful.push(carrier),
-                    Decision::AbovePrice => {}
+                    Decision::AbovePrice | Decision::Relisted => {}
                 }
             }
             let demand = self.round.manifest().lanes[index].demand;
             LaneAward {
                 lane: LaneIndex(index as u32),
                 shortfall: demand.saturating_sub(winners.len() as u32),
+                is_relisted: self.relisted_lanes.contains(&LaneIndex(index as u32)),
                 winners,
                 unsuccessful,
             }
@@ -203,7 +241,16 @@ impl<'a> Awards<'a> {
         let notices = ((0..carriers.len() as u32).into_par_iter().map(CarrierIndex))
             .filter(|carrier| !ranking.get_ranks(*carrier).is_empty())
             .map(sign_notice);
-        let openings = (ranking.list_totals().into_par_iter().enumerate())
+        let totals = ranking.list_totals();
+        let relisted_lanes = self.relisted_lanes.par_iter().map(|&lane| {
+            let shortfall = create_shortfall(round, lane, totals[lane.0 as usize].sum);
+            let proof = shortfall.prove(&self.secret, self.get_total_counts(lane));
+            (
+                lane,
+                proof.expect("the lane is short, and its sum is canonical"),
+            )
+        });
+        let openings = (totals.par_iter().enumerate())
             .filter(|(index, total)| total.is_opened(&self.summaries[*index]))
             .map(|(index, total)| {
                 let lane = LaneIndex(index as u32);
@@ -218,6 +265,7 @@ impl<'a> Awards<'a> {
             });
         let openings = LaneOpenings {
             checkpoint,
+            relisted_lanes: relisted_lanes.collect(),
             openings: openings.collect(),
         };
         Publication {

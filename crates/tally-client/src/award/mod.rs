@@ -7,12 +7,12 @@ mod proof;
 
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    AwardError, ExchangeSigned, LaneOpenings, Notice, PublicKey, PublishedDeclarations,
+    AwardError, Checkpoint, ExchangeSigned, LaneOpenings, Notice, PublicKey, PublishedDeclarations,
     PublishedStanding, PublishedTotals, VerifiedRound,
 };
 
 pub use self::dispute::{Dispute, DisputeError, ProvenFault};
-pub use self::exchange::{AwardKeyMismatch, Awards, NonDeclarer, Publication};
+pub use self::exchange::{AwardKeyMismatch, Awards, LaneNotShort, NonDeclarer, Publication};
 pub use self::outcome::{CarrierAwards, LaneOutcome, OutcomeKind};
 pub use self::proof::{AwardProof, AwardProofError, AwardRecord, ProvenAwards, ProvenLane};
 use crate::DocumentError;
@@ -35,17 +35,6 @@ pub fn decode_totals(
     let totals: PublishedTotals = decode_versioned(bytes)?;
     totals.verify(round)?;
     Ok(totals)
-}
-
-/// Decodes the body of `GET /v1/rounds/{round}/awards`, and verifies its signature.
-pub fn decode_openings(
-    round: &VerifiedRound,
-    totals: &PublishedTotals,
-    bytes: &[u8],
-) -> Result<LaneOpenings, DocumentError> {
-    let openings: ExchangeSigned<LaneOpenings> = decode_versioned(bytes)?;
-    totals.verify_openings(round, &openings)?;
-    Ok(openings.statement)
 }
 
 /// Decodes and verifies the body of `GET /v1/rounds/{round}/carriers/{key}/standing`.
@@ -71,4 +60,16 @@ pub fn decode_notice(
     let notice = decode_versioned(bytes)?;
     standing.verify_notice(round, &notice)?;
     Ok(notice)
+}
+
+/// Decodes the body of `GET /v1/rounds/{round}/awards`, and verifies that the exchange signed it for
+/// the round that `checkpoint` ended.
+pub fn decode_openings(
+    round: &VerifiedRound,
+    checkpoint: &Checkpoint,
+    bytes: &[u8],
+) -> Result<ExchangeSigned<LaneOpenings>, DocumentError> {
+    let openings: ExchangeSigned<LaneOpenings> = decode_versioned(bytes)?;
+    openings.verify(round, checkpoint)?;
+    Ok(openings)
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use tally_crypto::bid::award::{Decision, NoticeFault};
 use tally_crypto::bid::{BidSecret, recover_bid_secret};
 use tally_protocol::{
-    AwardRule, ExchangeSigned, ItemKind, LaneAward, LaneIndex, LaneStanding, LaneStatus,
-    LaneSummary, Notice, PublishedStanding, Reason, SigningKey, VerifiedRound,
+    AwardRule, ExchangeSigned, ItemKind, LaneAward, LaneIndex, LaneOpenings, LaneStanding,
+    LaneStatus, LaneSummary, Notice, PublishedStanding, Reason, SigningKey, VerifiedRound,
 };
 
 use super::Dispute;
@@ -25,6 +25,11 @@ pub enum OutcomeKind {
     BidUnknown,
     /// The exchange withdrew the lane before the close.
     Withdrawn,
+    /// The exchange awards the short lane to nobody, and offers it again.
+    Relisted {
+        /// Whether its proof of the shortfall is loaded, and so checked.
+        is_proven: bool,
+    },
     /// The lane has no awards.
     NoClearingPrice,
     /// The bid says no at the clearing price.
@@ -48,6 +53,7 @@ impl OutcomeKind {
             Self::BidNotCounted => "bid_not_counted",
             Self::BidUnknown => "bid_unknown",
             Self::Withdrawn => "withdrawn",
+            Self::Relisted { .. } => "relisted",
             Self::NoClearingPrice => "no_clearing_price",
             Self::AboveClearingPrice => "above_clearing_price",
             Self::NotClaimed => "not_claimed",
@@ -72,6 +78,12 @@ pub struct LaneOutcome {
 }
 
 impl LaneOutcome {
+    /// Returns whether checking the outcome takes [`CarrierAwards::openings`]. That holds for every
+    /// declarer of a lane or for none, so asking nodes for them tells them nothing.
+    pub fn needs_openings(&self) -> bool {
+        self.kind == OutcomeKind::Relisted { is_proven: false }
+    }
+
     /// Returns the wrong notice among `outcomes` whose [`Dispute`] reveals the least.
     pub fn select_disputed<'a>(round: &VerifiedRound, outcomes: &'a [Self]) -> Option<&'a Self> {
         (outcomes.iter())
@@ -138,6 +150,12 @@ impl LaneOutcome {
             OutcomeKind::Withdrawn => {
                 "The exchange withdrew this lane. Your bid was never decrypted, and does not bind you."
             }
+            OutcomeKind::Relisted { is_proven: true } => {
+                "The exchange has proved that too few qualifying bids were claimed, and offers the whole lane again. Nobody hauls at this price."
+            }
+            OutcomeKind::Relisted { is_proven: false } => {
+                "The exchange says that too few qualifying bids were claimed, and offers the whole lane again. Its proof is not loaded yet."
+            }
             OutcomeKind::NoClearingPrice if self.summary.status() == LaneStatus::Uncleared => {
                 "The bids do not meet the demand at any price, so nobody is awarded."
             }
@@ -166,6 +184,8 @@ pub struct CarrierAwards {
     pub standing: Option<PublishedStanding>,
     /// The exchange's reply to that standing.
     pub notice: Option<ExchangeSigned<Notice>>,
+    /// The exchange's public statement. It is needed only if [`LaneOutcome::needs_openings`].
+    pub openings: Option<ExchangeSigned<LaneOpenings>>,
     /// The public awards, if the round has ended and is of version 1.
     pub public_awards: Option<Vec<LaneAward>>,
 }
@@ -201,7 +221,12 @@ impl CarrierAwards {
             let summary = summaries[lane.0 as usize];
             let kind = match (kind, summary.clearing_step) {
                 _ if summary.is_withdrawn => OutcomeKind::Withdrawn,
-                (OutcomeKind::BidNotCounted | OutcomeKind::InvalidNotice(_), _) => kind,
+                (
+                    OutcomeKind::BidNotCounted
+                    | OutcomeKind::InvalidNotice(_)
+                    | OutcomeKind::Relisted { .. },
+                    _,
+                ) => kind,
                 (_, None) => OutcomeKind::NoClearingPrice,
                 (_, Some(clearing_step))
                     if Option::is_none_or(step, |step| step > clearing_step) =>
@@ -241,6 +266,15 @@ impl CarrierAwards {
                 Some(Ok(Decision::Awarded)) => OutcomeKind::Awarded,
                 Some(Ok(Decision::Outranked)) => OutcomeKind::LostDraw,
                 Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
+                Some(Ok(Decision::Relisted)) => match &self.openings {
+                    None => OutcomeKind::Relisted { is_proven: false },
+                    Some(signed)
+                        if (signed.statement).proves_shortfall(round, entry.lane, entry.total) =>
+                    {
+                        OutcomeKind::Relisted { is_proven: true }
+                    }
+                    Some(_) => OutcomeKind::InvalidNotice(NoticeFault::UnprovenShortfall),
+                },
                 Some(Err(fault)) => OutcomeKind::InvalidNotice(fault),
             };
             insert_outcome(entry.lane, secret.step(), kind);
@@ -268,6 +302,7 @@ impl CarrierAwards {
             notice: self.notice.clone()?,
             lane,
             disclosure: position.disclose_notice(&find_secret(round, key, book, entry)?)?,
+            openings: self.openings.clone(),
         })
     }
 

@@ -8,9 +8,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet, Notice,
-    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, SigningKey,
-    VerifiedRound, draw_awards,
+    Checkpoint, ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet,
+    Notice, PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId,
+    SigningKey, VerifiedRound, draw_awards,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -115,9 +115,18 @@ impl Client {
         let totals = self
             .get_document(round.id(), "declarations/totals", None, decode)
             .await?;
-        let decode = |bytes: &[u8]| decode_openings(round, &totals, bytes);
-        let openings = self.get_document(round.id(), "awards", None, decode).await;
-        Ok((totals, openings.ok()))
+        let openings = self.get_openings(round, &totals.checkpoint.statement).await;
+        Ok((totals, openings.ok().map(|signed| signed.statement)))
+    }
+
+    /// Returns the exchange's public statement about the round that `checkpoint` ended.
+    pub async fn get_openings(
+        &self,
+        round: &VerifiedRound,
+        checkpoint: &Checkpoint,
+    ) -> Result<ExchangeSigned<LaneOpenings>, ClientError> {
+        let decode = |bytes: &[u8]| decode_openings(round, checkpoint, bytes);
+        self.get_document(round.id(), "awards", None, decode).await
     }
 
     /// Names `resource` of the carrier with `key`, in a request that it signs.

@@ -70,6 +70,7 @@ pub fn draw_awards(
             let mut winners: Vec<_> = lane_claims.map(|claim| claim.carrier).collect();
             let unsuccessful = winners.split_off(winners.len().min(terms.demand as usize));
             LaneAward {
+                is_relisted: false,
                 lane,
                 shortfall: terms.demand - winners.len() as u32,
                 winners,

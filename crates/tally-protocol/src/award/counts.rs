@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, verify_total};
 
-use super::{AwardError, DeclarationSummary, ExchangeSigned, LaneAward};
+use super::{AwardError, DeclarationSummary, LaneAward, LaneOpenings};
 use crate::encoding::hash;
-use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, Statement, VerifiedRound};
+use crate::{Certificate, Checkpoint, Digest, LaneIndex, LaneSummary, VerifiedRound};
 
 /// A total is opened only if the declarers and the non-declarers each include this many answers of
 /// no, whatever the count is. With none, the count could show that a whole group said yes. With one,
@@ -62,33 +62,6 @@ impl PublishedTotals {
             .then_some(())
             .ok_or(AwardError::Mismatch("declared totals"))
     }
-
-    /// Checks that the exchange signed `openings` for these totals. [`count_awards`] checks the
-    /// proofs in them.
-    pub fn verify_openings(
-        &self,
-        round: &VerifiedRound,
-        openings: &ExchangeSigned<LaneOpenings>,
-    ) -> Result<(), AwardError> {
-        let checkpoint = self.checkpoint.statement.get_digest(round.committee());
-        if openings.statement.checkpoint != checkpoint {
-            return Err(AwardError::Mismatch("checkpoint"));
-        }
-        openings.verify_signature(round.committee())
-    }
-}
-
-/// The exchange's public statement about a round's awards. It is posted after every notice.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct LaneOpenings {
-    /// The digest of the round's [`Checkpoint`].
-    pub checkpoint: Digest,
-    /// The opening of each total that [`DeclaredTotal::is_opened`], in the manifest's order.
-    pub openings: Vec<Vec<u8>>,
-}
-
-impl Statement for LaneOpenings {
-    const DOMAIN: &'static str = "tally v2 lane openings";
 }
 
 /// The public outcome of a cleared lane. `awarded + shortfall + undisclosed` is its demand.
@@ -104,6 +77,8 @@ pub struct LaneCount {
     pub shortfall: u32,
     /// The demand of which only the exchange knows whether it is met.
     pub undisclosed: u32,
+    /// Whether the exchange awards the lane to nobody, so that `shortfall` is all of its demand.
+    pub is_relisted: bool,
 }
 
 impl From<&LaneAward> for LaneCount {
@@ -114,6 +89,7 @@ impl From<&LaneAward> for LaneCount {
             unsuccessful: award.unsuccessful.len() as u32,
             shortfall: award.shortfall,
             undisclosed: 0,
+            is_relisted: award.is_relisted,
         }
     }
 }
@@ -125,7 +101,8 @@ pub fn count_awards(
     totals: &[DeclaredTotal],
     openings: Option<&LaneOpenings>,
 ) -> Result<Vec<LaneCount>, AwardError> {
-    let mut openings = openings.map(|statement| statement.openings.iter());
+    let statement = openings;
+    let mut openings = statement.map(|statement| statement.openings.iter());
     let mut counts = Vec::new();
     let lanes = (0..).map(LaneIndex).zip(&round.manifest().lanes);
     for ((lane, terms), (summary, total)) in lanes.zip(summaries.iter().zip(totals)) {
@@ -146,6 +123,12 @@ pub fn count_awards(
                 clearing_supply.min(total.declarer_count),
             ),
         };
+        let relisting = statement.filter(|statement| statement.relisted_lanes.contains_key(&lane));
+        let (min_supply, max_supply) = match relisting {
+            None => (min_supply, max_supply),
+            Some(statement) if statement.proves_shortfall(round, lane, total.sum) => (0, 0),
+            Some(_) => return Err(AwardError::Shortfall(terms.id.clone())),
+        };
         let (awarded, max_awarded) = (min_supply.min(terms.demand), max_supply.min(terms.demand));
         counts.push(LaneCount {
             lane,
@@ -153,7 +136,12 @@ pub fn count_awards(
             unsuccessful: min_supply - awarded,
             shortfall: terms.demand - max_awarded,
             undisclosed: max_awarded - awarded,
+            is_relisted: relisting.is_some(),
         });
+    }
+    let relisted_count = counts.iter().filter(|count| count.is_relisted).count();
+    if statement.is_some_and(|statement| statement.relisted_lanes.len() != relisted_count) {
+        return Err(AwardError::Mismatch("cleared lanes"));
     }
     match openings.map_or(0, Iterator::count) {
         0 => Ok(counts),

@@ -4,6 +4,7 @@ mod blinding;
 mod claims;
 mod counts;
 mod declarations;
+mod openings;
 mod standing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,10 +12,11 @@ use tally_crypto::bid::award::AwardSecret;
 
 pub use self::blinding::{StandingTree, derive_blinding};
 pub use self::claims::{Claim, PublishedClaims, draw_awards};
-pub use self::counts::{DeclaredTotal, LaneCount, LaneOpenings, PublishedTotals, count_awards};
+pub use self::counts::{DeclaredTotal, LaneCount, PublishedTotals, count_awards};
 pub use self::declarations::{
     DeclarationSummary, Declarations, LaneDeclarations, PublishedDeclarations, Ranking,
 };
+pub use self::openings::{LaneOpenings, create_shortfall};
 pub use self::standing::{LaneStanding, Notice, PublishedStanding, Standing};
 use crate::encoding::hash;
 use crate::{
@@ -40,6 +42,9 @@ pub enum AwardError {
     /// The exchange signed more openings than there are opened lanes.
     #[error("the exchange has signed {0} more openings than the round has opened lanes")]
     SurplusOpenings(usize),
+    /// The exchange signed a re-listing with an invalid proof.
+    #[error("the exchange re-lists lane {0:?} without proving that it is short")]
+    Shortfall(String),
 }
 
 /// Returns the exchange's award keys for `round`. It needs no backup besides `exchange_key`.
@@ -95,4 +100,6 @@ pub struct LaneAward {
     pub unsuccessful: Vec<CarrierIndex>,
     /// The demand that is left because too few carriers claimed.
     pub shortfall: u32,
+    /// Whether the exchange awards the short lane to nobody, so that all of its demand is left.
+    pub is_relisted: bool,
 }

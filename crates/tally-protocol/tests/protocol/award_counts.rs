@@ -58,6 +58,7 @@ fn counts_without_an_opening_are_the_tightest_true_bounds() {
         let yes_counts = list_yes_counts(&summary, &total);
         let (min_count, max_count) = (yes_counts[0], yes_counts[yes_counts.len() - 1]);
         let expected = LaneCount {
+            is_relisted: false,
             lane: LaneIndex(0),
             awarded: min_count.min(demand),
             unsuccessful: min_count.saturating_sub(demand),
@@ -80,6 +81,7 @@ fn missing_or_false_opening_is_refused() {
     for openings in [vec![], vec![vec![0; 56]]] {
         let checkpoint = Digest([0; 32]);
         let openings = LaneOpenings {
+            relisted_lanes: Default::default(),
             checkpoint,
             openings,
         };
@@ -99,6 +101,7 @@ fn opening_beyond_the_opened_lanes_is_refused() {
     let count = |openings| {
         let checkpoint = Digest([0; 32]);
         let openings = LaneOpenings {
+            relisted_lanes: Default::default(),
             checkpoint,
             openings,
         };

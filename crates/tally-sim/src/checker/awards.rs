@@ -91,7 +91,7 @@ impl RoundRecord {
                     path: Vec::new(),
                     checkpoint: checkpoint.clone(),
                 }),
-                public_awards: None,
+                ..CarrierAwards::default()
             };
             // With an empty book, the carrier has only its key.
             let key = get_carrier_key(carrier.0);

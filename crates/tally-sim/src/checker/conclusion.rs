@@ -191,6 +191,7 @@ impl Checker<'_> {
     ) -> Result<(), Violation> {
         report.commit_times.clone_from(&self.commit_times);
         report.repair_request_count = self.repair_request_count;
+        report.holder_quorum_time = self.get_round(get_round_id(0)).holder_quorum_time;
         report.accused_nodes = self.accused_nodes;
         for round in (0..self.scenario.rounds.len()).map(get_round_id) {
             let record = self.get_round(round);

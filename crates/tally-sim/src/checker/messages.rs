@@ -153,6 +153,9 @@ impl Checker<'_> {
             });
         }
         record.model.blocks.push(block);
+        if record.model.holders.len() >= self.committee.threshold() {
+            record.holder_quorum_time.get_or_insert(now);
+        }
         if record.model.is_closed {
             record.closed_set_time.get_or_insert(now);
         }

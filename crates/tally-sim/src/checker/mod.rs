@@ -86,6 +86,8 @@ pub(crate) struct RoundRecord {
     closed_set_time: Option<Duration>,
     /// The reason for which each node has refused an item since its replica started.
     refusals: BTreeMap<(NodeId, u64, ItemId), Reason>,
+    /// When the log first had a quorum of `HoldsShare` records.
+    holder_quorum_time: Option<Duration>,
     /// When an honest node first showed an outage hold, for each close.
     hold_times: BTreeMap<Timestamp, Duration>,
     /// When a node first committed an extension.

@@ -94,3 +94,19 @@ fn holder_that_conceals_its_key_share_gets_no_decryption_share() {
         assert_eq!(report.defaulters, []);
     }
 }
+
+#[test]
+fn holders_are_in_the_log_before_the_first_seal_of_a_healthy_round() {
+    for seed in 1..=3 {
+        let report = run_to_result(&create_full_committee(seed));
+        let [close, seal] = [Milestone::Close, Milestone::Seal]
+            .map(|milestone| report.get_time(milestone).unwrap());
+        let time = report.holder_quorum_time.unwrap();
+        println!(
+            "holders {:?} and first seal {:?} after the close",
+            time - close,
+            seal - close
+        );
+        assert!(time < seal, "{time:?} is not before {seal:?}");
+    }
+}

@@ -97,6 +97,7 @@ fn summarize_decisions(
                 Decision::AbovePrice => "above_price",
                 Decision::Awarded => "awarded",
                 Decision::Outranked => "outranked",
+                Decision::Relisted => "relisted",
             };
             let summary = summaries.entry(name).or_default();
             summary.count += 1;

@@ -126,6 +126,9 @@ pub enum Decision {
     Awarded,
     /// The bid says yes, but others fill the demand first.
     Outranked,
+    /// The lane is short, and the exchange awards it to nobody. That needs a proof of the
+    /// [`Shortfall`](super::Shortfall), which is not part of the notice.
+    Relisted,
 }
 
 /// Decides a lane whose `answers` are in the order of the draw. The clearing step is the lowest

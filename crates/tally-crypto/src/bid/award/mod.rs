@@ -9,17 +9,19 @@
 //! |---|---|
 //! | Carrier | [`prove_declaration`], [`Position::open_notice`], [`Position::disclose_notice`] |
 //! | Node, auditor | [`fold_bids`], [`verify_declarations`], [`sum_prefixes`] |
-//! | Exchange | [`AwardSecret`], [`decide_lane`], [`Position::seal_notice`], [`open_total`] |
-//! | Anyone | [`verify_total`], [`Position::verify_disclosure`] |
+//! | Exchange | [`AwardSecret`], [`decide_lane`], [`Position::seal_notice`], [`open_total`], [`Shortfall::prove`] |
+//! | Anyone | [`verify_total`], [`Shortfall::verify`], [`Position::verify_disclosure`] |
 
 mod answer;
 mod declaration;
 mod equality;
 mod fold;
 mod key;
+mod linear;
 mod loss;
 mod notice;
 mod opening;
+mod shortfall;
 
 pub use answer::{Answer, AnswerCounts, AnswerScheme, Decision, decide_lane};
 pub use declaration::{
@@ -30,6 +32,7 @@ pub use key::{AwardKey, AwardKeyError, AwardSecret};
 pub use loss::LaneBounds;
 pub use notice::{DISCLOSURE_SIZE, NoticeFault, NoticeKey, Position};
 pub use opening::{open_total, sum_prefixes, verify_total};
+pub use shortfall::Shortfall;
 
 pub(super) use fold::fold_elements;
 

@@ -22,6 +22,7 @@ pub const DISCLOSURE_SIZE: usize = 1 + 32 + PROOF_SIZE;
 const ABOVE_PRICE_TAG: u8 = 0;
 const AWARDED_TAG: u8 = 1;
 const OUTRANKED_TAG: u8 = 2;
+const RELISTED_TAG: u8 = 3;
 
 /// How a notice breaks the award rule. An honest exchange causes none of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +39,9 @@ pub enum NoticeFault {
     /// The notice denies the award without a valid reason.
     #[error("the notice denies the award without proving that others fill the demand first")]
     PassedOver,
+    /// The notice re-lists the lane, but the exchange's openings have no valid proof for that.
+    #[error("the notice re-lists the lane without proving that it is short")]
+    UnprovenShortfall,
 }
 
 impl AwardKey {
@@ -87,6 +91,7 @@ impl Position<'_> {
         let mut notice = match decision {
             Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
             Decision::Awarded => vec![AWARDED_TAG],
+            Decision::Relisted => vec![RELISTED_TAG],
             Decision::Outranked => {
                 let proof = prove_loss(self, secret, counts).unwrap_or_default();
                 [vec![OUTRANKED_TAG], proof].concat()
@@ -186,10 +191,11 @@ impl Position<'_> {
         }
         let plaintext = self.apply_keystream(notice_key, notice);
         let (tag, body) = (plaintext[0], &plaintext[1..]);
-        if tag > OUTRANKED_TAG || (tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0)) {
+        if tag > RELISTED_TAG || (tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0)) {
             return Err(NoticeFault::Malformed);
         }
         match (tag, answer) {
+            (RELISTED_TAG, _) => Ok(Decision::Relisted),
             (ABOVE_PRICE_TAG, Answer::No) => Ok(Decision::AbovePrice),
             (ABOVE_PRICE_TAG, _) => Err(NoticeFault::YesIgnored),
             (_, Answer::No) => Err(NoticeFault::NoIgnored),

@@ -3,6 +3,7 @@
 mod declarations;
 mod losses;
 mod notices;
+mod shortfalls;
 mod vectors;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};

@@ -59,6 +59,7 @@ fn describe_lane(mut round: TestRound) -> Value {
                 Decision::AbovePrice => "above_price",
                 Decision::Awarded => "awarded",
                 Decision::Outranked => "outranked",
+                Decision::Relisted => "relisted",
             },
             "notice": hex::encode(round.seal_notice(&position, decisions[rank], counts)),
             "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),

@@ -1,0 +1,57 @@
+// A withdrawn and a re-listed lane, as a carrier and a visitor see them.
+
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import { getCard, getRow, importKey, launchBrowser, openPage, waitForText } from "./browser";
+import { Committee } from "./committee";
+
+/** Carrier B bids the lowest price, and never claims. */
+const PRICES = { B: 1000, carrier: 1100, C: 1200, D: 1300, E: 1400 };
+
+const committee = new Committee();
+let browser: Browser;
+let visitor: Page;
+
+before(async () => {
+  await committee.start(4);
+  browser = await launchBrowser();
+  const rows = ["WRONG", "SHORT"].map((id) => `${id},Reno,Boise,1000,10,2`);
+  await committee.openRound(
+    ["lane_id,origin,destination,min_price,price_step,demand", ...rows].join("\n"),
+    "--close +40s --claim-period 20s",
+  );
+  await Promise.all(
+    Object.entries(PRICES).map(([id, price]) =>
+      committee.submitPrices(id, `WRONG,${price}\nSHORT,${price}`),
+    ),
+  );
+  visitor = await openPage(browser, committee.pageUrl);
+});
+
+after(async () => {
+  committee.stop();
+  await browser.close();
+});
+
+test("an open page names a withdrawn lane before the close", async () => {
+  await committee.run("exchange withdraw-lane WRONG --round 1 --reason Grid");
+  await waitForText(visitor, "is never decrypted and wins nothing: WRONG.");
+});
+
+test("a winner checks the proof of a re-listed lane, and a visitor sees it", async () => {
+  await Promise.all(
+    ["carrier", "C", "D", "E"].map((id) => committee.run(`carrier claim --wait --directory ${id}`)),
+  );
+  await committee.run("exchange award --wait 2m --relist SHORT");
+  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(page, committee.readFile("carrier/secret.key"));
+  const card = getCard(page, "Your awards");
+  await waitForText(getRow(card, "SHORT"), "The exchange has proved that too few");
+  await waitForText(getRow(card, "WRONG"), "The exchange withdrew this lane.");
+
+  await visitor.reload();
+  await waitForText(getRow(visitor, "SHORT"), "Re-listed");
+  await waitForText(getRow(visitor, "WRONG"), "Withdrawn");
+});
