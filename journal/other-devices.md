@@ -22,6 +22,15 @@ bids stays outside it, since the page does that in workers.
 | A weak quorum, always | Every page load before the close would make 7 requests, when the nodes are busiest. |
 | **A weak quorum before declaring, or while a duplicate's first bid is missing. Otherwise one.** | Chosen. Before the result, an omission changes only what is shown. |
 
+Two things were wrong with the first version of that.
+
+- **Seven whole lists are costly.** By calculation, 20 bids of 2.8 kB for 40,000 carriers make 16 GB when the result appears, each
+  list read from batches on disk, instead of 2.2 GB. The request now says how many receipts the book has. Receipts are for a subset
+  of the closed set, so equal counts mean equal sets, and the node answers with an empty list from memory. A digest of the ids was
+  not needed. One sum for both kinds would be wrong: a node that lags in claims could hide a bid.
+- **An honest node can be behind.** Seven nodes that were cut off before the close would all list too few bids. Before declaring,
+  the request demands the closed set. The 14 signers of the result have it.
+
 ## Confirming
 
 The book marks a recovered bid as unconfirmed, and `list_undeclared_bids` omits it, so a caller that forgets to ask declares

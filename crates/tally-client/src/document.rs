@@ -20,6 +20,8 @@ pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
 pub struct Document {
     round: RoundId,
     path: String,
+    /// The caller's query parameters, with a leading `&` if there are any.
+    query: String,
     committee: Digest,
     /// One per node if the request is signed, and otherwise none.
     tokens: Arc<[ReadToken]>,
@@ -28,8 +30,10 @@ pub struct Document {
 }
 
 impl Document {
-    /// Names `/v1/rounds/{round}/{resource}`, or the round itself if `resource` is empty.
+    /// Names `/v1/rounds/{round}/{resource}`, or the round itself if `resource` is empty. It may end
+    /// in a query.
     pub fn new(committee: &Committee, round: RoundId, resource: &str) -> Self {
+        let (resource, query) = resource.split_at(resource.find('?').unwrap_or(resource.len()));
         let subject = match resource.split('/').next().unwrap_or_default() {
             "" | "terms" => format!("round {round}"),
             name => format!("the {name} of round {round}"),
@@ -38,6 +42,7 @@ impl Document {
         Self {
             round,
             path: format!("/v1/rounds/{round}{separator}{resource}"),
+            query: query.replacen('?', "&", 1),
             committee: *committee.get_round_committee(round).id(),
             tokens: Arc::default(),
             subject,
@@ -75,9 +80,9 @@ impl Document {
     /// Returns the path and query, to be appended to the `api_url` of `node`.
     pub fn get_path(&self, node: NodeId) -> String {
         match self.tokens.get(usize::from(node.0).wrapping_sub(1)) {
-            Some(token) => format!("{}?{token}", self.path),
+            Some(token) => format!("{}?{token}{}", self.path, self.query),
             // With the committee in it, a URL always has the same content, which browsers may cache.
-            None => format!("{}?committee={}", self.path, self.committee),
+            None => format!("{}?committee={}{}", self.path, self.committee, self.query),
         }
     }
 }

@@ -35,8 +35,8 @@ pub use award::{
     decode_totals,
 };
 pub use book::{
-    BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryStep, RowEvidence,
-    SavedItem, SavedLane, UndeclaredBid, recover_bid,
+    BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryScope, RecoveryStep,
+    RowEvidence, SavedItem, SavedLane, UndeclaredBid, recover_bid,
 };
 pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{

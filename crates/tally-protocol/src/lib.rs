@@ -27,6 +27,7 @@ mod overview;
 mod price;
 mod read_token;
 mod record;
+mod record_query;
 mod result;
 mod round;
 pub mod rows;
@@ -63,6 +64,7 @@ pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_
 pub use price::{Price, PriceError};
 pub use read_token::{ReadRequest, ReadToken};
 pub use record::{Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase};
+pub use record_query::RecordQuery;
 pub use result::{
     ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneStatus, PublishedResult,
     ResultError, ResultSummary,

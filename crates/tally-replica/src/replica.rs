@@ -165,13 +165,17 @@ impl Replica {
     pub fn list_carrier_batches(
         &self,
         carrier: tally_protocol::CarrierIndex,
+        query: tally_protocol::RecordQuery,
     ) -> Option<Vec<crate::AcceptedItems>> {
         let outcomes = &self.execution.outcomes;
-        let batches =
-            [&outcomes.bids, &outcomes.claims].map(|accepted| accepted.list_batches(carrier));
+        let batches = (outcomes.bids.list_batches(carrier, query.known_bids))
+            .chain(outcomes.claims.list_batches(carrier, query.known_claims));
         let is_behind = !self.execution.has_verified_outcomes(ItemKind::Claim)
-            || self.ledger.is_closed(ItemKind::Bid) && !self.execution.is_complete(ItemKind::Bid);
-        (self.is_ready && !is_behind).then(|| batches.into_iter().flatten().cloned().collect())
+            || match self.ledger.is_closed(ItemKind::Bid) {
+                true => !self.execution.is_complete(ItemKind::Bid),
+                false => query.require_closed,
+            };
+        (self.is_ready && !is_behind).then(|| batches.cloned().collect())
     }
 
     /// Returns the close of bidding, including extensions, until the round has a result.

@@ -1,6 +1,6 @@
 //! The recovery of the carrier's bids from its key.
 
-use tally_client::{RecordedItems, RecoveryStep};
+use tally_client::{RecordedItems, RecoveryScope, RecoveryStep};
 use tally_protocol::ItemKind;
 use wasm_bindgen::prelude::*;
 
@@ -21,10 +21,20 @@ pub struct Recovery(tally_client::Recovery);
 
 #[wasm_bindgen]
 impl Recovery {
-    /// See [`tally_client::Recovery::new`].
+    /// Starts the recovery that precedes declarations if it `is_thorough`, or else one for display.
     #[wasm_bindgen(constructor)]
     pub fn new(round: &Round, is_thorough: bool) -> Self {
-        Self(tally_client::Recovery::new(&round.verified, is_thorough))
+        let scope = match is_thorough {
+            true => RecoveryScope::ClosedSet,
+            false => RecoveryScope::OneNode,
+        };
+        Self(tally_client::Recovery::new(&round.verified, scope))
+    }
+
+    /// See [`tally_client::Recovery::get_resource`].
+    #[wasm_bindgen(js_name = getResource)]
+    pub fn get_resource(&self, book: &Book) -> String {
+        self.0.get_resource(&book.book)
     }
 
     /// Verifies and adds the list of a node that has not answered before.

@@ -266,7 +266,7 @@ export class Session extends Observable {
     const { identity, round } = this;
     using recovery = new Recovery(round.core, isThorough);
     const copies = round.downloadCopies(
-      `carriers/${identity.publicKey}/submissions`,
+      recovery.getResource(this.#book),
       (bytes) => recovery.addCopy(round.core, identity, bytes),
       identity,
     );

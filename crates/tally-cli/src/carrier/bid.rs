@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tally_client::{BidPlan, SavedLane, Verdict, prepare_bid};
+use tally_client::{BidPlan, RecoveryScope, SavedLane, Verdict, prepare_bid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, RoundId, Timestamp};
 use tally_sheets::{DecimalSeparator, Format, Offer, OtherRound, read_offers, write_lane_sheet};
@@ -385,8 +385,13 @@ fn print_submission(session: &Session, carrier: &mut Carrier, output: &Output) -
         .or_else(|| session.read_cancellation());
     let mut summary = VerdictSummary::new(session, carrier, ItemKind::Bid, is_cancelled);
     if carrier.book.has_duplicates() {
-        if let Err(error) = recover_items(session, carrier, false, &SendOptions::default(), output)
-        {
+        if let Err(error) = recover_items(
+            session,
+            carrier,
+            RecoveryScope::OneNode,
+            &SendOptions::default(),
+            output,
+        ) {
             output.print_message(&format!(
                 "Warning: cannot get the bids that count: {error:#}."
             ));

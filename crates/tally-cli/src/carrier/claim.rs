@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
-use tally_client::{SavedLane, UndeclaredBid};
+use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Timestamp};
 
@@ -235,7 +235,13 @@ fn recover_carrier(
     output: &Output,
 ) -> anyhow::Result<(Carrier, bool)> {
     let mut carrier = session.lock_carrier()?;
-    let Err(error) = recover_items(session, &mut carrier, true, options, output) else {
+    let Err(error) = recover_items(
+        session,
+        &mut carrier,
+        RecoveryScope::ClosedSet,
+        options,
+        output,
+    ) else {
         return Ok((carrier, true));
     };
     if !carrier.book.lanes().values().any(SavedLane::may_be_counted) {

@@ -1,6 +1,6 @@
 //! `tally carrier recover`: the carrier's bids, prices and receipts, from its key alone.
 
-use tally_client::{Recovery, RecoveryStep, recover_bid};
+use tally_client::{Recovery, RecoveryScope, RecoveryStep, recover_bid};
 use tally_protocol::ItemKind;
 use tally_protocol::api::Phase;
 
@@ -28,17 +28,18 @@ pub struct Arguments {
 }
 
 /// Adds the accepted items that the book of `carrier` lacks, with their receipts. It sends nothing
-/// that the key had not sent before. See [`Recovery::new`] for `is_thorough`.
+/// that the key had not sent before.
 pub fn recover_items(
     session: &Session,
     carrier: &mut Carrier,
-    is_thorough: bool,
+    scope: RecoveryScope,
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
     let round = &session.round;
-    let mut recovery = Recovery::new(round, is_thorough);
-    let mut reader = (session.client).create_record_reader(round, &carrier.key);
+    let mut recovery = Recovery::new(round, scope);
+    let resource = recovery.get_resource(&carrier.book);
+    let mut reader = (session.client).create_record_reader(round, &carrier.key, &resource);
     loop {
         match recovery.take_step(&mut carrier.book) {
             RecoveryStep::FetchCopy => {
@@ -48,7 +49,7 @@ pub fn recover_items(
             // A command that only reads takes the lock this late, so that it does not fail a `submit`.
             RecoveryStep::OpenBids(_) | RecoveryStep::FetchVerdicts(_) if !carrier.is_locked() => {
                 *carrier = session.lock_carrier()?;
-                return recover_items(session, carrier, is_thorough, options, output);
+                return recover_items(session, carrier, scope, options, output);
             }
             RecoveryStep::OpenBids(items) => {
                 let open_bid = |item: &_| Ok(recover_bid(round, &carrier.key, item));
@@ -75,10 +76,14 @@ pub fn recover_items(
 pub fn read_or_recover_carrier(session: &Session, output: &Output) -> anyhow::Result<Carrier> {
     let mut carrier = session.read_carrier()?;
     let is_empty = carrier.book.lanes().is_empty();
+    let scope = match is_empty {
+        true => RecoveryScope::WeakQuorum,
+        false => RecoveryScope::OneNode,
+    };
     match recover_items(
         session,
         &mut carrier,
-        is_empty,
+        scope,
         &SendOptions::default(),
         output,
     ) {
@@ -133,7 +138,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         recover_items(
             &session,
             &mut carrier,
-            true,
+            RecoveryScope::WeakQuorum,
             &arguments.send_options,
             output,
         )?;

@@ -1,12 +1,13 @@
-//! `tally round status`: the current round, by the word of enough nodes to include an honest one.
+//! `tally round status`: the current round, as a weak quorum of nodes reports it.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::Serialize;
 use tally_client::{Client, RoundStatus, summarize_statuses};
-use tally_protocol::api::{AlarmKind, NodeStatus, Phase, ProposalStatus};
-use tally_protocol::{Committee, Digest};
+use tally_protocol::api::{AlarmKind, HoldStatus, NodeStatus, Phase, ProposalStatus};
+use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, Timestamp};
 
 use super::lanes::name_withdrawn_lanes;
 use crate::exit::ExitStatus;
@@ -177,7 +178,7 @@ fn print_unconfirmed_status(
 
 pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let committee = arguments.committee.load()?;
-    let (statuses, withdrawn_lanes) = block_on(async {
+    let (mut statuses, withdrawn_lanes) = block_on(async {
         let client = Client::new(committee.clone())?;
         // This outlasts a change of round, and its error says why the nodes fail.
         let result = client.get_current_round().await;
@@ -189,101 +190,122 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<Ex
         };
         Ok((statuses, withdrawn_lanes))
     })?;
-    Ok(match summarize_statuses(&committee, &statuses) {
-        Some(summary) => {
-            print_summary(&committee, summary, statuses, withdrawn_lanes, output);
-            ExitStatus::Success
-        }
-        None => print_unconfirmed_status(&committee, &statuses, output),
-    })
+    let Some(summary) = summarize_statuses(&committee, &statuses) else {
+        return Ok(print_unconfirmed_status(&committee, &statuses, output));
+    };
+    let live_nodes = statuses.iter().map(|status| status.node).collect();
+    statuses.retain(|status| status.round == summary.round);
+    let report = Report::new(&committee, &summary, live_nodes, &statuses, withdrawn_lanes);
+    output.print_result(&report, || report.format_text(&committee, &summary));
+    Ok(ExitStatus::Success)
 }
 
-fn print_summary(
-    committee: &Committee,
-    summary: RoundStatus,
-    mut statuses: Vec<NodeStatus>,
+/// The state of the round that a weak quorum confirms.
+#[derive(Serialize)]
+struct Report<'a> {
+    round: RoundId,
+    phase: Phase,
+    close_time: Option<Timestamp>,
+    hold: Option<HoldStatus>,
+    claim_deadline: Option<Timestamp>,
+    delay_reason: Option<&'a String>,
+    node_count: usize,
+    threshold: usize,
+    live_node_count: usize,
+    absent_nodes: Vec<NodeId>,
+    key_holder_count: usize,
+    lacks_key_shares: bool,
+    accepted_bid_count: u64,
+    accepted_claim_count: u64,
     withdrawn_lanes: Vec<String>,
-    output: &Output,
-) {
-    let live_nodes = statuses.iter().map(|status| status.node).collect();
-    let absent_nodes: Vec<_> = committee.nodes().difference(live_nodes).iter().collect();
-    statuses.retain(|status| status.round == summary.round);
+    proposals: Vec<&'a ProposalStatus>,
+}
 
-    let select_count = |get_count: fn(&NodeStatus) -> u64| {
-        select_by_weak_quorum(committee, statuses.iter().map(get_count), |count| *count)
-    };
-    let bid_count = select_count(|status| status.accepted_bid_count).unwrap_or(0);
-    let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
-    let holds = statuses.iter().filter_map(|status| status.hold);
-    let hold = select_by_weak_quorum(committee, holds, |hold| hold.end_time);
-    let alarms = statuses
-        .iter()
-        .filter(|status| status.has_alarm(AlarmKind::KeyShareShortage));
-    let lacks_key_shares = alarms.count() >= committee.weak_quorum();
-    let key_holder_count = statuses
-        .iter()
-        .filter(|status| status.has_key_share)
-        .count();
-    let delay_reasons: Vec<_> = statuses
-        .iter()
-        .filter(|status| status.phase == summary.phase)
-        .filter_map(|status| status.delay_reason.as_ref())
-        .collect();
-    let count_reason = |reason: &&String| {
-        delay_reasons
+impl<'a> Report<'a> {
+    /// `current` has the statuses of those of `live_nodes` that are in the round of `summary`.
+    fn new(
+        committee: &Committee,
+        summary: &RoundStatus,
+        live_nodes: NodeSet,
+        current: &'a [NodeStatus],
+        withdrawn_lanes: Vec<String>,
+    ) -> Self {
+        let select_count = |get_count: fn(&NodeStatus) -> u64| {
+            select_by_weak_quorum(committee, current.iter().map(get_count), |count| *count)
+        };
+        let bid_count = select_count(|status| status.accepted_bid_count).unwrap_or(0);
+        let claim_count = select_count(|status| status.accepted_claim_count).unwrap_or(0);
+        let holds = current.iter().filter_map(|status| status.hold);
+        let hold = select_by_weak_quorum(committee, holds, |hold| hold.end_time);
+        let alarms = current
             .iter()
-            .filter(|other| *other == reason)
-            .count()
-    };
-    let delay_reason = delay_reasons
-        .iter()
-        .copied()
-        .max_by_key(count_reason)
-        .filter(|_| delay_reasons.len() >= committee.weak_quorum());
-    let digests: BTreeSet<_> = statuses
-        .iter()
-        .flat_map(|status| &status.proposals)
-        .map(|proposal| proposal.digest)
-        .collect();
-    let proposals: Vec<_> = digests
-        .into_iter()
-        .filter_map(|digest| find_proposal(committee, &statuses, digest))
-        .collect();
+            .filter(|status| status.has_alarm(AlarmKind::KeyShareShortage));
+        let lacks_key_shares = alarms.count() >= committee.weak_quorum();
+        let key_holder_count = current.iter().filter(|status| status.has_key_share).count();
+        let delay_reasons: Vec<_> = current
+            .iter()
+            .filter(|status| status.phase == summary.phase)
+            .filter_map(|status| status.delay_reason.as_ref())
+            .collect();
+        let count_reason = |reason: &&String| {
+            delay_reasons
+                .iter()
+                .filter(|other| *other == reason)
+                .count()
+        };
+        let delay_reason = delay_reasons
+            .iter()
+            .copied()
+            .max_by_key(count_reason)
+            .filter(|_| delay_reasons.len() >= committee.weak_quorum());
+        let digests: BTreeSet<_> = current
+            .iter()
+            .flat_map(|status| &status.proposals)
+            .map(|proposal| proposal.digest)
+            .collect();
+        let proposals: Vec<_> = digests
+            .into_iter()
+            .filter_map(|digest| find_proposal(committee, current, digest))
+            .collect();
 
-    let (node_count, threshold) = (committee.node_count(), committee.threshold());
-    let value = serde_json::json!({
-        "round": summary.round,
-        "phase": summary.phase,
-        "close_time": summary.close_time,
-        "hold": hold,
-        "claim_deadline": summary.claim_deadline,
-        "delay_reason": delay_reason,
-        "node_count": node_count,
-        "threshold": threshold,
-        "live_node_count": live_nodes.len(),
-        "absent_nodes": absent_nodes,
-        "key_holder_count": key_holder_count,
-        "lacks_key_shares": lacks_key_shares,
-        "accepted_bid_count": bid_count,
-        "accepted_claim_count": claim_count,
-        "withdrawn_lanes": withdrawn_lanes,
-        "proposals": proposals,
-    });
-    output.print_result(&value, || {
+        Self {
+            round: summary.round,
+            phase: summary.phase,
+            close_time: summary.close_time,
+            hold,
+            claim_deadline: summary.claim_deadline,
+            delay_reason,
+            node_count: committee.node_count(),
+            threshold: committee.threshold(),
+            live_node_count: live_nodes.len(),
+            absent_nodes: committee.nodes().difference(live_nodes).iter().collect(),
+            key_holder_count,
+            lacks_key_shares,
+            accepted_bid_count: bid_count,
+            accepted_claim_count: claim_count,
+            withdrawn_lanes,
+            proposals,
+        }
+    }
+
+    fn format_text(&self, committee: &Committee, summary: &RoundStatus) -> String {
+        let (node_count, threshold) = (self.node_count, self.threshold);
+        let (bid_count, claim_count) = (self.accepted_bid_count, self.accepted_claim_count);
+        let key_holder_count = self.key_holder_count;
         let needs_keys = (Phase::Bidding..=Phase::Decrypting).contains(&summary.phase);
         let has_result = matches!(summary.phase, Phase::Claiming | Phase::Concluding);
         let warning = match summary.phase {
-            Phase::Bidding if lacks_key_shares => Some(KEY_SHARE_WARNING),
-            Phase::Claiming if live_nodes.len() < threshold => Some(SUSPENSION_WARNING),
+            Phase::Bidding if self.lacks_key_shares => Some(KEY_SHARE_WARNING),
+            Phase::Claiming if self.live_node_count < threshold => Some(SUSPENSION_WARNING),
             _ => None,
         };
-        let mut text = format!("Round {} {}.\n", summary.round, describe_phase(&summary));
+        let mut text = format!("Round {} {}.\n", summary.round, describe_phase(summary));
         text += &format_fields([
-            ("Delay", delay_reason.cloned()),
+            ("Delay", self.delay_reason.cloned()),
             ("Warning", warning.map(str::to_owned)),
             (
                 "Held until",
-                hold.map(|hold| format_deadline(hold.end_time)),
+                self.hold.map(|hold| format_deadline(hold.end_time)),
             ),
             (
                 "Close",
@@ -296,14 +318,14 @@ fn print_summary(
                 "Live nodes",
                 Some(format!(
                     "{} of {node_count}; {threshold} are needed",
-                    live_nodes.len()
+                    self.live_node_count
                 )),
             ),
             (
                 "Withdrawn",
-                (!withdrawn_lanes.is_empty()).then(|| withdrawn_lanes.join(", ")),
+                (!self.withdrawn_lanes.is_empty()).then(|| self.withdrawn_lanes.join(", ")),
             ),
-            ("No answer", format_nodes(absent_nodes)),
+            ("No answer", format_nodes(self.absent_nodes.iter().copied())),
             (
                 "Key shares",
                 needs_keys.then(|| format!("on {key_holder_count} live nodes")),
@@ -317,7 +339,11 @@ fn print_summary(
                 has_result.then(|| format!("{claim_count} accepted")),
             ),
         ]);
-        for proposal in proposals.iter().filter(|proposal| !proposal.is_adopted) {
+        for proposal in self
+            .proposals
+            .iter()
+            .filter(|proposal| !proposal.is_adopted)
+        {
             text += &format!(
                 "Not adopted: proposal {}\n  {}\n",
                 proposal.digest,
@@ -326,5 +352,5 @@ fn print_summary(
             text += &format_answers(committee, proposal);
         }
         text
-    });
+    }
 }

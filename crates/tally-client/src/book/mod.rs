@@ -23,7 +23,7 @@ use zeroize::Zeroizing;
 pub use self::declarations::UndeclaredBid;
 pub use self::merge::MergeReport;
 pub use self::receipts::RowEvidence;
-pub use self::recovery::{RecordedItems, Recovery, RecoveryStep, recover_bid};
+pub use self::recovery::{RecordedItems, Recovery, RecoveryScope, RecoveryStep, recover_bid};
 use crate::{EvidenceError, ItemReport, PreparedBid, Subject, Verdict, sign_submissions};
 
 const MAGIC: &[u8] = b"TALLYBK";

@@ -10,11 +10,12 @@ use tally_crypto::bid::recover_bid_secret;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, SigningKey, VerifiedRound,
+    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, RecordQuery, SigningKey,
+    VerifiedRound,
 };
 
 use super::{BidBook, SavedItem, SavedLane};
-use crate::{DocumentError, PreparedBid};
+use crate::{DocumentError, PreparedBid, Verdict};
 
 /// A carrier's own signed items, which one node reports as accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -88,6 +89,17 @@ pub enum RecoveryStep {
     Done,
 }
 
+/// Which nodes a [`Recovery`] asks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryScope {
+    /// One, and more only while the bid behind a duplicate is missing. That suffices for display.
+    OneNode,
+    /// A weak quorum, which includes an honest node.
+    WeakQuorum,
+    /// A weak quorum of those that have the closed set of bids. This must precede declarations.
+    ClosedSet,
+}
+
 /// One step of applying a node's list to the book.
 #[derive(Debug)]
 enum Task {
@@ -100,29 +112,45 @@ enum Task {
 #[derive(Debug)]
 pub struct Recovery {
     weak_quorum: usize,
-    is_thorough: bool,
+    scope: RecoveryScope,
     copies: Vec<RecordedItems>,
     tasks: VecDeque<Task>,
     opened_bids: Vec<Item>,
 }
 
 impl Recovery {
-    /// Starts a recovery. One that `is_thorough` asks a weak quorum, and must precede declarations.
-    /// Otherwise one node is asked, and more only while the bid behind a duplicate is missing.
-    pub fn new(round: &VerifiedRound, is_thorough: bool) -> Self {
+    /// Starts a recovery.
+    pub fn new(round: &VerifiedRound, scope: RecoveryScope) -> Self {
         Self {
             weak_quorum: round.committee().weak_quorum(),
-            is_thorough,
+            scope,
             copies: Vec::new(),
             tasks: VecDeque::new(),
             opened_bids: Vec::new(),
         }
     }
 
+    /// Returns the resource of the round that has a node's list. If `book` has a receipt for every
+    /// item, the list is empty and costs the node no disk read.
+    pub fn get_resource(&self, book: &BidBook) -> String {
+        let count_accepted = |kind| {
+            let items = book.lanes.values().filter_map(|saved| saved.get_item(kind));
+            items
+                .filter(|item| matches!(item.verdict, Verdict::Accepted(_)))
+                .count()
+        };
+        let query = RecordQuery {
+            known_bids: count_accepted(ItemKind::Bid),
+            known_claims: count_accepted(ItemKind::Claim),
+            require_closed: self.scope == RecoveryScope::ClosedSet,
+        };
+        format!("carriers/{}/submissions?{query}", book.carrier)
+    }
+
     /// Adds the list of a node that has not answered before.
     pub fn add_copy(&mut self, copy: RecordedItems) {
         // Only a refused item is replaced, so the book's own verdicts precede the first comparison.
-        if self.copies.is_empty() && self.is_thorough {
+        if self.copies.is_empty() && self.scope != RecoveryScope::OneNode {
             let kinds = [ItemKind::Bid, ItemKind::Claim];
             self.tasks.extend(kinds.map(Task::FetchVerdicts));
         }
@@ -158,7 +186,7 @@ impl Recovery {
                 }
             }
         }
-        let is_thorough = self.is_thorough || book.has_duplicates();
+        let is_thorough = self.scope != RecoveryScope::OneNode || book.has_duplicates();
         match self.copies.len() < if is_thorough { self.weak_quorum } else { 1 } {
             true => RecoveryStep::FetchCopy,
             false => RecoveryStep::Done,

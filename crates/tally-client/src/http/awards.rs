@@ -158,9 +158,15 @@ impl Client {
         self.download_document(document, None, decode).await
     }
 
-    /// Returns a reader of the accepted items of `key`, which has not asked any node yet.
-    pub fn create_record_reader(&self, round: &VerifiedRound, key: &SigningKey) -> RecordReader {
-        let document = self.sign_carrier_document(round.id(), "submissions", key);
+    /// Returns a reader of the accepted items of `key`, which has not asked any node yet. `resource`
+    /// is from [`Recovery::get_resource`](crate::Recovery::get_resource).
+    pub fn create_record_reader(
+        &self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        resource: &str,
+    ) -> RecordReader {
+        let document = self.sign_document(round.id(), resource, key);
         RecordReader {
             driver: Driver::new(self, Download::new(document, self.now(), None)),
             key: key.public_key(),

@@ -139,7 +139,7 @@ fn recover_items(
     book: &mut BidBook,
     [partial, complete]: [RecordedItems; 2],
 ) -> Recovery {
-    let mut recovery = Recovery::new(round, true);
+    let mut recovery = Recovery::new(round, RecoveryScope::ClosedSet);
     let mut copies = vec![partial; round.committee().weak_quorum()];
     copies[0] = complete;
     loop {

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{CarrierIndex, PublicKey, ReadToken, RosterEntry, RoundId, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, PublicKey, ReadToken, RecordQuery, RosterEntry, RoundId, VerifiedRound,
+};
 use tally_replica::{AcceptedItems, read_accepted_items};
 
 use super::access::{Confidential, Reader};
@@ -51,14 +53,15 @@ impl Api {
         self: &Arc<Self>,
         round: RoundId,
         carrier: CarrierIndex,
+        query: RecordQuery,
     ) -> HttpResult<Option<(Vec<AcceptedItems>, Batches)>> {
         if self.has_ended(round) {
             self.check_not_cancelled(round)?;
             let (outcomes, files, _) = &*self.get_ended_outcomes(round).await?;
-            return Ok(Some((outcomes.list_batches(carrier), files.clone())));
+            return Ok(Some((outcomes.list_batches(carrier, query), files.clone())));
         }
         let call = self.inbox.call(Priority::Low, move |current| {
-            let list = current.replica.list_carrier_batches(carrier);
+            let list = current.replica.list_carrier_batches(carrier, query);
             let batches: Batches = current.batches.clone();
             list.filter(|_| current.replica.round() == round)
                 .zip(Some(batches))
@@ -72,7 +75,7 @@ impl Api {
 /// The list is one node's word. Ask for the outcomes of its ids to get their receipts.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/carriers/{key}/submissions",
-    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken),
+    params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken, RecordQuery),
     responses((status = 200, description = "A list of `ArchivedSubmission`", body = Binary, content_type = "application/octet-stream")),
 )]
 pub(super) async fn get_submissions(
@@ -82,10 +85,15 @@ pub(super) async fn get_submissions(
     uri: Uri,
 ) -> HttpResult<Confidential<Vec<u8>>> {
     api.authorize(round, &uri, Reader::Carrier(key)).await?;
+    let Query(query) = Query::<RecordQuery>::try_from_uri(&uri).map_err(|_| {
+        HttpError::malformed(
+            "known_bids and known_claims must be whole numbers, and require_closed true or false",
+        )
+    })?;
     let unavailable = || create_unavailable_error("submissions", round);
     let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
     let (list, batches) = api
-        .list_carrier_batches(round, carrier)
+        .list_carrier_batches(round, carrier, query)
         .await?
         .ok_or_else(unavailable)?;
     let (mut submissions, mut reservation) = (Vec::new(), connection.reserve(0)?);

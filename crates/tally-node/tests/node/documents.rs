@@ -122,6 +122,12 @@ async fn carrier_follows_a_round_without_its_roster_or_curves() {
     let own: Vec<ArchivedSubmission> =
         decode_versioned(&download_bytes(&nodes, &path).await).unwrap();
     assert!(own.len() == 1 && own[0].header.carrier == key);
+    let bytes = download_bytes(&nodes, &format!("{path}&known_bids=1&require_closed=true")).await;
+    assert!(
+        decode_versioned::<Vec<ArchivedSubmission>>(&bytes)
+            .unwrap()
+            .is_empty()
+    );
     let (archive, encoding) = (
         download_archive(&nodes, 0).await.unwrap(),
         borsh::to_vec(&own[0]).unwrap(),
@@ -131,6 +137,20 @@ async fn carrier_follows_a_round_without_its_roster_or_curves() {
             .windows(encoding.len())
             .any(|window| window == encoding)
     );
+}
+
+#[tokio::test]
+async fn open_set_of_bids_is_not_listed_as_closed() {
+    let (nodes, client) = start_committee().await;
+    open_round_with_bids(&client, Duration::from_secs(3_600), 1_000).await;
+    let key = create_key(crate::rounds::CARRIERS.start);
+    let resource = format!("carriers/{}/submissions", key.public_key());
+    let path = sign_path(&nodes, 0, &resource, &key);
+    download_bytes(&nodes, &path).await;
+    for (query, expected) in [("require_closed=true", 503), ("known_bids=x", 400)] {
+        let response = send_get(&nodes, &format!("{path}&{query}"), &[]).await;
+        assert_eq!(response.status(), expected, "{query}");
+    }
 }
 
 #[tokio::test]

@@ -33,9 +33,18 @@ impl Accepted {
     }
 
     /// Returns the batches with an accepted item of `carrier`, in log order. The list is complete
-    /// only if every block with outcomes is verified.
-    pub fn list_batches(&self, carrier: CarrierIndex) -> impl Iterator<Item = &AcceptedItems> {
-        let own = self.indices.get(&carrier).into_iter().flatten();
+    /// only if every block with outcomes is verified, and is empty unless there are more than
+    /// `known_count` such items.
+    pub fn list_batches(
+        &self,
+        carrier: CarrierIndex,
+        known_count: usize,
+    ) -> impl Iterator<Item = &AcceptedItems> {
+        let own = self.indices.get(&carrier);
+        let own = own
+            .filter(|own| own.len() > known_count)
+            .into_iter()
+            .flatten();
         let find_batch = |(_, index): &(_, u32)| Some(self.batches.range(..=index).next_back()?.0);
         let keys = BTreeSet::from_iter(own.filter_map(find_batch));
         keys.into_iter().map(|key| &self.batches[key])

@@ -269,10 +269,14 @@ impl StoredOutcomes {
     }
 
     /// Returns the batches with an accepted bid or claim of `carrier`, in log order.
-    pub fn list_batches(&self, carrier: CarrierIndex) -> Vec<AcceptedItems> {
+    pub fn list_batches(
+        &self,
+        carrier: CarrierIndex,
+        query: tally_protocol::RecordQuery,
+    ) -> Vec<AcceptedItems> {
         let Outcomes { bids, claims, .. } = &self.outcomes;
-        bids.list_batches(carrier)
-            .chain(claims.list_batches(carrier))
+        bids.list_batches(carrier, query.known_bids)
+            .chain(claims.list_batches(carrier, query.known_claims))
             .cloned()
             .collect()
     }
