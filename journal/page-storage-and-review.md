@@ -42,6 +42,8 @@ A book opens only with its round's verified terms, and those came from a node.
 | A plain summary of the bids beside the book | Rejected. It would be a second, unverified source. |
 | The signed documents in IndexedDB, through the same decoders | Chosen. A visitor without an enrolled key stores nothing. The carrier also keeps its notice after the nodes delete it. |
 
+A standing shows where its carrier bid, and any `file://` page can read the storage. So it and the notice are encrypted like the book.
+
 The first version stored no ending, so offline a cancelled round offered its price table. It also named records by the
 page's committee, which a successor's page would not have found; names now have the round's own committee.
 

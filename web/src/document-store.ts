@@ -1,9 +1,10 @@
 // Keeps the signed documents of the rounds in which this browser's key is enrolled, so that its bids
 // and awards open without a node. A stored document is verified like a downloaded one.
 
-import type { Network } from "tally-web";
+import type { Identity, Network } from "tally-web";
 
 import { listRecordNames, putRecord, readRecord } from "./database";
+import { type Ciphertext, decrypt, deriveRecordKey, encrypt } from "./encryption";
 
 const PREFIX = "documents/";
 
@@ -27,15 +28,32 @@ export class DocumentStore {
     return [...this.#rounds].sort((first, second) => second - first);
   }
 
-  async readDocument(round: number, resource: string): Promise<Uint8Array | undefined> {
+  /** A document that only its `owner` may download is stored under that key. */
+  async readDocument(
+    round: number,
+    resource: string,
+    owner?: Identity,
+  ): Promise<Uint8Array | undefined> {
     if (!this.#rounds.has(round)) return undefined;
     const name = this.#getName(round, resource);
-    return (await readRecord<Uint8Array>(name).catch(() => undefined))?.value;
+    try {
+      if (!owner) return (await readRecord<Uint8Array>(name))?.value;
+      const stored = await readRecord<Ciphertext>(name);
+      return (
+        stored &&
+        (await decrypt(await deriveRecordKey(owner, name), stored.value, `${name} is damaged`))
+      );
+    } catch {
+      return undefined;
+    }
   }
 
-  writeDocument(round: number, resource: string, bytes: Uint8Array): void {
+  writeDocument(round: number, resource: string, bytes: Uint8Array, owner?: Identity): void {
     this.#rounds.add(round);
-    putRecord(this.#getName(round, resource), bytes).catch(() => undefined);
+    const name = this.#getName(round, resource);
+    const write = async () =>
+      putRecord(name, owner ? await encrypt(await deriveRecordKey(owner, name), bytes) : bytes);
+    write().catch(() => undefined);
   }
 
   #getName(round: number, resource: string): string {

@@ -82,8 +82,9 @@ async function decodeStoredDocument<T>(
   round: number,
   resource: string,
   decode: (bytes: Uint8Array) => T,
+  owner?: Identity,
 ): Promise<T | undefined> {
-  const bytes = await store.readDocument(round, resource);
+  const bytes = await store.readDocument(round, resource, owner);
   try {
     return bytes && decode(bytes);
   } catch {
@@ -119,7 +120,7 @@ export class LoadedRound {
   results?: LaneResultView[];
   /** The downloads that are running or have succeeded, by resource. */
   readonly #downloads = new Map<string, Promise<void>>();
-  /** The verified downloads that are not in the store, by resource. */
+  /** The public downloads that are not in the store, by resource. */
   readonly #unstored = new Map<string, Uint8Array>();
   #isEnrolled = false;
 
@@ -232,11 +233,10 @@ export class LoadedRound {
   ): Promise<void> {
     const { id } = this.terms;
     const decode = (bytes: Uint8Array) => (addBytes(bytes), bytes);
-    if (await decodeStoredDocument(this.store, id, resource, decode)) return;
-    this.#unstored.set(
-      resource,
-      await downloadDocument(this.network, id, resource, decode, signer),
-    );
+    if (await decodeStoredDocument(this.store, id, resource, decode, signer)) return;
+    const bytes = await downloadDocument(this.network, id, resource, decode, signer);
+    if (signer) this.store.writeDocument(id, resource, bytes, signer);
+    else this.#unstored.set(resource, bytes);
     this.#storeDocuments();
   }
 

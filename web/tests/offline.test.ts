@@ -128,9 +128,19 @@ test("once the next round is open, a link leads to the last one's awards", async
   await waitForText(page, "You were awarded 1 lane.");
 });
 
-test("an award stays in the browser", async () => {
+test("an award stays in the browser, encrypted", async () => {
   await reloadOffline();
   await waitForText(getRow(getCard(page, "Your awards"), "WON"), "You haul this lane");
+  const fields = await page.evaluate<string[]>(`new Promise((resolve) => {
+    indexedDB.open("tally").onsuccess = ({ target }) => {
+      const store = target.result.transaction("records").objectStore("records");
+      const [names, records] = [store.getAllKeys(), store.getAll()];
+      records.onsuccess = () => resolve(records.result
+        .filter((_, index) => /standing|notice/.test(names.result[index]))
+        .map(({ value }) => Object.keys(value).join()));
+    };
+  })`);
+  assert.deepEqual(fields, ["iv,data", "iv,data"]);
   await page.unrouteAll();
 });
 

@@ -112,7 +112,7 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     canProve && createRow(actions.createButton("Download the proof", saveProof)),
     canProve &&
       createHint(
-        "Anyone can check the proof offline. It shows which lanes you claimed, and none of your prices.",
+        "Anyone can check the proof offline. It shows which lanes you claimed and won. With the public curve, that can reveal your exact price, as at a demand of 1.",
       ),
     countLanes("invalid_notice") > 0 &&
       createNotice(

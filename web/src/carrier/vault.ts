@@ -1,4 +1,4 @@
-// Encrypts what the page stores. In Chromium, every file:// page can read every other's storage.
+// The stored key and bids.
 //
 // The key is encrypted with the passphrase, and the bids with a key derived from the signing key.
 // A forgotten passphrase therefore loses nothing as long as the key backup exists.
@@ -6,63 +6,21 @@
 import { Identity } from "tally-web";
 
 import { readRecord, writeRecord } from "../database";
+import {
+  type Ciphertext,
+  decrypt,
+  derivePassphraseKey,
+  deriveRecordKey,
+  encrypt,
+} from "../encryption";
 
 const PBKDF2_ITERATIONS = 600_000;
-const AES_KEY = { name: "AES-GCM", length: 256 };
 const KEY_RECORD_NAME = "key";
-
-interface Ciphertext {
-  iv: Uint8Array<ArrayBuffer>;
-  data: ArrayBuffer;
-}
 
 interface KeyRecord extends Ciphertext {
   salt: Uint8Array<ArrayBuffer>;
   iterations: number;
   isBackedUp: boolean;
-}
-
-async function deriveKey(
-  secret: Uint8Array,
-  parameters: Pbkdf2Params | HkdfParams,
-): Promise<CryptoKey> {
-  const material = await crypto.subtle.importKey(
-    "raw",
-    secret as BufferSource,
-    parameters.name,
-    false,
-    ["deriveKey"],
-  );
-  return crypto.subtle.deriveKey(parameters, material, AES_KEY, false, ["encrypt", "decrypt"]);
-}
-
-function derivePassphraseKey(
-  passphrase: string,
-  salt: BufferSource,
-  iterations: number,
-): Promise<CryptoKey> {
-  const secret = new TextEncoder().encode(passphrase.normalize("NFC"));
-  return deriveKey(secret, { name: "PBKDF2", hash: "SHA-256", salt, iterations });
-}
-
-async function encrypt(key: CryptoKey, plaintext: Uint8Array): Promise<Ciphertext> {
-  const iv = crypto.getRandomValues(new Uint8Array(12));
-  return {
-    iv,
-    data: await crypto.subtle.encrypt({ name: "AES-GCM", iv }, key, plaintext as BufferSource),
-  };
-}
-
-async function decrypt(
-  key: CryptoKey,
-  { iv, data }: Ciphertext,
-  failureMessage: string,
-): Promise<Uint8Array> {
-  try {
-    return new Uint8Array(await crypto.subtle.decrypt({ name: "AES-GCM", iv }, key, data));
-  } catch (cause) {
-    throw new Error(failureMessage, { cause });
-  }
 }
 
 /** The one signing key that this browser holds. */
@@ -132,16 +90,7 @@ export class BookVault {
 
   static async open(identity: Identity, fingerprint: string, round: number): Promise<BookVault> {
     const name = `book/${fingerprint}/${round}/${identity.publicKey}`;
-    const info = new TextEncoder().encode(`tally v1 browser storage ${name}`);
-    return new BookVault(
-      name,
-      await deriveKey(identity.encode(), {
-        name: "HKDF",
-        hash: "SHA-256",
-        salt: new Uint8Array(),
-        info,
-      }),
-    );
+    return new BookVault(name, await deriveRecordKey(identity, name));
   }
 
   async load(): Promise<Uint8Array | undefined> {

@@ -15,7 +15,7 @@ use crate::output::{Output, format_table};
 #[derive(clap::Args)]
 pub struct ExportArguments {
     /// Write a proof of the awarded lanes, for `tally carrier verify --award`. It shows which lanes
-    /// you claimed, and none of your prices.
+    /// you claimed and won. With the public curve, that can reveal your price, as at a demand of 1.
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
     /// Prove only this lane. It can be repeated.

@@ -83,7 +83,7 @@ impl From<AwardRecord> for CarrierAwards {
 }
 
 /// Evidence that the exchange awarded lanes to a carrier, which needs only the committee file. It
-/// reveals the lanes that the carrier declared, and its answer on each proven one, but no bid's price.
+/// reveals the lanes that the carrier declared, and its answer on each proven one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AwardProof {
     /// The round's terms.
