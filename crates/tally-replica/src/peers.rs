@@ -1,7 +1,7 @@
 //! Heartbeats, and what they tell about the other nodes: who is live, how far away and how far along.
 //! Their clocks go to [`crate::clock`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::api::PeerStatus;
@@ -199,13 +199,23 @@ impl Peers {
             .intersection(self.select(|heartbeat| heartbeat.is_receiver_live))
     }
 
+    fn iterate_all_reports(&self) -> impl Iterator<Item = UptimeReport> {
+        let peers = self.peers.values();
+        peers.filter_map(|peer| peer.heartbeat.as_ref()?.0.uptime)
+    }
+
     /// Returns the latest reports on `deadline`, of peers live or not.
     pub fn iterate_reports(&self, deadline: Deadline) -> impl Iterator<Item = UptimeReport> {
-        let reports = self
-            .peers
-            .values()
-            .filter_map(|peer| peer.heartbeat.as_ref()?.0.uptime);
+        let reports = self.iterate_all_reports();
         reports.filter(move |report| report.deadline == deadline)
+    }
+
+    /// Returns the latest deadline on which at least `peer_count` peers report.
+    pub fn find_reported_deadline(&self, peer_count: usize) -> Option<Deadline> {
+        let deadlines = self.iterate_all_reports().map(|report| report.deadline);
+        let deadlines: BTreeSet<_> = deadlines.collect();
+        (deadlines.into_iter())
+            .rfind(|deadline| self.iterate_reports(*deadline).count() >= peer_count)
     }
 
     /// Returns the live peers that are not catching up after a start.

@@ -200,8 +200,8 @@ impl Close {
         set.advance(context, environment);
     }
 
-    /// Returns the ledger's deadline, or the latest one of an earlier run while the ledger is on its
-    /// way there. So a restarted node admits items without waiting for its log to be replayed.
+    /// Returns the ledger's deadline or, while the ledger is on its way there, the latest one that an
+    /// earlier run stored or a weak quorum reports. So a restarted node admits items without waiting for its log to be replayed.
     fn find_deadline(&self, environment: &Environment) -> Option<Deadline> {
         let Environment {
             ledger,
@@ -211,13 +211,15 @@ impl Close {
         } = environment;
         let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
         // A crash can keep the round and lose its first deadline. Extensions only move that later.
-        let earlier = round.map(|round| {
-            stored.unwrap_or(Deadline {
+        let earlier = round.filter(|_| !is_ready).map(|round| {
+            let weak_quorum = round.committee().weak_quorum();
+            let reported = environment.peers.find_reported_deadline(weak_quorum);
+            stored.max(reported).unwrap_or(Deadline {
                 kind: ItemKind::Bid,
                 time: round.manifest().close_time,
             })
         });
-        let is_usable = |earlier: &Deadline| !is_ready && !ledger.is_closed(earlier.kind);
+        let is_usable = |earlier: &Deadline| !ledger.is_closed(earlier.kind);
         ledger.deadline().max(earlier.filter(is_usable))
     }
 

@@ -4,6 +4,7 @@
 mod clocks;
 mod close;
 mod crashes;
+mod deadlines;
 mod faults;
 mod key_shares;
 mod malicious;
