@@ -14,7 +14,8 @@ clock that stepped back reopened the expiry, and seven nodes that were slow *in 
 | Replace it with each new quorum time | The same liar resets it just before the quorum is lost. |
 | Acknowledge only while 7 fresh readings are before the expiry | Stateless, but a congested link makes readings stale just when timely batches arrive. It also misses the case in which each node admits the same bytes itself, and so signs the same batch id. |
 | A monotonic clock that any 7 readings move | A reading lives for 1.5 s, so when nodes 2 to 7 step back as node 1 returns, 7 are slow for an instant. |
-| **A monotonic clock that 7 readings move until a quorum has been heard, and then only 14** | Chosen |
+| One that moves only when 14 readings are on one side of it | It stays anywhere within the spread of the correct clocks. After its own step forward, a node kept a lead of 0.1 s for good (1 seed in 700). |
+| **One that follows the corrected time while a quorum is heard, and 7 readings before that** | Chosen |
 
 Two wrong guesses, both caught by existing tests, had the same cause. I first let readings raise the floor past the node's
 own wall clock. While the first heartbeats arrive, 7 clocks that are 1 s ahead can be all that a node hears. It latched that

@@ -49,19 +49,19 @@ impl Floor {
         self.origin.wall + now.monotonic.saturating_sub(self.origin.monotonic)
     }
 
-    /// Moves the floor just far enough that no quorum of `readings` is on one side of it, but never
-    /// raises it past the wall clock. The wall clock may have been wrong at the start, so a weak
-    /// quorum suffices until the floor is corroborated.
+    /// Follows the corrected time while `readings` are of a quorum, but never rises past the wall
+    /// clock. That may have been wrong at the start, so until then a weak quorum can move the floor.
     fn update(&mut self, committee: &Committee, now: Now, readings: Vec<Timestamp>) {
-        let rank = match self.is_corroborated {
-            true => committee.threshold(),
-            false => committee.weak_quorum(),
-        };
-        self.is_corroborated |= readings.len() >= committee.threshold();
-        let time = self.get_time(now);
-        let wall = clamp_to_rank(time, readings, rank).min(time.max(now.wall));
-        if wall != time {
-            self.origin = Now { wall, ..now };
+        let (time, has_quorum) = (self.get_time(now), readings.len() >= committee.threshold());
+        self.is_corroborated |= has_quorum;
+        if has_quorum || !self.is_corroborated {
+            let reference = if has_quorum { now.wall } else { time };
+            let corrected = clamp_to_rank(reference, readings, committee.weak_quorum());
+            let wall = corrected.min(time.max(now.wall));
+            // Each new origin loses a fraction of a millisecond.
+            if wall != time {
+                self.origin = Now { wall, ..now };
+            }
         }
     }
 }
@@ -286,6 +286,13 @@ mod tests {
         let mut fixture = Fixture::new(0);
         assert_eq!(fixture.advance(0, &[(7, 1_000, 0)]).0, 1_000);
         assert_eq!(fixture.advance(0, &[(9, 1_000, 0), (11, 0, 0)]).0, 0);
+    }
+
+    #[test]
+    fn own_step_forward_leaves_no_trace_among_skewed_clocks() {
+        let (mut fixture, peers) = (Fixture::new(0), [(13, 400, 0), (7, 0, 0)]);
+        assert_eq!(fixture.advance(1_500, &peers).0, 400);
+        assert_eq!(fixture.advance(0, &peers).0, 0);
     }
 
     #[test]

@@ -75,10 +75,10 @@ impl Checker<'_> {
         let node = observed.node;
         match write {
             Write::Batch(batch) => _ = self.batches.insert(batch.id(), batch.clone()),
-            Write::ArchivePlan(bytes) => {
-                if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) {
-                    self.get_round_mut(round).plan_writers.insert(node);
-                }
+            Write::ArchivePlan(bytes)
+                if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
+            {
+                self.get_round_mut(round).plan_writers.insert(node);
             }
             Write::Commit(bytes) => {
                 let commit: Commit =

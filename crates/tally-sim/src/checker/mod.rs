@@ -222,8 +222,9 @@ impl<'a> Checker<'a> {
         for (index, record) in self.rounds.iter_mut().enumerate() {
             let files = disk.get_files(get_round_id(index));
             let plan = files.and_then(|files| files.read_archive_plan());
-            if plan.is_none_or(|plan| plan.round.is_none()) {
-                record.plan_writers.remove(node);
+            record.plan_writers.remove(node);
+            if plan.is_some_and(|plan| plan.round.is_some()) {
+                record.plan_writers.insert(node);
             }
         }
     }
