@@ -40,6 +40,7 @@ mod job;
 mod ledger;
 mod mempool;
 mod message;
+mod outbox;
 mod peers;
 mod public_archive;
 mod replica;

@@ -23,6 +23,7 @@ use crate::ingress::{self, Ingress};
 use crate::job::Output;
 use crate::ledger::Ledger;
 use crate::mempool::Mempool;
+use crate::outbox::Outbox;
 use crate::peers::{OwnState, Peers};
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
@@ -47,6 +48,7 @@ pub struct Replica {
     pub(crate) execution: Execution,
     pub(crate) ingress: Ingress,
 
+    outbox: Outbox,
     secrets: Secrets,
     pub(crate) approval: Approval,
     pub(crate) relayed_proposals: BTreeSet<Digest>,
@@ -117,6 +119,7 @@ impl Replica {
             ledger,
             execution,
             ingress,
+            outbox: Outbox::default(),
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
             relayed_proposals: BTreeSet::new(),
@@ -414,6 +417,7 @@ impl Replica {
 
     fn add_record(&mut self, batch: &Batch) {
         if let Some(record) = batch.record() {
+            self.outbox.add_record(&self.context, batch.id(), record);
             self.ledger.add_record(batch.id(), record);
             self.decryption
                 .add_record(&self.context, batch.id(), record);
@@ -540,6 +544,7 @@ impl Replica {
             self.checkpointer
                 .advance(context, ledger, execution, decryption);
         }
+        self.outbox.restore_records(context, mempool);
         for body in context.take_records() {
             mempool.publish_record(context, body);
         }

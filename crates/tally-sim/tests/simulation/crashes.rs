@@ -246,3 +246,22 @@ fn uploads_before_the_first_poll_are_admitted() {
         .with_outage(close(-700), [(nodes, close(-500))]);
     run_to_result(&scenario);
 }
+
+/// Node 2 is cut off when it states that it holds a key share, and its disk then damages that record.
+#[test]
+fn record_whose_only_copy_is_damaged_is_published_again() {
+    for seed in 0..6 {
+        let close = |offset_ms| Milestone::Close.offset_by(offset_ms);
+        let absence = [(select_nodes([1]), Milestone::Checkpoint.offset_by(0))];
+        let split = Fault::Partition(select_nodes([2]));
+        let scenario = Scenario::new(seed, 4, 3)
+            .with_outage(close(-2_000), absence)
+            .with_fault(close(-500), FaultEnd::At(close(3_000)), split)
+            .with_fault(
+                close(2_000),
+                FaultEnd::After(1),
+                Fault::CorruptBatches(NodeId(2)),
+            );
+        run_to_result(&scenario);
+    }
+}
