@@ -40,15 +40,7 @@ impl Context<'_> {
 
     /// Splits the honest nodes in two. The accomplices are in both halves, and split alike.
     pub(super) fn split_peers(&self, parity: u64) -> [NodeSet; 2] {
-        [0, 1].map(|half| {
-            let honest_nodes = self.honest_nodes.iter().zip(parity % 2..);
-            self.peers().difference(
-                honest_nodes
-                    .filter(|(_, index)| index % 2 == half)
-                    .map(|(node, _)| node)
-                    .collect(),
-            )
-        })
+        split_nodes(self.honest_nodes, parity).map(|half| self.peers().difference(half))
     }
 
     pub(super) fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
@@ -193,5 +185,26 @@ impl RecordReplacer {
             }
         }
         context.forward_message(recipients, message);
+    }
+}
+
+/// Deals `nodes` into two halves. `parity` can come from a forged message, and so be any number.
+fn split_nodes(nodes: NodeSet, parity: u64) -> [NodeSet; 2] {
+    [0, 1].map(|half| {
+        let skipped_count = usize::from(parity % 2 != half);
+        nodes.iter().skip(skipped_count).step_by(2).collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::select_nodes;
+
+    /// From seed 7703795.
+    #[test]
+    fn largest_height_splits_the_nodes_without_an_overflow() {
+        let expected = [select_nodes([2, 4]), select_nodes([1, 3, 5])];
+        assert_eq!(split_nodes(select_nodes(1..=5), u64::MAX), expected);
     }
 }

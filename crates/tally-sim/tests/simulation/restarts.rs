@@ -129,3 +129,28 @@ fn restarts_after_an_import_with_damaged_caches_give_the_right_totals() {
         assert!(report.accused_nodes.is_empty());
     }
 }
+
+/// Each job takes 3 s, so a restarted node must verify many small batches in each.
+#[test]
+fn restart_with_slow_workers_and_one_bid_a_batch_finishes() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    scenario.enlarge_first_round();
+    let plan = &mut scenario.rounds[0];
+    (
+        plan.max_submission_size,
+        plan.bidding_period_ms,
+        plan.burst_period_ms,
+    ) = (1, 45_000, 40_000);
+    let (workers, crash) = (
+        Fault::SlowWorkers(scenario.nodes(), 3_000),
+        Fault::crash(scenario.nodes()),
+    );
+    let scenario = scenario
+        .with_fault(
+            Milestone::Open.offset_by(0),
+            end_at(Milestone::Shares),
+            workers,
+        )
+        .with_fault(Milestone::Seal.offset_by(0), FaultEnd::After(100), crash);
+    assert!(run_to_result(&scenario).counted_bid_count > 4_000);
+}
