@@ -1,18 +1,22 @@
 //! `tally exchange award`: derives a round's awards, reports what is unfilled, and posts the notices.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use serde_json::json;
-use tally_client::{Awards, Client};
+use tally_client::{Awards, Client, Publication};
 use tally_protocol::rows::{list_awards, list_unfilled_lanes};
-use tally_protocol::{Declarations, LaneAward, LaneSummary, Manifest, NodeSet};
+use tally_protocol::{
+    Declarations, LaneAward, LaneSummary, Manifest, NodeSet, PublishedDeclarations, RoundId,
+    SigningKey, VerifiedRound,
+};
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
 use super::key::KeyArgument;
 use super::relist::RelistArguments;
-use super::revoked::RevokedAwards;
+use super::revoked::{RevokedAwards, RevokedWinner};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
@@ -175,29 +179,99 @@ impl<'a> Shortfalls<'a> {
 }
 
 fn export_sheet(
-    path: Option<&Path>,
+    path: &Option<PathBuf>,
     write: impl FnOnce(Format) -> Result<Vec<u8>, WriteError>,
 ) -> anyhow::Result<()> {
-    path.map_or(Ok(()), |path| {
+    path.as_ref().map_or(Ok(()), |path| {
         let bytes = write(Format::from_path(path)?)?;
         write_private_file(path, |file| file.write_all(&bytes))
     })
 }
 
+/// Returns the round `id` with its roster, the result of each lane, and the declarations.
+async fn fetch_documents(
+    client: &Client,
+    id: RoundId,
+    key: &SigningKey,
+) -> anyhow::Result<(Arc<VerifiedRound>, Vec<LaneSummary>, PublishedDeclarations)> {
+    let fetch = async {
+        let round = client.get_round(id).await?;
+        ensure!(
+            round.manifest().format != tally_protocol::Format::V1,
+            "round {id} has format version 1, whose awards are public; see `tally round awards`"
+        );
+        let (summaries, published) = tokio::try_join!(
+            client.get_lane_summaries(&round),
+            client.get_declarations(&round, key)
+        )?;
+        Ok((round, summaries, published))
+    };
+    match fetch.await {
+        Err(_) if is_cancelled(client, id).await => Err(explain_cancellation(client, id).await),
+        result => result,
+    }
+}
+
+/// Returns the nodes that have stored `publication`, and fails unless they are a quorum.
+async fn post_notices(
+    client: &Client,
+    id: RoundId,
+    publication: &Publication,
+) -> anyhow::Result<NodeSet> {
+    let (nodes, errors) = client.publish_awards(id, publication).await;
+    let (count, threshold) = (nodes.len(), client.committee().threshold());
+    if count < threshold {
+        let example = errors
+            .first()
+            .map_or(String::new(), |error| format!(" ({error})"));
+        return Err(ExitStatus::Unavailable.attach(anyhow!(
+            "{count} nodes have the notices of round {id}, and {threshold} are needed{example}; run the same command again"
+        )));
+    }
+    Ok(nodes)
+}
+
+impl Arguments {
+    fn check_output_formats(&self) -> Result<(), WriteError> {
+        let paths = [
+            &self.output,
+            &self.unfilled,
+            &self.non_declarers,
+            &self.ranking,
+            &self.revoked,
+        ];
+        (paths.into_iter().flatten()).try_for_each(|path| Format::from_path(path).map(drop))
+    }
+
+    /// Warns of the winners whose key was revoked, and writes `--revoked`. Without that option, an
+    /// unreadable roster does not delay the notices.
+    fn report_revoked_winners<'a>(
+        &self,
+        manifest: &'a Manifest,
+        awards: &[LaneAward],
+        output: &Output,
+    ) -> anyhow::Result<Option<Vec<RevokedWinner<'a>>>> {
+        let revoked = match RevokedAwards::find(manifest, awards, &self.roster.roster_path) {
+            Err(error) if self.revoked.is_none() => {
+                output.print_message(&format!(
+                    "Warning: the winners were not compared with --roster: {error}"
+                ));
+                return Ok(None);
+            }
+            result => result?,
+        };
+        export_sheet(&self.revoked, |format| {
+            write_lanes(manifest, &revoked.lanes, format)
+        })?;
+        if let Some(warning) = revoked.format_warning() {
+            output.print_message(&warning);
+        }
+        Ok(Some(revoked.winners))
+    }
+}
+
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let Arguments {
-        output: awards_path,
-        unfilled,
-        non_declarers,
-        ranking,
-        revoked,
-        ..
-    } = &arguments;
-    let paths = [awards_path, unfilled, non_declarers, ranking, revoked].map(Option::as_deref);
-    paths
-        .iter()
-        .flatten()
-        .try_for_each(|path| Format::from_path(path).map(drop))?;
+    arguments.check_output_formats()?;
     let committee = arguments.round.committee.load()?;
     let key = arguments.key.load(&committee)?;
     block_on(async {
@@ -209,24 +283,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         if !arguments.dry_run {
             tokio::spawn(client.clone().prepare_nodes_for_awards(id));
         }
-        let fetch_documents = async {
-            let round = client.get_round(id).await?;
-            ensure!(
-                round.manifest().format != tally_protocol::Format::V1,
-                "round {id} has format version 1, whose awards are public; see `tally round awards`"
-            );
-            let (summaries, published) = tokio::try_join!(
-                client.get_lane_summaries(&round),
-                client.get_declarations(&round, &key)
-            )?;
-            Ok((round, summaries, published))
-        };
-        let (round, summaries, published): (_, Vec<LaneSummary>, _) = match fetch_documents.await {
-            Err(_) if is_cancelled(&client, id).await => {
-                return Err(explain_cancellation(&client, id).await);
-            }
-            result => result?,
-        };
+        let (round, summaries, published) = fetch_documents(&client, id, &key).await?;
         let (manifest, progress) = (
             round.manifest(),
             output.start_progress("Deriving the awards"),
@@ -241,46 +298,25 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         let rows = list_awards(manifest, &summaries, &lane_awards);
         let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
         let shortfalls = Shortfalls::new(manifest, &published.declarations, &awards, &lane_awards);
-        export_sheet(paths[0], |format| write_awards(format, rows.clone()))?;
-        export_sheet(paths[1], |format| {
+        export_sheet(&arguments.output, |format| {
+            write_awards(format, rows.clone())
+        })?;
+        export_sheet(&arguments.unfilled, |format| {
             write_lanes(manifest, &unfilled_lanes, format)
         })?;
-        export_sheet(paths[2], |format| shortfalls.write_non_declarers(format))?;
-        export_sheet(paths[3], |format| shortfalls.write_ranking(format))?;
-        let revoked =
-            match RevokedAwards::find(manifest, &lane_awards, &arguments.roster.roster_path) {
-                Err(error) if revoked.is_none() => {
-                    output.print_message(&format!(
-                        "Warning: the winners were not compared with --roster: {error}"
-                    ));
-                    None
-                }
-                result => Some(result?),
-            };
-        if let Some(revoked) = &revoked {
-            export_sheet(paths[4], |format| {
-                write_lanes(manifest, &revoked.lanes, format)
-            })?;
-            revoked
-                .format_warning()
-                .inspect(|text| output.print_message(text));
-        }
+        export_sheet(&arguments.non_declarers, |format| {
+            shortfalls.write_non_declarers(format)
+        })?;
+        export_sheet(&arguments.ranking, |format| {
+            shortfalls.write_ranking(format)
+        })?;
+        let revoked_winners = arguments.report_revoked_winners(manifest, &lane_awards, output)?;
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
             let publication = awards.create_publication(&published.checkpoint.statement);
             progress.set_text("posting the notices");
-            let errors;
-            (nodes, errors) = client.publish_awards(id, &publication).await;
-            let (count, threshold) = (nodes.len(), client.committee().threshold());
-            if count < threshold {
-                let example = errors
-                    .first()
-                    .map_or(String::new(), |error| format!(" ({error})"));
-                return Err(ExitStatus::Unavailable.attach(anyhow!(
-                    "{count} nodes have the notices of round {id}, and {threshold} are needed{example}; run the same command again"
-                )));
-            }
+            nodes = post_notices(&client, id, &publication).await?;
             notice_count = publication.notices.len();
         }
         drop(progress);
@@ -294,7 +330,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "notice_count": notice_count,
             "nodes": nodes.iter().collect::<Vec<_>>(),
             "short_lanes": shortfalls.lanes,
-            "revoked_winners": revoked.map(|revoked| revoked.winners),
+            "revoked_winners": revoked_winners,
             "ranking": shortfalls.ranking,
         });
         output.print_result(&value, || {
