@@ -52,6 +52,6 @@ test("a winner checks the proof of a re-listed lane, and a visitor sees it", asy
   await waitForText(getRow(card, "WRONG"), "The exchange withdrew this lane.");
 
   await visitor.reload();
-  await waitForText(getRow(visitor, "SHORT"), "Re-listed");
-  await waitForText(getRow(visitor, "WRONG"), "Withdrawn");
+  await waitForText(getRow(visitor.locator("body"), "SHORT"), "Re-listed");
+  await waitForText(getRow(visitor.locator("body"), "WRONG"), "Withdrawn");
 });
