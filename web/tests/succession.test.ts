@@ -65,13 +65,13 @@ async function replaceCommittee(round: number, keyFile: string): Promise<void> {
     await committee.run(
       `identity endorse next.toml --key-directory keys-${index} --output ${index}.endorsement`,
     );
-  for (const index of SUCCESSOR.slice(0, 3)) {
-    await waitForOutput(`node proposals --config node-${index}.toml`, `Round ${round} has no`);
-    await committee.run(
-      `node approve-successor --config node-${index}.toml --expect ${fingerprint} next.toml`,
-      ...SUCCESSOR.map((index) => `${index}.endorsement`),
+  const endorsements = SUCCESSOR.map((index) => `${index}.endorsement`).join(" ");
+  // A node refuses the approval until it has reached the round.
+  for (const index of SUCCESSOR.slice(0, 3))
+    await waitForOutput(
+      `node approve-successor --config node-${index}.toml --expect ${fingerprint} next.toml ${endorsements}`,
+      "approves the successor",
     );
-  }
   await waitForOutput("round status", "start the committee's successor");
   await committee.run(`committee update --accept ${fingerprint}`);
   await restartNodes(SUCCESSOR);

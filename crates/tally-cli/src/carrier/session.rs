@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use tally_client::{BidBook, Client, RoundStatus, Watcher};
-use tally_protocol::api::Phase;
+use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
     CarrierIndex, Lane, LaneIndex, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound,
 };
@@ -128,7 +128,12 @@ impl RoundLoader {
         self.directory.read_key()?;
         let saved_round = self.directory.find_latest_round(self.client.committee());
         let status = match self.runtime.block_on(self.client.get_current_round()) {
-            Err(error) if saved_round.is_none() => return Err(attach_status(error)),
+            // A successor may run a later round than the saved one.
+            Err(error)
+                if saved_round.is_none() || error.code() == Some(ErrorCode::OtherCommittee) =>
+            {
+                return Err(attach_status(error));
+            }
             result => result.ok(),
         };
         let first_round = self.client.committee().get_earliest_round();

@@ -14,10 +14,14 @@ use crate::carrier::list_field;
 use crate::operators::wait_until;
 use crate::workspace::Workspace;
 
-/// Runs round 1 to its end. Carrier A wins lanes ONE and TWO, and B wins TWO.
+/// Runs round 1 to its end. Carrier A wins lanes ONE and TWO, B wins TWO, and F bids only on TWO.
 fn run_first_round() -> Workspace {
     let prices = [1100, 1200, 1300, 1400, 1500, 1600];
-    let workspace = submit_bids(&[("ONE".into(), 1, prices), ("TWO".into(), 2, prices)], "");
+    let without_last = [1100, 1200, 1300, 1400, 1500, 0];
+    let workspace = submit_bids(
+        &[("ONE".into(), 1, without_last), ("TWO".into(), 2, prices)],
+        "",
+    );
     run_as_carriers(&workspace, "claim --wait", &["A", "B"]);
     workspace.wait_for_round_everywhere(2);
     workspace
@@ -93,21 +97,23 @@ impl Workspace {
             .to_owned()
     }
 
+    /// Runs `tally identity export` or `renew`.
+    fn write_public_part(&self, command: &str, node: usize) {
+        let config = self.load_config(node);
+        let line = format!(
+            "identity {command} --key-directory keys-{node} --name firm-{node} --output \
+             firm-{node}.toml --peer-address {} --api-url http://{}",
+            config.peer_listen, config.api_listen
+        );
+        self.run_command(&line, 0);
+    }
+
     /// Prepares `next.toml` and its endorsements. Returns its fingerprint, and the command that
     /// approves it.
     fn prepare_successor(&self, firms: &[usize], key_file: &str, round: u64) -> (String, String) {
-        for node in firms {
-            let NodeConfig {
-                peer_listen,
-                api_listen,
-                ..
-            } = self.load_config(*node);
-            let line = format!(
-                "identity renew --key-directory keys-{node} --name firm-{node} --output \
-                 firm-{node}.toml --peer-address {peer_listen} --api-url http://{api_listen}"
-            );
-            self.run_command(&line, 0);
-        }
+        firms
+            .iter()
+            .for_each(|node| self.write_public_part("renew", *node));
         let options = format!("--first-round {round} --previous committee.toml --output next.toml");
         let fingerprint = self.assemble_firms(firms, key_file, &options);
         let mut approve = format!("node approve-successor --expect {fingerprint} next.toml");
@@ -264,6 +270,11 @@ fn earlier_rounds_work_after_a_firm_is_replaced_without_a_certified_succession()
     workspace.run_command(&format!("carrier verify --directory new{new}"), 0);
     workspace.run_command(&format!("carrier verify --directory A{new}"), 0);
 
+    // The surviving nodes have new numbers, and sign a refusal with their old ones.
+    workspace.write_file("late.csv", "lane_id,price\nONE,1100\n");
+    let line = format!("carrier submit late.csv --round 1 --directory F{new}");
+    workspace.assert_output(&line, 1, "refused: late");
+
     // The new firm alone serves the old committee's round.
     (2..=4).for_each(|node| workspace.stop_node(node));
     workspace.run_command(&format!("round archive --round 1{new}"), 0);
@@ -337,8 +348,8 @@ fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
     workspace.assert_output("round status --committee fork.toml", 1, "two successors");
 }
 
-#[test]
-fn opened_round_excludes_a_successor() {
+/// Starts a committee, and cancels its first round.
+fn cancel_first_round() -> Workspace {
     let mut workspace = Workspace::new();
     for id in ["A", "B", "C", "D", "E"] {
         workspace.enrol_carrier(id);
@@ -348,6 +359,59 @@ fn opened_round_excludes_a_successor() {
     workspace.start_committee(|_, _| ());
     workspace.run_command("exchange cancel --round 1 --reason test", 0);
     workspace.wait_for_round_everywhere(2);
+    workspace
+}
+
+#[test]
+fn committee_without_succession_keys_certifies_with_its_identities() {
+    let mut workspace = cancel_first_round();
+    for node in 1..=4 {
+        fs::remove_file(workspace.get_path(&format!("keys-{node}/succession-0"))).unwrap();
+        workspace.write_public_part("export", node);
+    }
+    workspace.assemble_firms(&[1, 2, 3, 4], "exchange.key", "--first-round 1");
+    assert!(
+        workspace
+            .read_text("committee.toml")
+            .starts_with("version = 1")
+    );
+    workspace.copy_file("committee.toml", "carrier.toml");
+    workspace.restart_nodes(&[1, 2, 3, 4]);
+    let (fingerprint, approve) = workspace.prepare_successor(&[1, 2, 3, 4], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command(&format!("committee update --accept {fingerprint}"), 0);
+    workspace.restart_nodes(&[1, 2, 3, 4]);
+    workspace.assert_output("round status --committee carrier.toml", 0, &fingerprint);
+}
+
+#[test]
+fn previous_file_restores_a_committee_that_no_node_remembers() {
+    let mut workspace = cancel_first_round();
+    workspace.copy_file("committee.toml", "old.toml");
+    for node in 1..=4 {
+        workspace.stop_node(node);
+        fs::remove_file(workspace.get_path(&format!("keys-{node}/committees.toml"))).unwrap();
+    }
+    let fingerprint = workspace.assemble_firms(&[2, 3, 4], "exchange.key", "--first-round 2");
+    workspace.restart_nodes(&[2, 3, 4]);
+    let export = "node export --round 1 --archive 1.archive";
+    workspace.run_as_operators(export, &[2], 2);
+
+    let options = "--first-round 2 --previous old.toml";
+    assert_eq!(
+        workspace.assemble_firms(&[2, 3, 4], "exchange.key", options),
+        fingerprint
+    );
+    workspace.restart_nodes(&[2, 3, 4]);
+    workspace.replace_data_disks([2]);
+    assert!(workspace.get_path("data-2/round-1/archive-plan").exists());
+    workspace.run_as_operators(export, &[2], 0);
+}
+
+#[test]
+fn opened_round_excludes_a_successor() {
+    let workspace = cancel_first_round();
     let (_, approve) = workspace.prepare_successor(&[1, 2, 3], "exchange.key", 2);
     workspace.run_as_operators(&approve, &[1, 2], 0);
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);

@@ -48,7 +48,7 @@ pub(super) struct ItemTracker {
     pub round: Option<Arc<VerifiedRound>>,
     items: Vec<ItemReport>,
     /// For each item, the latest refusal of each node.
-    refusals: Vec<Vec<(Reason, Arc<Signed<Refusal>>)>>,
+    refusals: Vec<Vec<(Reason, NodeId, Arc<Signed<Refusal>>)>>,
 }
 
 impl ItemTracker {
@@ -113,7 +113,7 @@ impl ItemTracker {
         let items = self.items.iter().zip(&self.refusals);
         items
             .filter(|(item, _)| predicate(item))
-            .map(|(_, refusals)| refusals.iter().map(|(_, refusal)| refusal.signer).collect())
+            .map(|(_, refusals)| refusals.iter().map(|(_, node, _)| *node).collect())
             .reduce(NodeSet::intersection)
     }
 
@@ -160,7 +160,11 @@ impl ItemTracker {
         let Some(refusal) = answers.refusal.map(Arc::new) else {
             return Ok(Refused::Nothing);
         };
-        if refusal.signer != node {
+        // A node of a successor signs with its number in the round's own committee.
+        let member = committee.get_member(node);
+        let committee = committee.get_round_committee(submission.header().round);
+        if member.and_then(|member| committee.find_node(&member.public_key)) != Some(refusal.signer)
+        {
             return Err(EvidenceError::Mismatch("node"));
         }
         refusal.verify(committee)?;
@@ -186,8 +190,8 @@ impl ItemTracker {
                 *reported = Reason::NotRecordedBeforeClose;
                 evidence.extend((*reported == reason).then(|| Arc::clone(&refusal)));
             }
-            refusals.retain(|(_, earlier)| earlier.signer != node);
-            refusals.push((reason, Arc::clone(&refusal)));
+            refusals.retain(|(_, earlier, _)| *earlier != node);
+            refusals.push((reason, node, Arc::clone(&refusal)));
             if item.latency.is_some() {
                 continue;
             }
@@ -195,13 +199,13 @@ impl ItemTracker {
             let matching = || {
                 refusals
                     .iter()
-                    .filter(|(other, _)| is_matching(reason, *other))
+                    .filter(|(other, ..)| is_matching(reason, *other))
             };
             if matching().count() >= committee.weak_quorum() {
                 let is_unrecorded = is_matching(reason, Reason::Late)
-                    && refusals.iter().any(|(other, signed)| {
-                        implies_admission(*other, signed.signer, entry_nodes)
-                    });
+                    && refusals
+                        .iter()
+                        .any(|(other, node, _)| implies_admission(*other, *node, entry_nodes));
                 item.verdict = Verdict::Refused {
                     reason: if is_unrecorded {
                         Reason::NotRecordedBeforeClose
@@ -209,7 +213,7 @@ impl ItemTracker {
                         reason
                     },
                     evidence: Evidence::Refusals(
-                        matching().map(|(_, signed)| Arc::clone(signed)).collect(),
+                        matching().map(|(.., signed)| Arc::clone(signed)).collect(),
                     ),
                 };
                 item.latency = Some(latency);
