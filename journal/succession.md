@@ -17,6 +17,10 @@ no remedy but the same.
 
 The replica gets the committee without its chain, so that nothing an earlier committee signed can enter a later log.
 
+Selecting the committee was not enough for refusals. The client compared a refusal's signer with the number of the node that sent it, but
+nodes are numbered by name, so a new firm renumbers others. The client now translates the number through the node's key. A new firm signs
+no refusal for a round that it did not run.
+
 Files written by the old procedure have no chain. A node therefore stores each committee that it runs in its key directory, and
 a new node takes the earlier ones from a weak quorum. Directories of 0.2.0 hold only the last fingerprint, so a replacement made
 under that version needs the old file once.

@@ -1,4 +1,4 @@
-//! Restores the archive of the 0.1.0 fixture onto an empty disk, from peers that may lie.
+//! Restores the archive and awards of a fixture onto an empty disk, from peers that may lie.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
@@ -19,11 +19,17 @@ const ROUND: RoundId = RoundId(1);
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
 /// Runs backfill until it settles, while all peers answer from the fixture through `alter_reply`.
-/// Returns the final state, and whether the restored plan equals the fixture's.
-fn run_backfill(alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static) -> (ArchiveState, bool) {
+/// Returns the final state, and whether the plan, and whether the standings with their notices, equal
+/// the fixture's.
+fn run_backfill(
+    version: &str,
+    alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
+) -> (ArchiveState, bool, bool) {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("fixture");
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fixtures/0.1.0");
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../fixtures")
+        .join(version);
     assert!(
         std::process::Command::new("cp")
             .arg("-r")
@@ -85,9 +91,12 @@ fn run_backfill(alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static) -> (Ar
         std::thread::sleep(Duration::from_millis(5));
     }
     let restored = target.storage.open_ended_round(ROUND).unwrap();
+    let read_standings = |root: &Path| std::fs::read(root.join("data/round-1/standings")).ok();
     (
         target.get_state(ROUND).unwrap(),
         restored.is_some_and(|stored| stored.plan == expected_plan),
+        target.storage.has_awards(ROUND)
+            && read_standings(directory.path()) == read_standings(&root),
     )
 }
 
@@ -95,7 +104,7 @@ fn run_backfill(alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static) -> (Ar
 fn plans_that_fail_the_audit_and_forged_batches_are_discarded() {
     let plan_count = Arc::new(AtomicUsize::new(0));
     let counter = plan_count.clone();
-    let (_, is_restored) = run_backfill(move |reply| match reply {
+    let (_, is_restored, _) = run_backfill("0.1.0", move |reply| match reply {
         Reply::Plan(bytes) => {
             let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
                 borsh::from_slice(bytes).unwrap();
@@ -122,10 +131,37 @@ fn archive_that_no_peer_has_is_lost_or_expired() {
         (ArchiveState::Expired, ArchiveState::Expired),
     ] {
         assert_eq!(
-            run_backfill(move |reply| if let Reply::State(state) = reply {
+            run_backfill("0.1.0", move |reply| if let Reply::State(state) = reply {
                 *state = peer_state
             }),
-            (expected, false)
+            (expected, false, false)
         );
     }
+}
+
+#[test]
+fn forged_or_incomplete_awards_of_an_expired_round_are_discarded() {
+    let (fault_count, has_valid_openings) = (AtomicUsize::new(0), Arc::new(AtomicBool::new(false)));
+    let flag = has_valid_openings.clone();
+    let result = run_backfill("0.2.0", move |reply| {
+        match (reply, fault_count.load(Ordering::Relaxed)) {
+            (Reply::State(state), _) => return *state = ArchiveState::Expired,
+            (Reply::Plan(bytes), 0) => {
+                let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
+                    borsh::from_slice(bytes).unwrap();
+                Arc::make_mut(&mut plan.declarations.as_mut().unwrap().1).lanes[0].supply += 1;
+                *bytes = encode(&(plan, checkpoint));
+            }
+            (Reply::Notices(notices), 1) => notices[0].statement.sealed[0] ^= 1,
+            (Reply::Notices(notices), 2) => _ = notices.pop(),
+            (Reply::Openings(body), 4) => *body.last_mut().unwrap() ^= 1,
+            // These valid openings follow the incomplete notices.
+            (Reply::Openings(_), 3) => {}
+            (Reply::Openings(_), _) => return flag.store(true, Ordering::Relaxed),
+            _ => return,
+        }
+        fault_count.fetch_add(1, Ordering::Relaxed);
+    });
+    assert_eq!(result, (ArchiveState::Expired, false, true));
+    assert!(has_valid_openings.load(Ordering::Relaxed));
 }
