@@ -12,6 +12,9 @@ use super::own_check::check_screened_bids;
 use crate::verdict::is_matching;
 use crate::{Evidence, EvidenceError, Subject, Verdict};
 
+/// An item's reason, the node that sent it, and its evidence.
+type NodeRefusal = (Reason, NodeId, Arc<Signed<Refusal>>);
+
 /// What is known about one item of a submission.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ItemReport {
@@ -48,7 +51,7 @@ pub(super) struct ItemTracker {
     pub round: Option<Arc<VerifiedRound>>,
     items: Vec<ItemReport>,
     /// For each item, the latest refusal of each node.
-    refusals: Vec<Vec<(Reason, NodeId, Arc<Signed<Refusal>>)>>,
+    refusals: Vec<Vec<NodeRefusal>>,
 }
 
 impl ItemTracker {
