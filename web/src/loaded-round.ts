@@ -219,14 +219,15 @@ export class LoadedRound {
   ): Promise<void> {
     let download = this.#downloads.get(resource);
     if (!download) {
-      download = this.#readOrDownload(resource, addBytes, signer);
+      download = this.loadCopy(resource, addBytes, signer);
       this.#downloads.set(resource, download);
       download.catch(() => this.#downloads.delete(resource));
     }
     return download;
   }
 
-  async #readOrDownload(
+  /** Reads or downloads `resource`, even if `loadResource` has passed it to another reader. */
+  async loadCopy(
     resource: string,
     addBytes: (bytes: Uint8Array) => void,
     signer?: Identity,

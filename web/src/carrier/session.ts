@@ -244,8 +244,9 @@ export class Session extends Observable {
           identity,
         );
       this.refresh();
+      // The round's own copy is dropped if a proof in it is false, but a dispute needs that copy.
       if (this.outcomes.some((outcome) => outcome.needsOpenings))
-        await round.loadResource("awards", (bytes) => awards.addOpenings(round.core, bytes));
+        await round.loadCopy("awards", (bytes) => awards.addOpenings(round.core, bytes));
       this.awardsError = undefined;
     } catch (error) {
       this.awardsError = error instanceof UnpublishedDocumentError ? undefined : formatError(error);
