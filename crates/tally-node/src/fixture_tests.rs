@@ -10,10 +10,13 @@ use std::process::Command;
 use std::time::Duration;
 
 use tally_audit::{ArchiveState, audit_archive};
+use tally_client::Document;
 use tally_protocol::api::{NodeStatus, Phase};
 use tally_protocol::encoding::decode_versioned;
+use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
-    Committee, ExchangeSigned, Format, LaneOpenings, LaneStatus, NodeId, PublishedStanding, RoundId,
+    Committee, ExchangeSigned, Format, LaneOpenings, LaneStatus, NodeId, PublishedStanding,
+    RoundId, SigningKey,
 };
 use tally_replica::{Action, Backend, BatchSource, Config, Envelope, Event, Message, Replica};
 use tally_testnet::local::{ReservedPort, reserve_ports};
@@ -60,7 +63,12 @@ impl Fixture {
         (config.key_directory, config.data_directory) = (get_path("keys"), get_path("data"));
         config.peer_addresses = (2..=4).map(|node| (node, unused.to_string())).collect();
         // Git does not store this mode.
-        fs::set_permissions(config.identity_path(), Permissions::from_mode(0o600)).unwrap();
+        for path in [config.identity_path(), get_path("carrier.key")]
+            .iter()
+            .filter(|path| path.exists())
+        {
+            fs::set_permissions(path, Permissions::from_mode(0o600)).unwrap();
+        }
         let expected = toml::from_slice(&fs::read(get_path("expected.toml")).unwrap()).unwrap();
         Self {
             directory,
@@ -184,19 +192,31 @@ fn node_resumes_its_round_and_serves_the_ended_one() {
     for fixture in copy_fixtures() {
         let setup = NodeSetup::load(fixture.config.clone()).unwrap();
         let committee = setup.committee.clone();
+        // From version 3 on, the bidder list is private, and a fixture has the first carrier's key.
+        let carrier_key = read_key_file(&fixture.directory.path().join("carrier.key")).ok();
+        let node_key = Some(setup.identity.clone());
+        let get_path = |resource: &str, key: &Option<SigningKey>| {
+            let document = Document::new(&committee, RoundId(1), resource);
+            match key {
+                Some(key) => document.sign(&committee, key, get_now().wall),
+                None => document,
+            }
+            .get_path(NodeId(1))
+        };
         let node = Node::start(setup).unwrap();
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]);
         let http = http.build().unwrap();
         let download = async |path: &str| {
-            let url = format!("http://{}/v1/{path}", fixture.config.api_listen);
+            let url = format!("http://{}{path}", fixture.config.api_listen);
             let response = http.get(url).send().await.unwrap();
             response.error_for_status().unwrap().bytes().await.unwrap()
         };
         let wait_for_bids = async {
             loop {
-                let status: NodeStatus = serde_json::from_slice(&download("status").await).unwrap();
+                let status: NodeStatus =
+                    serde_json::from_slice(&download("/v1/status").await).unwrap();
                 if status.accepted_bid_count == BID_COUNT as u64 {
-                    return (status, download("rounds/1/archive").await);
+                    return (status, download(&get_path("archive/full", &node_key)).await);
                 }
                 tokio::time::sleep(Duration::from_millis(20)).await;
             }
@@ -214,7 +234,8 @@ fn node_resumes_its_round_and_serves_the_ended_one() {
         if round.manifest().format != Format::V1 {
             // The first carrier declared, so the exchange has posted a notice for it.
             let key = round.manifest().carriers.listed()[0].public_key;
-            let download_document = |name| runtime.block_on(download(&format!("rounds/1/{name}")));
+            let download_document =
+                |name: String| runtime.block_on(download(&get_path(&name, &carrier_key)));
             let standing = download_document(format!("carriers/{key}/standing"));
             let standing: PublishedStanding = decode_versioned(&standing).unwrap();
             let notice = download_document(format!("carriers/{key}/notice"));
