@@ -15,6 +15,8 @@ use tally_protocol::{
 use tally_replica::{Batch, Envelope, Message};
 use tally_sheets::Format;
 
+const PUBLIC_ARCHIVE: &[u8] = include_bytes!("../../docs/spec/vectors/archive/public.archive");
+
 fn main() -> Result<(), Box<dyn Error>> {
     let key = SigningKey::from_seed(&[1; 32]);
     let answers = Answers {
@@ -31,6 +33,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     };
     let mut inputs: Vec<(&str, Vec<u8>)> = vec![
         ("archive", ARCHIVE.into()),
+        ("archive", PUBLIC_ARCHIVE.into()),
         ("text", COMMITTEE_FILE.into()),
         ("text", "$1,850.00".into()),
         ("text", encode_key(&key).as_bytes().into()),
@@ -47,7 +50,10 @@ fn main() -> Result<(), Box<dyn Error>> {
             Entry::Checkpoint(checkpoint) => {
                 inputs.push(("protocol", encode_versioned(&(0u32, checkpoint))))
             }
-            Entry::ClearingSteps(_) => {}
+            Entry::ClearingSteps(_)
+            | Entry::IdDigests(_)
+            | Entry::Ciphertexts(..)
+            | Entry::DeclaredTotals(_) => {}
             Entry::Record(record) => {
                 inputs.push(("peer_message", wrap(Batch::from_record((**record).clone()))));
                 match &record.statement.body {

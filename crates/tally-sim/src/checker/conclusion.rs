@@ -14,6 +14,7 @@ use tally_protocol::{
 };
 use tally_replica::BatchSource;
 
+use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
 use crate::carriers::Client;
 use crate::fixture::{MIN_BIDS, get_round_id};
@@ -317,6 +318,7 @@ impl Checker<'_> {
             );
             if archives.is_empty() {
                 record.check_awards(&report)?;
+                check_public_archive(&plan, files, &report)?;
             }
             claims = report.claims;
             archives.push(archive);

@@ -18,6 +18,7 @@ mod history;
 mod liveness;
 mod messages;
 mod model;
+mod public_archive;
 mod votes;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
