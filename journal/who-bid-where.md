@@ -57,6 +57,9 @@ bypasses the batch's hash, so each run of 128 has a checksum, and a mismatch sta
 | Serving one download | 7.7 s of CPU | Not measured |
 | `tally audit --threads 8` | 31 s of CPU, 256 MiB | 90 s of CPU, 331 MiB |
 
+The first version took an item's offset from its address. That held for every batch read from disk, and failed in the simulator, where
+a partial submission's items still point into the original. Offsets now follow from the encoding.
+
 From a cold disk, a download is 800,000 random reads, which is unmeasured.
 
 ## Leaks that the plan had missed

@@ -336,6 +336,25 @@ impl Submission {
         (self.items.iter()).map(|(index, item)| (self.header.item_ids[*index], item))
     }
 
+    /// Returns the offset in [`Self::bytes`] of the content of each of [`Self::items`].
+    pub fn list_item_offsets(&self) -> impl Iterator<Item = usize> {
+        let header = &self.header;
+        let prefix = (
+            PROTOCOL_VERSION,
+            header.kind,
+            header.round,
+            header.carrier,
+            0_u32,
+        );
+        let (mut end, mut next_index) = (encode(&prefix).len(), 0);
+        self.items.iter().map(move |(index, item)| {
+            let omitted_size = (index - next_index) * size_of_val(&(OMITTED, ItemId([0; 32])));
+            let start = end + omitted_size + size_of_val(&OMITTED);
+            (end, next_index) = (start + item.bytes.len(), index + 1);
+            start
+        })
+    }
+
     /// The items that are not omitted, with their indices in the header.
     pub(crate) fn indexed_items(&self) -> &[(usize, Item)] {
         &self.items

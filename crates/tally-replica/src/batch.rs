@@ -209,13 +209,10 @@ impl Batch {
     pub(crate) fn locate_items(&self) -> impl Iterator<Item = (ItemId, &Item, usize)> {
         let mut end = encode_versioned(&(self.id.kind, 0_u32)).len();
         self.submissions().iter().flat_map(move |submission| {
-            let (bytes, start) = (submission.bytes(), end + size_of::<u32>());
-            end = start + bytes.len();
-            // An item is a slice of its submission, unless it is empty.
-            let get_offset =
-                |item: &Item| (item.bytes.as_ptr().addr()).saturating_sub(bytes.as_ptr().addr());
-            (submission.items())
-                .map(move |(id, item)| (id, item, start.saturating_add(get_offset(item))))
+            let start = end + size_of::<u32>();
+            end = start + submission.bytes().len();
+            (submission.items().zip(submission.list_item_offsets()))
+                .map(move |((id, item), offset)| (id, item, start + offset))
         })
     }
 }

@@ -131,6 +131,12 @@ impl Outsider {
         answers
     }
 
+    fn assert_forgeries_get_one_answer(&self) {
+        for kind in [ItemKind::Bid, ItemKind::Claim] {
+            assert_eq!(self.forge_submissions(kind).len(), 1, "{kind:?}");
+        }
+    }
+
     fn list_slots(&self) -> Vec<(PublicKey, LaneIndex)> {
         let list_lanes = |key| (0..LANE_COUNT).map(move |lane| (key, LaneIndex(lane)));
         self.list_keys().into_iter().flat_map(list_lanes).collect()
@@ -331,8 +337,9 @@ fn outsider_with_the_roster_and_every_endpoint_links_no_bid() {
     let workspace = open_round("");
     let outsider = Outsider::new(&workspace);
     let during_bidding = outsider.download_everything();
-    assert_eq!(outsider.forge_submissions(ItemKind::Bid).len(), 1);
+    outsider.assert_forgeries_get_one_answer();
     finish_round(&workspace);
+    outsider.assert_forgeries_get_one_answer();
     let after_awards = outsider.download_everything();
 
     workspace.run_command("round archive --full --require-checkpoint", 0);

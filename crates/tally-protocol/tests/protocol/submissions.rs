@@ -146,6 +146,10 @@ fn partial_submission_is_authentic_and_its_id_commits_to_what_it_omits() {
             Ok(&partial)
         );
         assert!(Submission::parse(partial.bytes().clone()).is_err());
+        for ((_, item), offset) in partial.items().zip(partial.list_item_offsets()) {
+            let expected = encoding::encode(&(item.lane, &item.bytes[..]));
+            assert!(partial.bytes()[offset - 8..].starts_with(&expected));
+        }
         assert_eq!(
             ArchivedSubmission::new(&partial, std::iter::repeat(true)),
             ArchivedSubmission::new(&complete, kept_flags.into_iter())
