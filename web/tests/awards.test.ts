@@ -77,6 +77,7 @@ after(async () => {
 test("the rule and what it reveals are shown before bidding", async () => {
   await importKey(page, committee.readFile("carrier/secret.key"));
   await waitForText(getCard(page, "Prices"), "below, exactly at or above the clearing price");
+  await waitForText(getCard(page, "Prices"), "Only the exchange and the node operators can see");
   await page.reload();
   await submitPrices("carrier", [1100, 1900]);
 });
