@@ -10,7 +10,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::{ClosedSetBuilder, Digest, ItemKind, VerifiedRound};
+use tally_protocol::{ClosedSetBuilder, Digest, Format, ItemKind, VerifiedRound};
 
 use super::ExecutionOutput;
 use super::outcomes::{Outcomes, add_accepted_bids, add_ciphertexts};
@@ -127,12 +127,13 @@ fn restore_execution(
     block_ids: &[Digest],
     source: &dyn BatchSource,
 ) -> Restored {
-    let is_in_log = |record: &OutcomeRecord| {
+    let is_usable = |record: &OutcomeRecord| {
         block_ids.get((record.root.height as usize).wrapping_sub(1)) == Some(&record.block)
+            && (round.manifest().format < Format::V3 || record.has_every_ciphertext())
     };
     let lane_count = round.manifest().lanes.len();
     let capacity = round.manifest().carriers.len() * EXPECTED_OUTCOMES_PER_CARRIER;
-    let (roots, mut outcomes, stored_blocks) = load_records(source, capacity, is_in_log);
+    let (roots, mut outcomes, stored_blocks) = load_records(source, capacity, is_usable);
 
     let create_totals = || Totals::new(round.encryption_key(), lane_count);
     let snapshot = source.read_cache(CacheKey::Snapshot).pop();

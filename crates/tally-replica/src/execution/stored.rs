@@ -85,6 +85,18 @@ fn deserialize_trailing_list(reader: &mut impl io::Read) -> io::Result<Vec<Diges
     }
 }
 
+impl OutcomeRecord {
+    /// A record that ends just before its last field decodes as one of version 2, without digests.
+    pub fn has_every_ciphertext(&self) -> bool {
+        let accepted = self
+            .outcomes
+            .iter()
+            .filter(|outcome| outcome.refusal.is_none());
+        let is_verified_bid_block = self.root.kind == ItemKind::Bid && self.accepted.is_some();
+        !is_verified_bid_block || self.ciphertexts.len() == accepted.count()
+    }
+}
+
 /// What the outcome log has on one block, besides its root and outcomes.
 pub(super) struct StoredBlock {
     pub id: Digest,
@@ -292,5 +304,39 @@ impl StoredOutcomes {
             })
         };
         indices.take(count).map_while(read_block).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::LaneIndex;
+
+    use super::*;
+
+    #[test]
+    fn record_that_is_cut_before_its_digests_is_recognized() {
+        let outcome = Outcome {
+            id: ItemId([1; 32]),
+            carrier: CarrierIndex(0),
+            lane: LaneIndex(0),
+            refusal: None,
+        };
+        let record = OutcomeRecord {
+            index: 0,
+            block: Digest([2; 32]),
+            root: OutcomeRoot {
+                round: RoundId(1),
+                kind: ItemKind::Bid,
+                height: 1,
+                leaf_count: 1,
+                root: Digest([3; 32]),
+            },
+            outcomes: vec![outcome],
+            accepted: Some(Vec::new()),
+            ciphertexts: vec![Digest([4; 32])],
+        };
+        let bytes = encode_versioned(&record);
+        let cut: OutcomeRecord = decode_versioned(&bytes[..bytes.len() - 36]).unwrap();
+        assert!(record.has_every_ciphertext() && !cut.has_every_ciphertext());
     }
 }
