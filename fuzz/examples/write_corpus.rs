@@ -41,7 +41,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ("text", serde_json::to_vec(&AnswersResponse::from(&answers))?),
         ("sheets", "lane_id;origin;destination;min_price;price_step;demand;price\n1;A;B;1.850,00;5;2;1900\n".into()),
         ("sheets", format!("carrier_id,public_key,status\nA,{},active\n", key.public_key()).into()),
-        ("sheets", tally_sheets::write_lane_sheet(SAMPLE.round.manifest(), Format::Xlsx)?),
+        ("sheets", tally_sheets::write_lane_sheet(SAMPLE.round.manifest(), SAMPLE.round.id(), Format::Xlsx)?),
     ];
     for entry in &SAMPLE.entries {
         match entry {
