@@ -132,7 +132,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     let manifest = session.round.manifest();
     let bytes = write_lane_sheet(manifest, session.round.id(), format)?;
     write_private_file(&arguments.sheet, |file| file.write_all(&bytes))?;
-    let withdrawn_lanes = warn_about_withdrawals(&session, |_| true, output);
+    let withdrawn_lanes = warn_about_withdrawals(&session, session.status, |_| true, output);
     let value = serde_json::json!({
         "round": session.round.id(),
         "title": manifest.title,
@@ -190,6 +190,7 @@ fn read_sheet(
     errors.into_result()?;
     warn_about_withdrawals(
         session,
+        session.status,
         |lane| offers.iter().any(|offer| offer.lane == *lane),
         output,
     );

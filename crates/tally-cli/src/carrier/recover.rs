@@ -7,6 +7,7 @@ use tally_protocol::api::Phase;
 use super::send::{SendOptions, prove_in_parallel, resend_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::VerdictSummary;
+use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
 use crate::output::Output;
@@ -122,6 +123,10 @@ impl RefreshOptions {
             output.print_message(&format!(
                 "Warning: too few nodes answer to tell whether {round} was cancelled."
             ));
+        }
+        if is_cancelled == Some(false) && session.read_cancellation().is_none() {
+            let has_bid = |lane: &_| saved.book.lanes().contains_key(lane);
+            warn_about_withdrawals(session, session.get_committee_status(), has_bid, output);
         }
         Ok(match (is_cancelled, saved.book.lanes().is_empty()) {
             (Some(true), _) | (None, false) => (saved, is_cancelled),

@@ -1,18 +1,20 @@
 //! Tells a carrier which of its lanes the exchange has withdrawn from the running round.
 
+use tally_client::RoundStatus;
 use tally_protocol::LaneIndex;
 
 use super::session::Session;
 use crate::output::Output;
 use crate::round::{fetch_withdrawn_lanes, format_lanes};
 
-/// Warns about the withdrawn lanes for which `is_relevant` holds, and returns them.
+/// Warns about the withdrawn lanes of `status` for which `is_relevant` holds, and returns them.
 pub(super) fn warn_about_withdrawals(
     session: &Session,
+    status: Option<RoundStatus>,
     is_relevant: impl Fn(&LaneIndex) -> bool,
     output: &Output,
 ) -> Vec<LaneIndex> {
-    let Some(status) = (session.status).filter(|status| status.round == session.round.id()) else {
+    let Some(status) = status.filter(|status| status.round == session.round.id()) else {
         return Vec::new();
     };
     let mut lanes = (session.runtime).block_on(fetch_withdrawn_lanes(&session.client, &status));

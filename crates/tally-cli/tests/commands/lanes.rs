@@ -24,7 +24,7 @@ fn withdrawn_lane_is_never_decrypted_and_the_others_are_awarded() {
     workspace.assert_output(&withdraw("OTHER"), 2, "the round has no lane \"OTHER\"");
     workspace.assert_output(&withdraw("WRONG"), 0, "never decrypted: \"WRONG\"");
     workspace.wait_for_status(|status| status["withdrawn_lanes"] == json!(["WRONG"]));
-    for command in ["preview A.csv", "lanes sheet.csv"] {
+    for command in ["preview A.csv", "lanes sheet.csv", "status", "verify"] {
         let line = format!("carrier {command} --directory A");
         workspace.assert_output(&line, 0, "wins nothing: \"WRONG\"");
     }

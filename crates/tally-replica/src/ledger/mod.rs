@@ -302,35 +302,14 @@ impl Ledger {
         match body {
             _ if body.is_dkg_step() && attempt != keys.attempt => return true,
             _ if matches!(self.stage, Stage::Cancelled(_)) => return true,
-            RecordBody::TransportKey { sequence, key } => {
-                is_archived = keys.add_transport_key(node, *sequence, *key)
-            }
-            RecordBody::Timeout(phase) => is_archived = keys.add_timeout(node, *phase),
-            RecordBody::Complaint { dealer, proof } => {
-                is_archived = keys.add_complaint(node, *dealer, proof)
-            }
-            RecordBody::Confirm(dealers) => is_archived = keys.add_confirmation(node, *dealers),
-            RecordBody::Dealing(bytes) => {
-                let Some(parameters) = keys.get_dealing_parameters(node).cloned() else {
-                    return true;
-                };
-                match std::mem::replace(&mut self.dealing_check, DealingCheck::Running) {
-                    DealingCheck::NotStarted => {
-                        let (bytes, backend) = (bytes.clone(), context.config.backend);
-                        context.run_job("verify_dealing", move |_, _| {
-                            Output::Dealing(
-                                Dealing::verify_with_backend(&parameters, node.0, &bytes, backend)
-                                    .ok()
-                                    .map(Arc::new),
-                            )
-                        });
-                        return false;
-                    }
-                    DealingCheck::Running => return false,
-                    DealingCheck::Done(dealing) => is_archived = keys.add_dealing(node, dealing),
-                }
-                self.dealing_check = DealingCheck::NotStarted;
-            }
+            RecordBody::TransportKey { .. }
+            | RecordBody::Timeout(_)
+            | RecordBody::Dealing(_)
+            | RecordBody::Complaint { .. }
+            | RecordBody::Confirm(_) => match self.try_apply_dkg_step(context, node, body) {
+                Some(has_effect) => is_archived = has_effect,
+                None => return false,
+            },
             RecordBody::RestartKeyGeneration(attempt) => {
                 keys.add_restart_request(context.committee(), node, *attempt)
             }
@@ -411,6 +390,45 @@ impl Ledger {
                 .advance(context.committee(), context.round, terms);
         }
         true
+    }
+
+    /// Returns whether `step` has an effect, or `None` if a job has to check it first.
+    fn try_apply_dkg_step(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        step: &RecordBody,
+    ) -> Option<bool> {
+        let keys = &mut self.key_generation;
+        Some(match step {
+            RecordBody::TransportKey { sequence, key } => {
+                keys.add_transport_key(node, *sequence, *key)
+            }
+            RecordBody::Timeout(phase) => keys.add_timeout(node, *phase),
+            RecordBody::Complaint { dealer, proof } => keys.add_complaint(node, *dealer, proof),
+            RecordBody::Confirm(dealers) => keys.add_confirmation(node, *dealers),
+            RecordBody::Dealing(bytes)
+                if let Some(parameters) = keys.get_dealing_parameters(node).cloned() =>
+            {
+                match std::mem::replace(&mut self.dealing_check, DealingCheck::Running) {
+                    DealingCheck::NotStarted => {
+                        let (bytes, backend) = (bytes.clone(), context.config.backend);
+                        context.run_job("verify_dealing", move |_, _| {
+                            let dealing =
+                                Dealing::verify_with_backend(&parameters, node.0, &bytes, backend);
+                            Output::Dealing(dealing.ok().map(Arc::new))
+                        });
+                        return None;
+                    }
+                    DealingCheck::Running => return None,
+                    DealingCheck::Done(dealing) => {
+                        self.dealing_check = DealingCheck::NotStarted;
+                        keys.add_dealing(node, dealing)
+                    }
+                }
+            }
+            _ => false,
+        })
     }
 
     fn add_approval(
