@@ -74,7 +74,16 @@ impl Checker<'_> {
     ) -> Result<(), Violation> {
         let node = observed.node;
         match write {
-            Write::Batch(batch) => _ = self.batches.insert(batch.id(), batch.clone()),
+            Write::Batch(batch) => {
+                // A record's first write comes in the poll in which its signer first sends it.
+                if self.batches.insert(batch.id(), batch.clone()).is_none()
+                    && !observed.host.is_malicious
+                    && let Some(record) = batch.record().filter(|record| record.signer == node)
+                {
+                    let (_, body) = record.statement.body.split_attempt();
+                    self.check_record_is_backed(observed, round, body)?;
+                }
+            }
             Write::ArchivePlan(bytes)
                 if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
             {
@@ -234,13 +243,6 @@ impl Checker<'_> {
             Message::Batch(batch) => {
                 if let Some(record) = batch.record().filter(|record| record.signer == node) {
                     self.observe_record(observed, round, record.statement.body.split_attempt().1)?;
-                    if !self.batches.contains_key(&batch.id()) {
-                        self.check_record_is_backed(
-                            observed,
-                            round,
-                            record.statement.body.split_attempt().1,
-                        )?;
-                    }
                 }
             }
             _ => {}
@@ -309,7 +311,13 @@ impl Checker<'_> {
             RecordBody::DatedSeal { .. } => {
                 _ = self.rounds[round_index].claim_seal_time.get_or_insert(now)
             }
-            RecordBody::EndorseCheckpoint { .. } => self.check_erasure(observed, round)?,
+            // A node with an old key directory serves its stored records before it has replayed its log.
+            RecordBody::EndorseCheckpoint { .. }
+                if (observed.host.replica.as_ref())
+                    .is_some_and(|replica| !replica.get_status().is_recovering) =>
+            {
+                self.check_erasure(observed, round)?
+            }
             RecordBody::Shares { chunk, shares } => {
                 let record = &mut self.rounds[round_index];
                 require!(
