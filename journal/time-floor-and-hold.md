@@ -64,3 +64,15 @@ absence against the checkpoint would need one node instead of seven, but also a 
 A bid that its entry node screens out is in no log. After the close, other nodes can only say that the set lacks it, so a
 resend can get `late` after `invalid_proof`. Checking the bytes again on every node would not help a query by id, and would let a carrier
 spend nodes' time without a quota. The API's documentation now says this, and the simulator checks that one replica never changes its reason.
+
+## What new seeds found afterwards
+
+| Finding | Cause |
+|---|---|
+| A round waited for ever for one `HoldsShare` | Its author was cut off, and its disk then damaged the only copy. Every part publishes a record once, so a node now keeps its own in memory until they are ordered. |
+| A node accused honest nodes of bad shares | A cached block was cut exactly before its last field, and so decoded as one of version 2, without the ciphertexts' digests. The totals were right, and the set's digest was not. |
+| A restored node declined timely bids | It had a backup from before an extension. While it replays its log, it now takes a deadline that 7 peers report. |
+| The checker failed at 200 lanes | It verified each record of shares against all totals, not against that record's 128. |
+
+My first repair of P7's precondition on limited links ended its interval when a quorum had the bid. That reads as stricter, but a
+*lost* bid never gets there, so it excused more. The interval now ends when the link's rate can have carried all bids.
