@@ -40,6 +40,7 @@ async function readBody(
 
 /** Sends `request`. A failure or timeout is also a response. */
 async function sendRequest(
+  network: Network,
   request: HttpRequest,
   controller: AbortController,
   onProgress: (size: number) => void,
@@ -63,6 +64,8 @@ async function sendRequest(
       // Without a content type there is no CORS preflight, which would cost a round trip.
       ...(body && { method: "POST", body: body as BodyInit }),
     });
+    const retryAfter = response.headers.get("retry-after");
+    if (retryAfter) network.handleRetryAfter(performance.now(), request, retryAfter);
     const handleChunk = (size: number) => {
       restartTimer(request.idleTimeoutMs);
       if (response.ok) onProgress(size);
@@ -95,7 +98,7 @@ export async function runOperation(
     using request = pending;
     const controller = new AbortController();
     controllers.set(id, controller);
-    const response = await sendRequest(request, controller, (size) => {
+    const response = await sendRequest(network, request, controller, (size) => {
       if (!controllers.has(id)) return;
       operation.handleProgress(performance.now(), network, id, request, size);
       wakeup.set();

@@ -40,21 +40,7 @@ fn main() {
         ("7 lag by 3 s", with_fault(Fault::Lagging(ms(3_000)), 7)),
         ("6 censoring", with_fault(Fault::Censoring, 6)),
         ("6 refusing falsely", with_fault(Fault::RefusingItems, 6)),
-        (
-            "10 s backlog, reported",
-            Scenario {
-                is_backlog_reported: true,
-                ..slow.clone()
-            },
-        ),
-        (
-            "10 s delay, reported",
-            Scenario {
-                is_delay_reported: true,
-                ..slow.clone()
-            },
-        ),
-        ("10 s backlog, unreported", slow),
+        ("10 s backlog", slow),
         (
             "half are late",
             Scenario {
@@ -69,7 +55,7 @@ fn main() {
         ),
     ];
     println!(
-        "| Scenario | Client | Accepted | p50 ms | p99 ms | Max ms | Uploads | Queries | Probes | Connections |"
+        "| Scenario | Client | Accepted | p50 ms | p99 ms | Max ms | Uploads | Queries | Connections |"
     );
     for (name, scenario) in scenarios {
         for (client, is_client_shared) in [("shared", true), ("new", false)] {
@@ -84,16 +70,15 @@ fn main() {
                     .get(latencies.len().saturating_sub(1) * percent / 100)
                     .map_or(0, |time| time.as_millis())
             });
-            let [uploads, queries, probes, connections] = [
+            let [uploads, queries, connections] = [
                 run.get_upload_count(),
                 run.query_count,
-                run.probe_count,
                 run.connection_count,
             ]
             .map(|count| count as f64 / run.reports.len() as f64);
             let accepted_count = run.count_verdicts(None);
             println!(
-                "| {name} | {client} | {accepted_count} | {p50} | {p99} | {max} | {uploads:.2} | {queries:.2} | {probes:.2} | {connections:.2} |"
+                "| {name} | {client} | {accepted_count} | {p50} | {p99} | {max} | {uploads:.2} | {queries:.2} | {connections:.2} |"
             );
         }
     }

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::Serialize;
-use tally_protocol::api::{NodeStatus, Phase};
+use tally_protocol::api::NodeStatus;
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
     Committee, Digest, EndingError, LaneCurve, LaneIndex, NodeId, PublicKey, PublishedClaims,
     PublishedEnding, PublishedResult, ReadRequest, ReadToken, ResultError, ResultOverview, Roster,
-    RosterEntry, RoundEnding, RoundError, RoundId, SigningKey, Timestamp, VerifiedRound,
+    RosterEntry, RoundEnding, RoundError, RoundId, RoundStatus, SigningKey, Timestamp,
+    VerifiedRound,
 };
 
 /// The largest round, result or claim list that a driver has to read.
@@ -219,34 +219,9 @@ pub fn decode_ending(
     Ok(decode_versioned::<PublishedEnding>(bytes)?.verify(committee, round)?)
 }
 
-/// How far the committee is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct RoundStatus {
-    /// The current round.
-    pub round: RoundId,
-    /// Its phase.
-    pub phase: Phase,
-    /// The close of bidding, including extensions.
-    pub close_time: Option<Timestamp>,
-    /// Whether an outage at the close holds the result.
-    pub is_held: bool,
-    /// The end of the claim period.
-    pub claim_deadline: Option<Timestamp>,
-    /// The number of withdrawn lanes. [`list_withdrawn_lanes`] names them.
-    pub withdrawn_lane_count: usize,
-}
-
-impl From<&NodeStatus> for RoundStatus {
-    fn from(status: &NodeStatus) -> Self {
-        Self {
-            round: status.round,
-            phase: status.phase,
-            close_time: status.close_time,
-            is_held: status.hold.is_some(),
-            claim_deadline: status.claim_deadline,
-            withdrawn_lane_count: status.withdrawn_lanes.len(),
-        }
-    }
+/// Returns whether the node takes submissions and reports the present round and phase.
+pub fn is_status_usable(status: &NodeStatus) -> bool {
+    !status.is_recovering || status.is_admitting
 }
 
 /// Returns the lanes of `round` that enough of `statuses`, at most one per node, report as
@@ -291,7 +266,10 @@ pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Opt
     let (_, is_held) = select(committee, statuses, |status| status.hold.is_some())?;
     let (_, withdrawn_lane_count) =
         select(committee, statuses, |status| status.withdrawn_lanes.len())?;
+    let lanes = list_withdrawn_lanes(committee, round, statuses);
+    let lanes = Vec::from_iter(lanes.into_iter().map(|lane| lane.0));
     Some(RoundStatus {
+        withdrawn_lanes_digest: RoundStatus::hash_lanes(&lanes),
         withdrawn_lane_count,
         round,
         phase,

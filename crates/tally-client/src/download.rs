@@ -10,14 +10,14 @@ use bytes::Bytes;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Committee, NodeId, NodeSet};
 
-use crate::health::{Condition, HealthTable};
+use crate::health::HealthTable;
 use crate::operation::RequestTable;
 use crate::{Call, Command, Document, Failure, NodeHealth, Operation, RequestId, Response};
 
-/// How long a node may take to start a response before the next node is asked as well. One that has
-/// just been heard gets longer, so that a crowd does not multiply its requests to busy nodes.
+/// How long a node may take to start a response before the next node is asked as well. One that is
+/// connected gets longer, so that a crowd does not multiply its requests to busy nodes.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
-const HEALTHY_HEDGE_DELAY: Duration = Duration::from_secs(2);
+const CONNECTED_HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// The time between requests while waiting for a document that does not exist yet.
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A comparison starts after this long without a byte, and lasts as long.
@@ -121,7 +121,7 @@ impl Download {
         self.failures.values().filter(is_denial).count() >= committee.weak_quorum()
     }
 
-    /// Asks one more node, and returns whether there was one and pacing allowed it.
+    /// Asks one more node, and returns whether there was one and the budget allowed it.
     fn start_attempt(&mut self, now: Duration, health: &mut HealthTable) -> bool {
         let pending: NodeSet = self
             .requests
@@ -129,9 +129,6 @@ impl Download {
             .values()
             .map(|attempt| attempt.node)
             .collect();
-        if health.take_request_permit(now).is_err() {
-            return false;
-        }
         let excluded = self.excluded.union(pending);
         let choice = health
             .choose_node(now, excluded.union(self.asked))
@@ -139,7 +136,7 @@ impl Download {
                 self.asked = NodeSet::default();
                 health.choose_node(now, excluded)
             });
-        let Some((node, condition)) = choice else {
+        let Some(node) = choice.filter(|node| health.reserve_node(now, *node, None).is_ok()) else {
             return false;
         };
         self.asked.insert(node);
@@ -149,8 +146,8 @@ impl Download {
         };
         self.requests
             .send_request(now, node, Call::Document(self.document.clone()), attempt);
-        let delay = if condition == Condition::Healthy {
-            health.add_jitter(HEALTHY_HEDGE_DELAY)
+        let delay = if health.is_connected(now, node) {
+            health.add_jitter(CONNECTED_HEDGE_DELAY)
         } else {
             HEDGE_DELAY
         };

@@ -38,14 +38,14 @@ pub use book::{
     BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryScope, RecoveryStep,
     RowEvidence, SavedItem, SavedLane, UndeclaredBid, recover_bid,
 };
-pub use delivery::{Delivery, DeliveryOptions, ItemReport, Report, Transfer, Upload};
+pub use delivery::{DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
-    Document, DocumentError, MAX_DOCUMENT_SIZE, RoundStatus, decode_claims, decode_curve,
-    decode_ending, decode_overview, decode_result, decode_roster_entry, decode_round,
-    decode_whole_round, list_withdrawn_lanes, summarize_statuses,
+    Document, DocumentError, MAX_DOCUMENT_SIZE, decode_claims, decode_curve, decode_ending,
+    decode_overview, decode_result, decode_roster_entry, decode_round, decode_whole_round,
+    is_status_usable, list_withdrawn_lanes, summarize_statuses,
 };
 pub use download::Download;
-pub use health::{ALTERNATIVE_NODE_COUNT, NodeHealth, Profile, get_median, is_status_usable};
+pub use health::{NodeHealth, Profile};
 #[cfg(feature = "http")]
 pub use http::{Client, ClientError, RecordReader, Socket, SocketLayer, SubmitOptions, Watcher};
 pub use operation::{Command, Operation, RequestId};
@@ -54,5 +54,6 @@ pub use prepare::{
     prepare_bid_from_answers, sign_submissions, sign_submissions_of_size,
 };
 pub use request::{Call, Failure, Request, Response};
+pub use tally_protocol::RoundStatus;
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
-pub use watch::{Activity, Availability, Outlook, WARM_UP_LEAD, Watch};
+pub use watch::{Activity, Availability, Outlook, WARM_NODE_COUNT, WARM_UP_LEAD, Watch};

@@ -26,7 +26,7 @@ pub enum Command {
 /// Times are on any monotonic clock that all operations of one [`NodeHealth`] share. The driver:
 /// 1. calls [`Self::poll_commands`] at the start, after each event and at [`Self::next_wakeup`];
 /// 2. passes each event first to the method of the same name of [`NodeHealth`], and then to this;
-/// 3. when `next_wakeup` is `None`, cancels the pending requests other than [`Call::Status`].
+/// 3. when `next_wakeup` is `None`, cancels the pending requests.
 pub trait Operation {
     /// Returns what to do now.
     fn poll_commands(&mut self, now: Duration, health: &NodeHealth) -> Vec<Command>;
@@ -71,7 +71,13 @@ impl<T> RequestTable<T> {
         }
     }
 
-    pub fn send_request(&mut self, sent_at: Duration, node: NodeId, call: Call, value: T) {
+    pub fn send_request(
+        &mut self,
+        sent_at: Duration,
+        node: NodeId,
+        call: Call,
+        value: T,
+    ) -> RequestId {
         self.request_count = self.request_count.wrapping_add(1);
         let id = RequestId(self.request_count);
         self.pending.insert(id, value);
@@ -83,6 +89,13 @@ impl<T> RequestTable<T> {
                 sent_at,
             },
         ));
+        id
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        if self.pending.remove(&id).is_some() {
+            self.commands.push(Command::Cancel(id));
+        }
     }
 
     pub fn cancel_requests(&mut self, is_obsolete: impl Fn(&T) -> bool) {

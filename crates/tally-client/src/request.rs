@@ -11,15 +11,8 @@ use crate::{Document, MAX_DOCUMENT_SIZE};
 /// What a node is asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
-    /// Uploads a submission.
-    Submit {
-        /// The submission.
-        submission: Submission,
-        /// How long the node may wait for the outcomes.
-        wait: Duration,
-    },
     /// Uploads a submission, and has the response start as soon as the node has all of it.
-    AcknowledgedSubmit {
+    Submit {
         /// The submission.
         submission: Submission,
         /// How long the node may wait for the outcomes.
@@ -33,12 +26,14 @@ pub enum Call {
         query: OutcomesRequest,
         /// How long the node may wait for the outcomes.
         wait: Duration,
+        /// Whether the node is to start its response at once, and to end it at once if it lags.
+        is_first: bool,
     },
-    /// Asks for the node's status, which is also the liveness probe.
+    /// Asks for the node's status.
     Status,
-    /// Asks for the node's status once its round, phase or deadlines have changed.
+    /// Asks for the node's status once it has the certificate of another round, phase or deadline.
     StatusChange {
-        /// [`NodeStatus::get_state_tag`] of the node's last status.
+        /// The tag of the node's last certified status, or nothing.
         since: String,
         /// How long the node may wait for a change.
         wait: Duration,
@@ -133,9 +128,8 @@ impl Request {
     /// Failover does not wait for it.
     pub fn timeout(&self) -> Duration {
         match self.call {
-            Call::Submit { wait, .. } => wait + Duration::from_secs(55),
             // A full window takes this long if the uplink drops to 128 kbit/s.
-            Call::AcknowledgedSubmit { .. } => Duration::from_secs(600),
+            Call::Submit { .. } => Duration::from_secs(600),
             Call::Outcomes { wait, .. } | Call::StatusChange { wait, .. } => {
                 wait + Duration::from_secs(5)
             }
@@ -148,17 +142,25 @@ impl Request {
     /// Returns the path and query, to be appended to the node's `api_url`.
     pub fn get_path(&self) -> String {
         match &self.call {
-            Call::Submit { wait, .. } => format!("/v1/submissions?wait_ms={}", wait.as_millis()),
-            Call::Outcomes { round, wait, .. } => {
-                format!("/v1/rounds/{round}/outcomes?wait_ms={}", wait.as_millis())
-            }
-            Call::AcknowledgedSubmit { wait, .. } => format!(
-                "/v1/submissions?wait_ms={}&acknowledge=true",
+            Call::Outcomes {
+                round,
+                wait,
+                is_first,
+                ..
+            } => format!(
+                "/v1/rounds/{round}/outcomes?wait_ms={}&acknowledge={is_first}&report_lag={is_first}",
+                wait.as_millis()
+            ),
+            Call::Submit { wait, .. } => format!(
+                "/v1/submissions?wait_ms={}&acknowledge=true&report_lag=true",
                 wait.as_millis()
             ),
             Call::Status => "/v1/status".to_owned(),
             Call::StatusChange { since, wait } => {
-                format!("/v1/status?since={since}&wait_ms={}", wait.as_millis())
+                format!(
+                    "/v1/status?certified_since={since}&wait_ms={}",
+                    wait.as_millis()
+                )
             }
             Call::Heartbeats => "/v1/heartbeats".to_owned(),
             Call::Document(document) => document.get_path(self.node),
@@ -168,7 +170,7 @@ impl Request {
     /// Returns the content type and body of a `POST`, or `None` for a `GET`.
     pub fn get_body(&self) -> Option<(&'static str, Bytes)> {
         match &self.call {
-            Call::Submit { submission, .. } | Call::AcknowledgedSubmit { submission, .. } => {
+            Call::Submit { submission, .. } => {
                 Some(("application/octet-stream", submission.bytes().clone()))
             }
             Call::Outcomes { query, .. } => {

@@ -10,6 +10,7 @@ use tally_protocol::{Certificate, Checkpoint, RoundId};
 use tally_replica::{
     Action, CacheWrite, Config, Directory, Envelope, Event, Message, Now, Replica, RequestId,
 };
+use tokio::time::Instant;
 
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_now;
@@ -137,7 +138,7 @@ impl Host {
         let mut current = self.start_round()?;
         let mut inputs = Vec::new();
         let mut succession = SuccessionProgress::default();
-        let mut timeout = Duration::ZERO;
+        let (mut timeout, mut was_stalled) = (Duration::ZERO, false);
         loop {
             self.inbox.take_inputs(timeout, &mut inputs);
             let start = get_now();
@@ -147,6 +148,10 @@ impl Host {
                 }
             }
             succession.advance(&mut current.replica, &self.config, &self.storage)?;
+            let is_stalled = !self.metrics.http.service.is_serving(Instant::now());
+            if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
+                (current.replica).handle_event(start, Event::ApiStalled(is_stalled));
+            }
             let actions = current.replica.poll_actions(get_now());
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();
             let has_messages = actions
@@ -181,9 +186,11 @@ impl Host {
     ) -> Option<Certificate<Checkpoint>> {
         match action {
             Action::Send(peers, envelope) => self.transport.queue_message(peers, &envelope),
-            Action::SendStored(peers, id) => {
-                self.workers.queue_stored_send(&current.batches, peers, id)
-            }
+            Action::SendStored {
+                peer,
+                id,
+                with_hints,
+            } => (self.workers).queue_stored_send((current.batches.clone(), peer, id, with_hints)),
             Action::Write(write) => match write.directory() {
                 Directory::Data => current.data_writer.queue_write(write),
                 Directory::Key => current.key_writer.queue_write(write),
@@ -222,7 +229,13 @@ fn handle_input(
             current.replica.handle_event(now, event);
         }
         Input::Local(..) => {}
-        Input::Request(request, max_wait, mut responder) => {
+        Input::Request {
+            request,
+            max_wait,
+            reports_lag,
+            read_at,
+            mut responder,
+        } => {
             responder.release_body(&request);
             let id = RequestId(current.request_count);
             current.request_count += 1;
@@ -233,6 +246,8 @@ fn handle_input(
                     id,
                     request,
                     max_wait,
+                    reports_lag,
+                    age: now.monotonic.saturating_sub(read_at),
                 },
             );
         }

@@ -8,21 +8,23 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Answers, ItemId, RoundId};
+use tally_protocol::{Answers, RoundId};
 use tally_replica::{Event, Request};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::host::CurrentRound;
 use crate::http::Reservation;
 
-/// The number of low-priority inputs between two polls of the replica.
+/// The number of inputs of each lower priority between two polls of the replica.
 const MAX_LOW_PRIORITY_INPUTS: usize = 512;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Priority {
     /// Votes, syncs, finished jobs and status queries.
     High,
-    /// Batches and clients' requests.
+    /// Clients' requests, which never wait behind batches.
+    Client,
+    /// Batches.
     Low,
 }
 
@@ -37,11 +39,8 @@ impl Responder {
     /// Returns the body's share of the budget. The replica bounds the bytes that it admits, and keeps
     /// only the item ids for the wait, so a verification backlog must not refuse new submissions.
     pub fn release_body(&mut self, request: &Request) {
-        let item_count = match request {
-            Request::Submit(submission) => submission.items().len(),
-            Request::Query { ids, .. } => ids.len(),
-        };
-        self.reservation.shrink_to(item_count * size_of::<ItemId>());
+        let (_, _, ids) = request.get_subject();
+        self.reservation.shrink_to(size_of_val(ids));
     }
 }
 
@@ -50,8 +49,15 @@ pub(crate) enum Input {
     Peer(Event, Option<OwnedSemaphorePermit>),
     /// An event that only the replica of this round may get.
     Local(RoundId, Event),
-    /// A client's request, and how long it may wait.
-    Request(Request, Duration, Responder),
+    /// A client's request.
+    Request {
+        request: Request,
+        max_wait: Duration,
+        reports_lag: bool,
+        /// The monotonic time at which its last byte was read.
+        read_at: Duration,
+        responder: Responder,
+    },
     /// A function to run on the replica's thread.
     Call(Box<dyn FnOnce(&mut CurrentRound) + Send>),
     /// Stops the node, cleanly or with an error.
@@ -61,7 +67,7 @@ pub(crate) enum Input {
 #[derive(Default)]
 pub(crate) struct Inbox {
     /// Indexed by [`Priority`].
-    queues: Mutex<[VecDeque<Input>; 2]>,
+    queues: Mutex<[VecDeque<Input>; 3]>,
     has_inputs: Condvar,
 }
 
@@ -89,16 +95,18 @@ impl Inbox {
         self.has_inputs.notify_one();
     }
 
-    /// Waits up to `timeout` for an input, then moves all of high priority and some of low priority
+    /// Waits up to `timeout` for an input, then moves all of high priority and some of each other
     /// to `inputs`.
     pub fn take_inputs(&self, timeout: Duration, inputs: &mut Vec<Input>) {
         let mut queues = self.queues.lock();
         if queues.iter().all(VecDeque::is_empty) {
             self.has_inputs.wait_for(&mut queues, timeout);
         }
-        let [high, low] = &mut *queues;
+        let [high, others @ ..] = &mut *queues;
         inputs.extend(high.drain(..));
-        inputs.extend(low.drain(..low.len().min(MAX_LOW_PRIORITY_INPUTS)));
+        for queue in others {
+            inputs.extend(queue.drain(..queue.len().min(MAX_LOW_PRIORITY_INPUTS)));
+        }
     }
 
     /// Runs `function` on the replica's thread, unless the caller has gone by then.

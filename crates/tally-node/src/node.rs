@@ -162,11 +162,6 @@ impl Node {
                 metrics.alarms.clone(),
             ));
         }
-        if config.limits.screen_proofs.is_some() {
-            tracing::warn!(
-                "limits.screen_proofs has no effect and can be removed: a node always screens bids"
-            );
-        }
         tokio::spawn(monitor_key_generation(
             api.clone(),
             config.limits.key_generation_timeout_ms,

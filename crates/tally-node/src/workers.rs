@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded, unbounded};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
-use tally_protocol::{NodeSet, RoundId};
+use tally_protocol::{NodeId, NodeSet, RoundId};
 use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Envelope, Event, Job, Message};
 
 use crate::inbox::Inbox;
@@ -101,10 +101,13 @@ impl RoundBatches {
     }
 }
 
+/// The round, and the fields of [`tally_replica::Action::SendStored`].
+type StoredSend = (Arc<RoundBatches>, NodeId, BatchId, bool);
+
 /// The queues of both pools. The threads end when it is dropped.
 pub(crate) struct Workers {
     jobs: Sender<(Arc<RoundBatches>, Job)>,
-    reads: Sender<(Arc<RoundBatches>, NodeSet, BatchId)>,
+    reads: Sender<StoredSend>,
 }
 
 impl Workers {
@@ -124,16 +127,16 @@ impl Workers {
                 Ok(())
             })?;
         }
-        let (reads, read_receiver) =
-            bounded::<(Arc<RoundBatches>, NodeSet, BatchId)>(MAX_QUEUED_READS);
+        let (reads, read_receiver) = bounded::<StoredSend>(MAX_QUEUED_READS);
         for _ in 0..READER_COUNT {
             let (reads, transport) = (read_receiver.clone(), transport.clone());
             spawn_thread("batch-reader", inbox, move || {
-                for (batches, peers, id) in reads {
+                for (batches, peer, id, with_hints) in reads {
+                    let peers = NodeSet::from(peer);
                     if transport.has_bulk_capacity(peers)
                         && let Some(batch) = batches.read_batch(&id)
                     {
-                        let message = Message::Batch(batch);
+                        let message = Message::Batch(batch.select_encoding(with_hints));
                         transport.send(
                             peers,
                             &Envelope {
@@ -154,9 +157,9 @@ impl Workers {
         let _ = self.jobs.send((batches.clone(), job));
     }
 
-    /// Sends a stored batch to `peers`, unless the queue is full. They ask again.
-    pub fn queue_stored_send(&self, batches: &Arc<RoundBatches>, peers: NodeSet, id: BatchId) {
-        let _ = self.reads.try_send((batches.clone(), peers, id));
+    /// Sends a stored batch, unless the queue is full. The peer asks again.
+    pub fn queue_stored_send(&self, send: StoredSend) {
+        let _ = self.reads.try_send(send);
     }
 }
 

@@ -10,7 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{DecodeError, decode_versioned, encode_versioned};
-use crate::{Answer, Answers, Digest, ItemId, ItemKind, NodeId, Reason, RoundId, Timestamp};
+use crate::{
+    Answer, Answers, Digest, ItemId, ItemKind, NodeId, Reason, RoundId, StatusCertificate,
+    Timestamp,
+};
 
 /// The time between two bytes of `GET /v1/heartbeats`.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,7 +73,7 @@ define_json! {
     }
 
     /// Where a round is.
-    #[derive(Copy, PartialOrd, Ord)]
+    #[derive(Copy, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
     pub enum Phase {
         /// No manifest is approved yet.
         AwaitingManifest,
@@ -212,6 +215,10 @@ define_json! {
         pub hold: Option<HoldStatus>,
         /// The end of the claim period. It moves by any time that the committee has no quorum.
         pub claim_deadline: Option<Timestamp>,
+        /// A `StatusCertificate`, in base64: the signatures of a weak quorum on the round, its phase and
+        /// its deadlines. It can trail the other fields by a moment.
+        #[serde(default)]
+        pub certificate: Option<String>,
         /// What the round is waiting for, unless it is only waiting for a deadline.
         pub delay_reason: Option<String>,
         /// The number of committed blocks.
@@ -224,11 +231,12 @@ define_json! {
         pub refused_count: u64,
         /// The number of accepted claims.
         pub accepted_claim_count: u64,
+        /// The number of carriers whose last bids this node has declined since its start, because they
+        /// came after the close or it had no capacity.
+        #[serde(default)]
+        pub turned_away_carrier_count: u64,
         /// The number of stored bids and claims that wait for verification.
         pub verification_backlog: u64,
-        /// How long submissions to this node now wait for a receipt, up to 10 s, or 0 if none waits.
-        #[serde(default)]
-        pub receipt_delay_ms: u64,
         /// Whether this node holds usable key shares.
         pub has_key_share: bool,
         /// The number of nodes that confirmed their key shares.
@@ -265,6 +273,42 @@ define_json! {
         pub kind: ItemKind,
         /// At most 256 ids.
         pub ids: Vec<ItemId>,
+        /// The id of the submission that has the items. The node then reports whether it holds that,
+        /// and answers at once if it does not and would admit it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub submission: Option<Digest>,
+        /// The [`Storage::batch`] that another node has reported. This node fetches it at once.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub batch: Option<Digest>,
+    }
+
+    /// How far a submission without a verdict has come on one node.
+    #[derive(Copy, PartialOrd, Ord)]
+    pub enum StorageState {
+        /// The node does not have it.
+        Missing,
+        /// The node has admitted it, and is checking or syncing it.
+        Received,
+        /// It is on the node's disk, and the node announces it to the others.
+        Stored,
+        /// It is on the disks of a weak quorum.
+        Replicated,
+    }
+
+    /// One node's unsigned report on a submission that has items without a verdict.
+    #[derive(Copy)]
+    pub struct Storage {
+        /// Whether the node holds the submission.
+        pub state: StorageState,
+        /// The batch in which the node has stored it.
+        pub batch: Option<Digest>,
+        /// Whether the node admits such items now.
+        pub is_admitting: bool,
+        /// Whether the node hears a quorum. Without one it may be cut off from the holders.
+        pub has_quorum: bool,
+        /// Whether the node is nearly cut off from its peers, or is fetching what it has missed, so
+        /// that others have a verdict sooner.
+        pub is_lagging: bool,
     }
 
     /// The three states of an item.
@@ -298,6 +342,9 @@ define_json! {
         pub items: Vec<ItemResponse>,
         /// The node's signed refusal of the refused items that have no receipt, in base64.
         pub refusal: Option<String>,
+        /// Present if an item is unknown, and the request is or names a submission.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub storage: Option<Storage>,
     }
 }
 
@@ -307,22 +354,9 @@ impl NodeStatus {
         self.alarms.iter().any(|alarm| alarm.kind == kind)
     }
 
-    /// Returns the `since` parameter of a status request that waits for the round to move on.
-    pub fn get_state_tag(&self) -> String {
-        let phase = match self.phase {
-            Phase::AwaitingManifest => "awaiting_manifest",
-            Phase::KeyGeneration => "key_generation",
-            Phase::Bidding => "bidding",
-            Phase::Closing if self.hold.is_some() => "held",
-            Phase::Closing => "closing",
-            Phase::Decrypting => "decrypting",
-            Phase::Claiming => "claiming",
-            Phase::Concluding => "concluding",
-            Phase::Cancelled => "cancelled",
-        };
-        let [close_time, claim_deadline] =
-            [self.close_time, self.claim_deadline].map(|time| time.map_or(0, |time| time.0));
-        format!("{}.{phase}.{close_time}.{claim_deadline}", self.round)
+    /// Decodes [`Self::certificate`], without checking it.
+    pub fn get_certificate(&self) -> Option<StatusCertificate> {
+        decode_base64(self.certificate.as_deref()?).ok()
     }
 }
 
@@ -431,6 +465,7 @@ impl From<&Answers> for AnswersResponse {
         Self {
             items: items.collect(),
             refusal: answers.refusal.as_ref().map(encode_base64),
+            storage: answers.storage,
         }
     }
 }
@@ -457,6 +492,7 @@ impl TryFrom<AnswersResponse> for Answers {
         Ok(Self {
             items,
             refusal: response.refusal.as_deref().map(decode_base64).transpose()?,
+            storage: response.storage,
         })
     }
 }

@@ -30,6 +30,7 @@ mod record;
 mod record_query;
 mod result;
 mod round;
+mod round_status;
 pub mod rows;
 mod signature;
 mod submission;
@@ -70,6 +71,7 @@ pub use result::{
     ResultError, ResultSummary,
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
+pub use round_status::{RoundStatus, StatusCertificate};
 pub use signature::{PublicKey, Signature, SignatureCache, SigningKey};
 pub use submission::{Item, ItemKind, Submission, SubmissionError, SubmissionHeader};
 pub use withdrawal::is_valid_withdrawal;

@@ -222,10 +222,12 @@ pub enum Answer {
 }
 
 /// A node's reply to a submission or a status query.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answers {
     /// One answer per item, in the order of the request.
     pub items: Vec<(ItemId, Answer)>,
     /// The signed form of every [`Answer::Refused`] and [`Answer::Duplicate`].
     pub refusal: Option<Signed<Refusal>>,
+    /// Whether the node holds the submission, if an item is [`Answer::Unknown`].
+    pub storage: Option<crate::api::Storage>,
 }

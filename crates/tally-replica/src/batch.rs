@@ -49,6 +49,9 @@ impl Batch {
     pub const MAX_ITEMS_SIZE: usize = Submission::MAX_SIZE + (2 << 20);
     /// The largest number of items.
     pub const MAX_ITEMS: usize = 1024;
+    /// An entry node adds no further submission to a batch of this many bytes. A link that carries one
+    /// batch of each peer must still have a short queue.
+    pub(crate) const FULL_SIZE: usize = 160 << 10;
     /// The guess for the number of items of a batch that has not been read.
     pub(crate) const ASSUMED_ITEM_COUNT: usize = 32;
 
@@ -190,9 +193,12 @@ impl Batch {
         hints.chunks(size.max(1)).collect()
     }
 
-    /// Returns the same batch without its hints, or `None` if it has none.
-    pub(crate) fn remove_hints(&self) -> Option<Self> {
-        (self.hints_size > 0).then(|| Self {
+    /// Returns this batch, or unless `with_hints`, the same one without its hints.
+    pub fn select_encoding(self: &Arc<Self>, with_hints: bool) -> Arc<Self> {
+        if with_hints || self.hints_size == 0 {
+            return self.clone();
+        }
+        Arc::new(Self {
             id: self.id,
             content: BatchContent::Items(self.submissions().to_vec()),
             bytes: self.bytes.slice(..self.bytes.len() - self.hints_size),

@@ -168,8 +168,7 @@ pub struct Limits {
     pub key_generation_timeout_ms: u64,
     /// The number of client requests that can wait for outcomes.
     pub max_waiting_requests: usize,
-    /// The bytes that one peer, or this node, can have stored here without 7 acknowledgements.
-    #[serde(alias = "max_unwitnessed_bytes")]
+    /// The bytes that one peer can have stored here without 7 acknowledgements.
     pub max_uncertified_bytes: usize,
     /// The bytes that one peer can send in a round before they have 7 acknowledgements.
     pub max_origin_bytes: u64,
@@ -188,9 +187,6 @@ pub struct Limits {
     /// The refusals in the log after which this node omits a carrier's duplicates from its batches.
     /// Until then a duplicate gets a receipt.
     pub carrier_logged_refusals: u32,
-    /// A setting of version 0.1.0, which a `node.toml` may still have. It has no effect.
-    #[serde(skip_serializing)]
-    pub screen_proofs: Option<bool>,
     /// Not part of a node's configuration file.
     #[serde(skip)]
     pub search: SearchLimits,
@@ -211,7 +207,6 @@ impl Default for Limits {
             carrier_spare_items: 10_000,
             carrier_spare_invalid_items: 5_000,
             carrier_logged_refusals: 32,
-            screen_proofs: None,
             search: SearchLimits::default(),
         }
     }

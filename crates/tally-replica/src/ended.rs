@@ -91,6 +91,10 @@ impl EndedItems<'_> {
             let round = self.round.id();
             Signed::new(committee, signer, self.identity, Refusal { round, scope })
         });
-        Answers { items, refusal }
+        Answers {
+            storage: None,
+            items,
+            refusal,
+        }
     }
 }

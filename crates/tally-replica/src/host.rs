@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::api::ApiError;
+use tally_protocol::api::{ApiError, OutcomesRequest};
 use tally_protocol::{
     Answers, Certificate, Checkpoint, Committee, ItemId, ItemKind, NodeId, NodeSet, RoundId,
     Submission, Timestamp,
@@ -42,6 +42,8 @@ pub enum Write {
     Uptime(Bytes),
     /// Appends to the log of the duplicates that this node admitted and left out of its batches.
     Omissions(Bytes),
+    /// Appends to the log of the batches that peers announced in time and have not delivered.
+    Announcements(Bytes),
     /// Atomically replaces the round's encoded [`ArchivePlan`].
     ArchivePlan(Bytes),
     /// Appends to the current WAL.
@@ -60,6 +62,7 @@ impl Write {
             | Self::Commit(_)
             | Self::Uptime(_)
             | Self::Omissions(_)
+            | Self::Announcements(_)
             | Self::ArchivePlan(_) => Directory::Data,
             Self::Votes(_) | Self::RotateVotes | Self::Secrets(_) => Directory::Key,
         }
@@ -102,6 +105,8 @@ pub struct StoredState {
     pub uptimes: Vec<Bytes>,
     /// The intact records of the current round's omission log.
     pub omissions: Vec<Bytes>,
+    /// The intact records of the current round's announcement log.
+    pub announcements: Vec<Bytes>,
     /// The current round's archive plan.
     pub archive_plan: Option<ArchivePlan>,
     /// The intact records of the current round's previous WAL, then of its current one.
@@ -152,11 +157,22 @@ pub enum Request {
     Query {
         /// The round.
         round: RoundId,
-        /// What the items are.
-        kind: ItemKind,
         /// The items.
-        ids: Vec<ItemId>,
+        query: OutcomesRequest,
     },
+}
+
+impl Request {
+    /// Returns the round, the kind and the ids of the items that the answers are about.
+    pub fn get_subject(&self) -> (RoundId, ItemKind, &[ItemId]) {
+        match self {
+            Self::Submit(submission) => {
+                let header = submission.header();
+                (header.round, header.kind, &header.item_ids)
+            }
+            Self::Query { round, query } => (*round, query.kind, &query.ids),
+        }
+    }
 }
 
 /// An input to a replica.
@@ -176,6 +192,9 @@ pub enum Event {
     JobDone(JobOutput),
     /// The host could not read a stored batch. The replica fetches it again.
     BatchUnreadable(BatchId),
+    /// From now on, the host does not, or does again, read new clients' requests promptly and have
+    /// capacity for them.
+    ApiStalled(bool),
     /// A client's request. It gets exactly one [`Action::Respond`], within `max_wait`.
     Request {
         /// The host's name for it.
@@ -184,6 +203,10 @@ pub enum Event {
         request: Request,
         /// How long to wait for outcomes that are not yet known.
         max_wait: Duration,
+        /// Whether to answer at once if [`Storage::is_lagging`](tally_protocol::api::Storage::is_lagging).
+        reports_lag: bool,
+        /// How long ago the host read its last byte. A deadline applies to that moment.
+        age: Duration,
     },
 }
 
@@ -193,7 +216,14 @@ pub enum Action {
     /// for the syncs that the message depends on. The set never includes this node.
     Send(NodeSet, Envelope),
     /// Read a stored batch and send it as a [`Message::Batch`](crate::Message::Batch).
-    SendStored(NodeSet, BatchId),
+    SendStored {
+        /// The recipient.
+        peer: NodeId,
+        /// The batch.
+        id: BatchId,
+        /// The argument of [`Batch::select_encoding`].
+        with_hints: bool,
+    },
     /// Write and sync, in order per directory, then report [`Event::Synced`]. After a failed write
     /// or sync the host must stop without reporting it.
     Write(Write),

@@ -45,6 +45,7 @@ mod peers;
 mod public_archive;
 mod replica;
 mod status;
+mod status_certifier;
 mod timer;
 
 pub use archive_plan::{AcceptedItems, ArchivePiece, ArchivePlan, read_accepted_items};
@@ -62,7 +63,7 @@ pub use host::{
 };
 pub use job::{Job, JobOutput};
 pub use message::{
-    Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, UptimeReport,
+    Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, Offer, UptimeReport,
 };
 pub use public_archive::{CiphertextIndexer, CiphertextRun};
 pub use replica::Replica;

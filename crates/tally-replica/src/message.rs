@@ -8,7 +8,8 @@ use tally_crypto::PointBytes;
 use tally_crypto::bid::{Solution, Trail};
 use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use tally_protocol::{
-    Certificate, Checkpoint, ItemKind, NodeId, RoundId, Signature, Signed, Statement, Timestamp,
+    Certificate, Checkpoint, ItemKind, NodeId, RoundId, RoundStatus, Signature, Signed, Statement,
+    Timestamp,
 };
 
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
@@ -66,13 +67,26 @@ pub struct Heartbeat {
     pub is_recovering: bool,
     /// Whether the sender holds usable key shares.
     pub has_key_share: bool,
-    /// Whether the sender's links limit it, and its workers do not, so that it is faster without
-    /// decompression hints.
-    pub declines_hints: bool,
+    /// The receiver may push a batch while its pushes that the sender has not acknowledged have fewer
+    /// bytes than this.
+    pub credit: u32,
     /// Whether the sender has heard the receiver recently.
     pub is_receiver_live: bool,
     /// What the sender has measured for the open deadline.
     pub uptime: Option<UptimeReport>,
+    /// The sender's view of the round, once it has caught up.
+    pub status: Option<Arc<Signed<RoundStatus>>>,
+}
+
+/// "I have not pushed this new batch of mine. Request it."
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Offer {
+    /// The batch, which the sender has acknowledged.
+    pub id: BatchId,
+    /// Its bytes, with hints.
+    pub size: u32,
+    /// How far its carriers are ahead of their fair share. It queues as if it were this much newer.
+    pub delay_ms: u16,
 }
 
 /// What a node has measured for one deadline.
@@ -96,7 +110,12 @@ pub enum Message {
     /// The sender's acknowledgement, or another node's that the sender relays at a deadline.
     Acknowledge(Arc<Signed<Acknowledgement>>),
     /// Asks for batches.
-    Fetch(Vec<BatchId>),
+    Fetch {
+        /// The batches.
+        ids: Vec<BatchId>,
+        /// Whether to include their decompression hints.
+        with_hints: bool,
+    },
     /// The sender does not have these batches.
     Missing(Vec<BatchId>),
     /// A proposal, vote or set of votes.
@@ -146,6 +165,8 @@ pub enum Message {
     BackfillRequest(Vec<u8>),
     /// The reply to [`Message::BackfillRequest`].
     BackfillReply(Vec<u8>),
+    /// See [`Offer`].
+    Offer(Offer),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.

@@ -2,10 +2,11 @@
 //! Their clocks go to [`crate::clock`].
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::PeerStatus;
-use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_protocol::{NodeId, NodeSet, RoundId, RoundStatus, Signed};
 
 use crate::context::Context;
 use crate::timer::Timer;
@@ -54,8 +55,9 @@ pub(crate) struct OwnState {
     pub height: u64,
     pub is_recovering: bool,
     pub has_key_share: bool,
-    pub declines_hints: bool,
+    pub credit: u32,
     pub uptime: Option<UptimeReport>,
+    pub status: Option<Arc<Signed<RoundStatus>>>,
 }
 
 #[derive(Default)]
@@ -149,9 +151,10 @@ impl Peers {
                 height: state.height,
                 is_recovering: state.is_recovering,
                 has_key_share: state.has_key_share,
-                declines_hints: state.declines_hints,
+                credit: state.credit,
                 is_receiver_live: self.live.contains(node),
                 uptime: state.uptime,
+                status: state.status.clone(),
             };
             context.send(node, Message::Heartbeat(heartbeat));
         }
@@ -175,7 +178,16 @@ impl Peers {
         self.quorum_round_trip
     }
 
-    fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+    /// Returns the [`Heartbeat::credit`] that `node` has last granted.
+    pub fn get_credit(&self, node: NodeId) -> usize {
+        let latest = self
+            .peers
+            .get(&node)
+            .and_then(|peer| peer.heartbeat.as_ref());
+        latest.map_or(0, |(heartbeat, _)| heartbeat.credit as usize)
+    }
+
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
         self.peers.get(&node)?.round_trip()
     }
 

@@ -25,6 +25,7 @@ use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::{OwnState, Peers};
+use crate::status_certifier::StatusCertifier;
 use crate::{
     Action, ArchivePlan, Batch, BatchId, Config, Envelope, Event, Message, Now, StoredState,
     get_current_round,
@@ -58,6 +59,7 @@ pub struct Replica {
     pub(crate) close: Close,
     pub(crate) decryption: Decryption,
     pub(crate) checkpointer: Checkpointer,
+    pub(crate) status_certifier: StatusCertifier,
 
     /// The records of an earlier run that are not read yet.
     unloaded_records: Vec<BatchId>,
@@ -87,7 +89,7 @@ impl Replica {
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
-        mempool.acknowledge_unordered(&stored.batches);
+        mempool.restore_unordered(&stored.batches, &stored.announcements);
         let checkpointer = Checkpointer::new(&context, stored.archive_plan);
         let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =
@@ -108,6 +110,7 @@ impl Replica {
             mempool: &mempool,
             peers: &peers,
             is_ready: false,
+            is_serving: true,
             height: consensus.height(),
         });
         Self {
@@ -129,6 +132,7 @@ impl Replica {
             close,
             decryption: Decryption::default(),
             checkpointer,
+            status_certifier: StatusCertifier::default(),
             unloaded_records: records,
             is_loading_records: false,
             is_ready: false,
@@ -204,12 +208,21 @@ impl Replica {
             } => self.context.handle_synced(directory, write_count),
             Event::JobDone(output) => self.handle_output(output.0),
             Event::BatchUnreadable(id) => self.mempool.handle_unreadable(&self.context, id),
+            Event::ApiStalled(is_stalled) => self.ingress.service.is_api_stalled = is_stalled,
             Event::Request {
                 id,
                 request,
                 max_wait,
+                reports_lag,
+                age,
             } => {
+                let close = self.close.get_past_view(&self.context, age);
                 self.serve_clients(|ingress, environment| {
+                    environment.close = close;
+                    let max_wait = match reports_lag && environment.is_lagging() {
+                        true => Duration::ZERO,
+                        false => max_wait,
+                    };
                     ingress.handle_request(environment, id, request, max_wait)
                 });
             }
@@ -248,17 +261,25 @@ impl Replica {
             ..
         } = self;
         match message {
-            Message::Heartbeat(heartbeat) => self.peers.handle_heartbeat(context, peer, heartbeat),
+            Message::Heartbeat(heartbeat) => {
+                if let Some(status) = &heartbeat.status {
+                    self.status_certifier.handle_status(context, peer, status);
+                }
+                self.peers.handle_heartbeat(context, peer, heartbeat)
+            }
             Message::Batch(batch) => {
                 let view = self.close.get_view(context);
-                mempool.handle_batch(context, &view, peer, batch);
+                mempool.handle_batch(context, &view, &self.peers, peer, batch);
             }
             Message::Acknowledge(message) => {
                 let view = self.close.get_view(context);
                 mempool.handle_acknowledgement(context, &view, peer, &message);
             }
-            Message::Fetch(ids) => mempool.handle_fetch(context, peer, &ids),
-            Message::Missing(ids) => mempool.handle_missing(context, peer, &ids),
+            Message::Offer(offer) => mempool.handle_offer(context, peer, &offer),
+            Message::Fetch { ids, with_hints } => {
+                mempool.handle_fetch(context, peer, &ids, with_hints)
+            }
+            Message::Missing(ids) => mempool.handle_missing(context, &self.peers, peer, &ids),
             Message::Consensus(message) => consensus.handle_message(context, peer, message),
             Message::GetCommit(height) => consensus.handle_commit_request(peer, height),
             Message::Commit(commit) => consensus.handle_commit(context, mempool, commit),
@@ -329,10 +350,9 @@ impl Replica {
                     self.execution.refetch_batch(context, mempool, missing);
                 }
             }
-            Output::Screened(screened) => {
-                self.ingress
-                    .handle_screened(context, mempool, &mut self.execution, screened)
-            }
+            Output::Screened(screened) => self.serve_clients(|ingress, environment| {
+                ingress.handle_screened(environment, screened)
+            }),
             Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
             Output::ManifestCheck(digest, defect) => {
                 self.approval.handle_manifest_check(digest, defect)
@@ -368,17 +388,21 @@ impl Replica {
             let reconnected = self.peers.update_liveness(&self.context);
             self.take_stored_batches();
             self.advance_log(reconnected);
-            self.publish_batches();
+            self.serve_clients(Ingress::publish_batches);
             self.advance_round();
             self.serve_clients(Ingress::advance);
             self.execution.receipts.start_read(&mut self.context);
+            if self.is_ready {
+                let status = self.get_round_status();
+                self.status_certifier.update_status(&self.context, status);
+            }
             let state = OwnState {
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
                 has_key_share: self.get_key_share().is_some(),
-                declines_hints: (self.mempool)
-                    .declines_hints(&self.context, self.execution.backlog()),
+                credit: self.mempool.get_credit(&self.context, &self.peers),
                 uptime: self.close.get_report(),
+                status: self.status_certifier.own_status(),
             };
             self.peers.send_heartbeats(&mut self.context, &state);
             self.end_round();
@@ -403,12 +427,15 @@ impl Replica {
             });
         }
         let view = self.close.get_view(&self.context);
-        while let Some(batch) = self.mempool.take_synced(&self.context, &view) {
+        while let Some(batch) = self.mempool.take_synced(&mut self.context, &view) {
             self.decryption.partial.handle_synced(batch.id());
             if batch.record().is_some() {
                 self.add_record(&batch);
             } else {
                 self.ingress.index_batch(&batch);
+                if self.mempool.take_expedited(&batch.id()) {
+                    continue;
+                }
                 self.execution
                     .add_batch(&self.context, &self.mempool, batch.id(), Some(batch));
             }
@@ -458,16 +485,10 @@ impl Replica {
             mempool,
             peers,
             is_ready: self.is_ready,
+            is_serving: self.ingress.service.is_serving(context.now.monotonic),
             height: consensus.height(),
         };
         self.close.advance(context, &environment);
-    }
-
-    fn publish_batches(&mut self) {
-        self.serve_clients(Ingress::publish_batches);
-        let cutoff = self.close.get_view(&self.context).cutoff;
-        self.mempool
-            .send_batches(&mut self.context, &self.peers, cutoff);
     }
 
     /// Execution, and this node's duties.
@@ -496,14 +517,7 @@ impl Replica {
             &ledger.key_generation.keys,
             ledger.is_cancelled(),
         ) {
-            execution.advance(
-                context,
-                mempool,
-                peers,
-                round,
-                decryption.result.as_ref(),
-                !mempool.is_congested(),
-            );
+            execution.advance(context, mempool, peers, round, decryption.result.as_ref());
             if self.is_ready && decryption.result.is_none() {
                 decryption
                     .partial
@@ -549,7 +563,7 @@ impl Replica {
             mempool.publish_record(context, body);
         }
         let view = self.close.get_view(context);
-        mempool.fetch_missing(context, &view, peers);
+        mempool.fetch_missing(context, &view, peers, execution.are_workers_busy(context));
     }
 
     fn end_round(&mut self) {
@@ -576,6 +590,7 @@ impl Replica {
             execution: &mut self.execution,
             checkpoints: &self.checkpoints,
             is_ready: self.is_ready,
+            is_resuming: self.is_resuming,
         };
         serve(&mut self.ingress, environment);
     }

@@ -1,7 +1,9 @@
 //! Describes a replica's state for operators and the public page.
 
-use tally_protocol::api::{Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase};
-use tally_protocol::{ItemKind, NodeSet, TimeoutPhase};
+use tally_protocol::api::{
+    Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase, encode_base64,
+};
+use tally_protocol::{ItemKind, NodeSet, RoundStatus, TimeoutPhase};
 
 use crate::Replica;
 use crate::close::Hold;
@@ -20,13 +22,12 @@ impl Replica {
             execution,
             ..
         } = self;
-        let phase = self.get_phase();
-        let get_deadline = |kind| {
-            self.close
-                .deadline()
-                .filter(|deadline| deadline.kind == kind)
-                .map(|deadline| deadline.time)
-        };
+        let RoundStatus {
+            phase,
+            close_time,
+            claim_deadline,
+            ..
+        } = self.get_round_status();
         let faulty_sets = [
             ledger.key_generation.faulty_nodes,
             self.repair.culprits,
@@ -49,31 +50,24 @@ impl Replica {
             is_admitting: self.close.get_view(context).admission.is_some(),
             round: context.round,
             phase,
-            close_time: get_deadline(ItemKind::Bid)
-                .or(ledger.terms.as_ref().map(|terms| terms.close_time)),
-            withdrawn_lanes: (ledger.terms.iter())
-                .flat_map(|terms| terms.withdrawn_lanes.iter().map(|lane| lane.0))
-                .collect(),
+            close_time,
+            withdrawn_lanes: self.list_withdrawn_lanes(),
             hold: match self.close.hold() {
                 Hold::Held { remaining } => Some(HoldStatus {
                     end_time: context.get_time() + remaining,
                 }),
                 Hold::Undecided | Hold::Released => None,
             },
-            claim_deadline: self
-                .close
-                .claim_deadline()
-                .or(get_deadline(ItemKind::Claim))
-                .or(ledger.claim_deadline),
+            claim_deadline,
+            certificate: self.status_certifier.certificate().map(encode_base64),
             delay_reason: self.get_delay_reason(phase),
             height: self.consensus.height(),
             leader: self.consensus.leader(),
             accepted_bid_count: execution.outcomes.bids.count() as u64,
             refused_count: execution.outcomes.refused_count() as u64,
             accepted_claim_count: execution.outcomes.claims.count() as u64,
+            turned_away_carrier_count: self.ingress.service.turned_away_count() as u64,
             verification_backlog: execution.unverified_count() as u64,
-            receipt_delay_ms: (self.ingress.receipt_delay.get_delay(context.now.monotonic))
-                .as_millis() as u64,
             has_key_share: self.get_key_share().is_some(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             is_resuming: self.is_resuming,
@@ -91,6 +85,34 @@ impl Replica {
                 .chain(ledger.successors.list_statuses(context))
                 .collect(),
             ended_rounds: ended_rounds.collect(),
+        }
+    }
+
+    fn list_withdrawn_lanes(&self) -> Vec<u32> {
+        let lanes = (self.ledger.terms.iter()).flat_map(|terms| &terms.withdrawn_lanes);
+        lanes.map(|lane| lane.0).collect()
+    }
+
+    pub(crate) fn get_round_status(&self) -> RoundStatus {
+        let get_deadline = |kind| {
+            let deadline = self
+                .close
+                .deadline()
+                .filter(|deadline| deadline.kind == kind);
+            deadline.map(|deadline| deadline.time)
+        };
+        let terms = self.ledger.terms.as_ref();
+        let withdrawn_lanes = self.list_withdrawn_lanes();
+        RoundStatus {
+            withdrawn_lane_count: withdrawn_lanes.len(),
+            withdrawn_lanes_digest: RoundStatus::hash_lanes(&withdrawn_lanes),
+            round: self.context.round,
+            phase: self.get_phase(),
+            close_time: get_deadline(ItemKind::Bid).or(terms.map(|terms| terms.close_time)),
+            is_held: matches!(self.close.hold(), Hold::Held { .. }),
+            claim_deadline: (self.close.claim_deadline())
+                .or(get_deadline(ItemKind::Claim))
+                .or(self.ledger.claim_deadline),
         }
     }
 

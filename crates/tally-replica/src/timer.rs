@@ -9,15 +9,19 @@ pub(crate) enum Timer {
     /// The next heartbeats are sent.
     Heartbeat,
 
-    /// Admitted submissions are screened, or published unscreened.
-    Batch,
+    /// The next group of admitted submissions is screened.
+    Screening,
+    /// Admitted submissions are published unscreened.
+    ScreeningTimeout,
+    /// The ids of omitted duplicates are stored.
+    OmissionWrite,
     /// A client's `max_wait` ends.
     ClientRequest,
 
     /// Synced batches are acknowledged, or acknowledged again.
     Acknowledgement,
-    /// An own batch leaves the congestion window.
-    BroadcastWindow,
+    /// The ids of announced batches that are still missing are stored.
+    AnnouncementWrite,
     /// A missing batch is requested, or its request times out.
     Fetch,
 

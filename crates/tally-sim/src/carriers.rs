@@ -1,12 +1,14 @@
-//! Carriers' clients. Each submission runs the production failover state machine, [`Delivery`].
+//! Carriers' clients. Each submission runs the production failover state machine, [`Transfer`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tally_client::{Call, Delivery, DeliveryOptions, NodeHealth, Response, decode_round};
-use tally_protocol::api::ApiError;
+use tally_client::{
+    Call, Command, DeliveryOptions, NodeHealth, Operation, Response, Transfer, decode_round,
+};
+use tally_protocol::api::{ApiError, HEARTBEAT_INTERVAL};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Answers, NodeId, RoundId, Submission};
 use tally_replica::{Event, Request, RequestId};
@@ -30,6 +32,8 @@ pub(crate) enum CarrierTask {
     Poll(usize),
     /// The request arrives at its node.
     Arrive(RequestId),
+    /// A part of the response arrives at the client.
+    Progress(RequestId),
     /// The response arrives at the client, unless another one did.
     Complete(RequestId, Response),
     Timeout(RequestId),
@@ -38,7 +42,7 @@ pub(crate) enum CarrierTask {
 /// The delivery of one submission.
 pub(crate) struct Client {
     pub(crate) submission: Submission,
-    pub(crate) delivery: Delivery,
+    pub(crate) delivery: Transfer,
     pub(crate) started_at: Duration,
     /// When the delivery was last active.
     pub(crate) polled_at: Duration,
@@ -53,7 +57,9 @@ pub(crate) struct Carriers {
     pub(crate) clients: Vec<Client>,
     request_count: u64,
     /// The requests that clients wait for, with the client's index.
-    pending: BTreeMap<RequestId, (usize, tally_client::Request)>,
+    pending: BTreeMap<RequestId, (usize, tally_client::RequestId, tally_client::Request)>,
+    /// Those of them that are not cancelled.
+    request_ids: BTreeSet<(usize, tally_client::RequestId)>,
 }
 
 impl Carriers {
@@ -81,6 +87,7 @@ impl Simulation<'_> {
             }
             CarrierTask::Poll(_) => {}
             CarrierTask::Arrive(id) => self.serve_request(id)?,
+            CarrierTask::Progress(id) => self.report_progress(id),
             CarrierTask::Complete(id, response) => self.complete_request(id, response),
             CarrierTask::Timeout(id) => {
                 self.checker.check_answered(id, self.now())?;
@@ -131,9 +138,14 @@ impl Simulation<'_> {
             deadline: None,
             first_node: Some(first_node),
         };
-        let mut delivery = Delivery::new(&self.committee, submission.clone(), self.now(), options);
+        let mut delivery = Transfer::new(
+            &self.committee,
+            vec![submission.clone()],
+            self.now(),
+            options,
+        );
         if self.carriers.clients.len().is_multiple_of(2) {
-            delivery.set_round(round);
+            delivery.set_round(&round);
         }
         self.carriers.clients.push(Client {
             delivery,
@@ -177,7 +189,7 @@ impl Simulation<'_> {
         if client.delivery.next_wakeup().is_some() {
             client.polled_at = now;
         }
-        let requests = client.delivery.poll_requests(now, &client.health);
+        let commands = client.delivery.poll_commands(now, &client.health);
         let wakeup = client.delivery.next_wakeup();
         if let Some(time) = wakeup
             && client
@@ -188,7 +200,14 @@ impl Simulation<'_> {
             self.queue
                 .schedule_at(time, Task::Carrier(CarrierTask::Poll(index)));
         }
-        for request in requests {
+        for command in commands {
+            let (client_id, request) = match command {
+                Command::Send(client_id, request) => (client_id, request),
+                Command::Cancel(client_id) => {
+                    self.carriers.request_ids.remove(&(index, client_id));
+                    continue;
+                }
+            };
             self.carriers.request_count += 1;
             let id = RequestId(self.carriers.request_count);
             let mut delay = self.draw_network_delay();
@@ -199,12 +218,15 @@ impl Simulation<'_> {
                 .schedule_after(delay, Task::Carrier(CarrierTask::Arrive(id)));
             self.queue
                 .schedule_after(request.timeout(), Task::Carrier(CarrierTask::Timeout(id)));
-            self.carriers.pending.insert(id, (index, request));
+            self.carriers.request_ids.insert((index, client_id));
+            self.carriers
+                .pending
+                .insert(id, (index, client_id, request));
         }
     }
 
     fn serve_request(&mut self, id: RequestId) -> Result<(), Violation> {
-        let Some((index, tally_client::Request { node, call, .. })) =
+        let Some((index, client_id, tally_client::Request { node, call, .. })) =
             self.carriers.pending.get(&id).cloned()
         else {
             return Ok(());
@@ -213,26 +235,34 @@ impl Simulation<'_> {
             && self.carriers.clients[index]
                 .pinned_node
                 .is_some_and(|pinned_node| pinned_node != node);
-        let Some(replica) = self.host(node).replica.as_ref().filter(|_| !is_blocked) else {
+        if is_blocked || self.host(node).replica.is_none() {
             self.send_response(id, Response::Failed("connection refused".to_owned()));
             return Ok(());
-        };
+        }
+        let is_acknowledged = !matches!(
+            call,
+            Call::Outcomes {
+                is_first: false,
+                ..
+            }
+        );
+        if is_acknowledged && !self.is_paused(node) {
+            let delay = self.draw_network_delay();
+            (self.queue).schedule_after(delay, Task::Carrier(CarrierTask::Progress(id)));
+        }
         let (request, max_wait) = match call {
-            Call::Status if self.is_paused(node) => return Ok(()),
-            Call::Status => {
-                self.send_response(id, Response::Status(Box::new(replica.get_status())));
+            Call::Heartbeats => {
+                if self.carriers.request_ids.contains(&(index, client_id)) {
+                    let task = Task::Carrier(CarrierTask::Arrive(id));
+                    self.queue.schedule_after(HEARTBEAT_INTERVAL, task);
+                }
                 return Ok(());
             }
             Call::Submit { submission, wait } => (Request::Submit(submission), wait),
-            Call::Outcomes { round, query, wait } => (
-                Request::Query {
-                    round,
-                    kind: query.kind,
-                    ids: query.ids,
-                },
-                wait,
-            ),
-            _ => unreachable!("a delivery only uploads, queries and probes"),
+            Call::Outcomes {
+                round, query, wait, ..
+            } => (Request::Query { round, query }, wait),
+            _ => unreachable!("a transfer only uploads and queries"),
         };
         if self.scenario.malicious.iter().any(|(id, _)| *id == node) {
             self.checker
@@ -249,6 +279,8 @@ impl Simulation<'_> {
                 id,
                 request,
                 max_wait,
+                reports_lag: is_acknowledged,
+                age: Duration::ZERO,
             },
         );
         Ok(())
@@ -284,14 +316,27 @@ impl Simulation<'_> {
             .schedule_after(delay, Task::Carrier(CarrierTask::Complete(id, response)));
     }
 
+    fn report_progress(&mut self, id: RequestId) {
+        if let Some((index, client_id, request)) = self.carriers.pending.get(&id)
+            && self.carriers.request_ids.contains(&(*index, *client_id))
+        {
+            let (now, index) = (self.queue.now(), *index);
+            let client = &mut self.carriers.clients[index];
+            client.health.handle_progress(now, request, 0);
+            (client.delivery).handle_progress(now, &client.health, *client_id, 0);
+            self.poll_client(index);
+        }
+    }
+
     fn complete_request(&mut self, id: RequestId, response: Response) {
-        let Some((index, request)) = self.carriers.pending.remove(&id) else {
+        let Some((index, client_id, request)) = self.carriers.pending.remove(&id) else {
             return;
         };
-        let now = self.now();
-        if !matches!(request.call, Call::Status) {
-            tracing::trace!(?now, client = index, ?request, ?response, "response");
+        if !self.carriers.request_ids.remove(&(index, client_id)) {
+            return;
         }
+        let now = self.now();
+        tracing::trace!(?now, client = index, ?request, ?response, "response");
         let client = &mut self.carriers.clients[index];
         if client.delivery.next_wakeup().is_some() {
             client.polled_at = now;
@@ -299,7 +344,7 @@ impl Simulation<'_> {
         client.health.handle_response(now, &request, &response);
         client
             .delivery
-            .handle_response(now, &client.health, &request, response);
+            .handle_response(now, &client.health, client_id, response);
         self.poll_client(index);
     }
 }

@@ -74,7 +74,7 @@ impl Simulation<'_> {
                 let header = submission.header();
                 ended.get_answers(header.kind, &header.item_ids, Some(submission))
             }
-            Request::Query { kind, ids, .. } => ended.get_answers(*kind, ids, None),
+            Request::Query { query, .. } => ended.get_answers(query.kind, &query.ids, None),
         })
     }
 }

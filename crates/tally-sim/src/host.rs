@@ -280,21 +280,23 @@ impl Simulation<'_> {
     ) -> Result<(), Violation> {
         match action {
             Action::Send(recipients, envelope) => self.send_message(node, recipients, envelope)?,
-            Action::SendStored(recipients, id) => {
-                match self.host(node).disk.current_files().read_batch(&id) {
-                    Some(batch) => {
-                        self.send_message(
-                            node,
-                            recipients,
-                            Envelope {
-                                round,
-                                message: Message::Batch(batch),
-                            },
-                        )?;
-                    }
-                    None => self.queue_event(node, Event::BatchUnreadable(id)),
+            Action::SendStored {
+                peer,
+                id,
+                with_hints,
+            } => match self.host(node).disk.current_files().read_batch(&id) {
+                Some(batch) => {
+                    self.send_message(
+                        node,
+                        peer.into(),
+                        Envelope {
+                            round,
+                            message: Message::Batch(batch.select_encoding(with_hints)),
+                        },
+                    )?;
                 }
-            }
+                None => self.queue_event(node, Event::BatchUnreadable(id)),
+            },
             Action::Write(write) => {
                 let observed = ObservedNode::new(&self.hosts, node, self.now());
                 self.checker.observe_write(observed, round, &write)?;

@@ -7,6 +7,8 @@ use tally_protocol::{Committee, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
+use crate::convert_time;
+use crate::request::HttpRequest;
 use crate::round::Round;
 
 define_views! {
@@ -58,6 +60,12 @@ impl Network {
             has_seen_other_committee: Cell::default(),
             committee,
         })
+    }
+
+    /// Records the `Retry-After` header of the response to `request`.
+    #[wasm_bindgen(js_name = handleRetryAfter)]
+    pub fn handle_retry_after(&self, now_ms: f64, request: &HttpRequest, header: &str) {
+        (self.health).handle_retry_after(convert_time(now_ms), &request.request, header);
     }
 
     /// Returns the committee's constants.

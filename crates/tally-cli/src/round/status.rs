@@ -217,6 +217,7 @@ struct Report<'a> {
     lacks_key_shares: bool,
     accepted_bid_count: u64,
     accepted_claim_count: u64,
+    turned_away_carrier_count: u64,
     withdrawn_lanes: Vec<String>,
     proposals: Vec<&'a ProposalStatus>,
 }
@@ -283,6 +284,9 @@ impl<'a> Report<'a> {
             lacks_key_shares,
             accepted_bid_count: bid_count,
             accepted_claim_count: claim_count,
+            turned_away_carrier_count: (current.iter())
+                .map(|status| status.turned_away_carrier_count)
+                .fold(0, u64::saturating_add),
             withdrawn_lanes,
             proposals,
         }
@@ -333,6 +337,15 @@ impl<'a> Report<'a> {
             (
                 "Bids",
                 (needs_keys || has_result).then(|| format!("{bid_count} accepted")),
+            ),
+            (
+                "Turned away",
+                (self.hold.is_some() || self.turned_away_carrier_count > 0).then(|| {
+                    format!(
+                        "{} carriers, by the nodes' unsigned counts",
+                        self.turned_away_carrier_count
+                    )
+                }),
             ),
             (
                 "Claims",

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::Delivery;
-use super::rules::{MAX_WAIT, POLL_INTERVAL};
-use crate::{Call, Request, Response};
+use super::attempt::{Attempt, Purpose};
+use super::submission::{Delivery, POLL_INTERVAL};
+use super::transfer::Context;
+use crate::Response;
 
+/// How long an entry node may hold a query.
+const MAX_WAIT: Duration = Duration::from_secs(5);
 /// How long entry nodes that do not answer are waited for.
 const SILENCE_TIMEOUT: Duration = MAX_WAIT.saturating_add(Duration::from_secs(1));
 /// How long entry nodes that answer, but have not executed the closed set, are waited for.
@@ -24,6 +27,7 @@ pub(super) struct LateCheck {
     started_at: Option<Duration>,
     /// When an entry node last answered.
     heard_at: Duration,
+    next_poll_at: Duration,
 }
 
 impl LateCheck {
@@ -35,11 +39,11 @@ impl LateCheck {
         self.entry_nodes.iter().copied().collect()
     }
 
-    pub fn handle_response(&mut self, now: Duration, request: &Request, response: &Response) {
+    pub fn handle_response(&mut self, now: Duration, attempt: &Attempt, response: &Response) {
         let Some(index) = self
             .entry_nodes
             .iter()
-            .position(|node| *node == request.node)
+            .position(|node| *node == attempt.node)
         else {
             return;
         };
@@ -50,49 +54,42 @@ impl LateCheck {
         };
         self.heard_at = now;
         if is_final {
-            self.entry_nodes.retain(|node| *node != request.node);
-        } else if let (Call::Submit { .. }, Response::Error(_)) = (&request.call, response) {
+            self.entry_nodes.retain(|node| *node != attempt.node);
+        } else if attempt.is_upload() && matches!(response, Response::Error(_)) {
             self.entry_nodes.remove(index);
         }
     }
 }
 
 impl Delivery {
-    /// Returns the entry nodes whose reason for a `late` item is not known.
-    fn find_unheard_nodes(&self) -> NodeSet {
-        self.tracker
-            .find_unheard_nodes(self.late_check.get_entry_nodes())
-    }
-
-    /// Returns whether an entry node can still correct the reason of a refused item.
-    pub(super) fn needs_late_check(&self) -> bool {
-        !self.find_unheard_nodes().is_empty()
-    }
-
-    /// Returns the requests of a delivery whose items all have a verdict, or ends it.
-    pub(super) fn poll_late_check(&mut self, now: Duration) -> Vec<Request> {
+    /// Asks the entry nodes whose reason for a `late` item is not known, once every item has a verdict.
+    /// Returns whether to wait for one of them.
+    pub(super) fn check_late_items(&mut self, context: &mut Context) -> bool {
+        let unheard = (self.tracker).find_unheard_nodes(self.late_check.get_entry_nodes());
+        if self.late_check.started_at.is_none() {
+            // An earlier request can wait for longer than the silence timeout.
+            self.cancel_attempts(context, |_| true);
+        }
+        let idle = unheard.difference(self.get_queried_nodes());
         let check = &mut self.late_check;
-        let is_first_poll = check.started_at.is_none();
-        let started_at = *check.started_at.get_or_insert(now);
+        let started_at = *check.started_at.get_or_insert(context.now);
         let ends_at =
             (started_at.max(check.heard_at) + SILENCE_TIMEOUT).min(started_at + TOTAL_TIMEOUT);
-        if now >= ends_at || !self.needs_late_check() {
-            self.next_wakeup = None;
-            return Vec::new();
+        if unheard.is_empty() || context.poll_deadline(ends_at) {
+            return false;
         }
-        // An earlier request can wait for longer than the silence timeout, so it delays no query.
-        let nodes = match (is_first_poll, now >= self.next_poll_at) {
-            (true, _) => self.find_unheard_nodes(),
-            (false, true) => self.find_unheard_nodes().difference(self.get_pending()),
-            (false, false) => NodeSet::default(),
-        };
-        if is_first_poll || now >= self.next_poll_at {
-            self.next_poll_at = now + POLL_INTERVAL;
+        if !idle.is_empty() && context.poll_deadline(check.next_poll_at) {
+            check.next_poll_at = context.now + POLL_INTERVAL;
+            for node in idle.iter() {
+                self.start_query(
+                    context,
+                    node,
+                    Purpose::Poll,
+                    self.tracker.get_late_ids(),
+                    MAX_WAIT,
+                );
+            }
         }
-        self.next_wakeup = Some(self.next_poll_at);
-        nodes
-            .iter()
-            .map(|node| self.start_query(now, node, self.tracker.get_late_ids()))
-            .collect()
+        true
     }
 }

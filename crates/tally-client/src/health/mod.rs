@@ -2,69 +2,56 @@
 //!
 //! A client ranks the nodes in a random order of its own, and stays with the first that works. So a
 //! crowd of clients spreads evenly, each costs the committee about one connection, and none moves to
-//! a node because it has just returned.
-//!
-//! `liveness` decides whether a node answers, `pacing` how often to try when none does, and
-//! `summary` what the nodes' statuses say. Statuses are unsigned, so they only steer requests and
-//! never decide a verdict.
+//! a node because it has just returned. Only the responses to its own requests change the order. What
+//! a status says does not.
 
-mod liveness;
-mod pacing;
-mod summary;
+mod budget;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use tally_protocol::api::ErrorCode;
-use tally_protocol::{Committee, NodeId, NodeSet};
+use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tally_protocol::{Committee, ItemKind, NodeId, NodeSet, RoundId};
 
-pub use self::liveness::ALTERNATIVE_NODE_COUNT;
-use self::liveness::Liveness;
-pub(crate) use self::liveness::{PROBE_INTERVAL, ProbeScope};
-use self::pacing::Pacing;
-use self::summary::{Medians, Summary};
-pub use self::summary::{get_median, is_status_usable};
+pub(crate) use self::budget::{
+    Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL,
+};
 use crate::{Call, Request, Response};
 
-/// How long a node is avoided after it answered that it cannot take submissions.
-const BUSY_PENALTY: Duration = Duration::from_millis(500);
-/// How long a node is avoided after it stalled a request or sent something invalid.
-const FAULT_PENALTY: Duration = Duration::from_secs(10);
-/// A speculative resend costs this many credits. Each submission earns one, and so does each
-/// [`CREDIT_INTERVAL`].
-const RESEND_COST: u32 = 10;
-const CREDIT_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_CREDITS: u32 = 64 * RESEND_COST;
-
-/// How suitable a node is as an entry node, from best to worst.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Condition {
-    /// It answers promptly and reaches enough peers.
-    Healthy,
-    /// It has not been heard recently, or its reply to a probe is slightly late.
-    Unknown,
-    /// It is much slower than the others, or has recently declined or stalled a submission.
-    Degraded,
-    /// It answers, but says that it reaches too few peers.
-    Isolated,
-    /// It does not answer.
-    Unreachable,
-}
+/// The round trip that is assumed before the first response.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A node closes a connection that is idle for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a node gets no upload after its connection has failed.
+const FAILURE_DELAY: Duration = Duration::from_millis(250);
+/// How long a node is a second choice after it fell silent, or dropped or forged something.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(10);
 
 /// Whose submissions a client sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Profile {
-    /// One carrier's, over an uplink of unknown rate. It uses one node and a standby.
+    /// One carrier's. It uses one node at a time, within a budget of attempts.
     Carrier,
-    /// Many carriers', over a fast link. It spreads them over all nodes, and never queues one.
+    /// Many carriers', over a fast link. It spreads them over all nodes, and has no budget.
     Pooled,
 }
 
 #[derive(Clone, Debug, Default)]
-struct NodeRecord {
-    liveness: Liveness,
-    summary: Option<Summary>,
-    avoided_until: Duration,
+pub(crate) struct NodeRecord {
+    /// When a byte of a response last arrived, and when the acknowledgement of an upload did.
+    pub heard_at: Option<Duration>,
+    pub acknowledged_at: Duration,
+    round_trip: Option<Duration>,
+    /// Whether the budget has paid for it, and it has not failed or declined since.
+    is_in_use: bool,
+    has_failed: bool,
+    /// The end of its `Retry-After`.
+    pub retry_at: Duration,
+    penalized_until: Duration,
+    /// Any byte from the node ends this period.
+    silent_until: Duration,
 }
 
 /// The health of the nodes as one client sees it. Share one among all concurrent operations.
@@ -80,45 +67,63 @@ impl NodeHealth {
 
     /// Does what [`Self::new`] does for any `profile`.
     pub fn with_profile(committee: &Committee, seed: u64, profile: Profile) -> Self {
-        let mut table = HealthTable {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut order = Vec::from_iter(committee.nodes().iter());
+        order.shuffle(&mut random);
+        Self(Mutex::new(HealthTable {
             committee: committee.clone(),
             profile,
             nodes: vec![NodeRecord::default(); committee.node_count()],
-            order: committee.nodes().iter().collect(),
-            random_state: seed,
-            credits: MAX_CREDITS,
-            credited_at: Duration::ZERO,
-            newest_completed_start: None,
-            next_comparison_at: Duration::ZERO,
-            comparison_count: 0,
+            order,
+            random,
+            budget: Budget::default(),
+            has_timed_out: false,
             upload_delay: Duration::ZERO,
-            medians: Medians::default(),
-            pacing: Pacing::default(),
-        };
-        for index in 1..table.order.len() {
-            let other_index = table.draw_index(index + 1);
-            table.order.swap(index, other_index);
-        }
-        Self(Mutex::new(table))
+            deadline: None,
+        }))
     }
 
     /// Records that the headers of a successful response to `request`, and `received_size` bytes of
     /// its body, have arrived.
     pub fn handle_progress(&self, now: Duration, request: &Request, received_size: usize) {
-        self.lock().record_progress(now, request, received_size);
+        let mut table = self.lock();
+        if received_size == 0 && matches!(request.call, Call::Heartbeats | Call::Status) {
+            table.record_round_trip(now, request);
+        }
+        table.record_reply(now, request.node);
     }
 
-    /// Records how `request` ended. Call it for every request that was not cancelled, also after
-    /// its operation has finished.
+    /// Records how `request` ended. Call it for every request that was not cancelled.
     pub fn handle_response(&self, now: Duration, request: &Request, response: &Response) {
-        self.lock().handle_response(now, request, response);
+        let mut table = self.lock();
+        if table.committee.get_member(request.node).is_none() {
+            return;
+        }
+        match response {
+            Response::Failed(_) => return table.record_failure(now, request),
+            Response::Status(status) if status.committee != *table.committee.id() => {
+                return table.record_failure(now, request);
+            }
+            Response::Status(_) | Response::Body(_) => table.record_success(),
+            Response::Answers(_) | Response::Error(_) => {}
+        }
+        table.record_reply(now, request.node);
+    }
+
+    /// Records the `Retry-After` header of a response to `request`, if it is a number of seconds.
+    pub fn handle_retry_after(&self, now: Duration, request: &Request, header: &str) {
+        if let Ok(delay) = header.parse().map(Duration::from_secs)
+            && matches!(request.call, Call::Submit { .. })
+        {
+            (self.lock()).demote_node(request.node, now + delay.min(LONG_ATTEMPT_INTERVAL));
+        }
     }
 
     /// Returns all nodes, the most suitable first.
     pub fn rank_nodes(&self, now: Duration) -> Vec<NodeId> {
         let (mut table, mut ranked) = (self.lock(), NodeSet::default());
         let choose_next = || {
-            let (node, _) = table.choose_node(now, ranked)?;
+            let node = table.choose_node(now, ranked)?;
             ranked.insert(node);
             Some(node)
         };
@@ -135,174 +140,167 @@ pub(crate) struct HealthTable {
     pub committee: Committee,
     pub profile: Profile,
     nodes: Vec<NodeRecord>,
-    /// The client's preference among nodes in equal condition.
     order: Vec<NodeId>,
-    random_state: u64,
-    credits: u32,
-    credited_at: Duration,
-    /// When the newest submission that has its verdicts started.
-    newest_completed_start: Option<Duration>,
-    /// When a node may next be probed for comparison with a silent one, and how many of those probes
-    /// in a row had no reply.
-    next_comparison_at: Duration,
-    comparison_count: u32,
-    /// How long the last acknowledged submission occupied the uplink. Replies can be delayed as much.
+    random: ChaCha8Rng,
+    budget: Budget,
+    /// Whether the last failure was a timeout, which an overload may have caused.
+    has_timed_out: bool,
+    /// How long a submission occupies the uplink. Small requests can be delayed as much.
     pub upload_delay: Duration,
-    medians: Medians,
-    pacing: Pacing,
+    /// When nodes stop admitting which items, if a [`Watch`](crate::Watch) knows that.
+    pub deadline: Option<(RoundId, ItemKind, Duration)>,
 }
 
 impl HealthTable {
-    fn get_record(&self, node: NodeId) -> &NodeRecord {
+    pub fn get_record(&self, node: NodeId) -> &NodeRecord {
         &self.nodes[usize::from(node.0) - 1]
     }
 
-    fn get_record_mut(&mut self, node: NodeId) -> &mut NodeRecord {
+    pub fn get_record_mut(&mut self, node: NodeId) -> &mut NodeRecord {
         &mut self.nodes[usize::from(node.0) - 1]
     }
 
-    fn handle_response(&mut self, now: Duration, request: &Request, response: &Response) {
-        if self.committee.get_member(request.node).is_none() {
-            return;
-        }
-        let is_busy = match response {
-            Response::Failed(_) => return self.record_failure(now, request),
-            Response::Status(status) if status.committee != *self.committee.id() => {
-                return self.record_failure(now, request);
-            }
-            Response::Status(status) => !is_status_usable(status),
-            Response::Error(error) => {
-                matches!(error.code, ErrorCode::Recovering | ErrorCode::Overloaded)
-            }
-            Response::Answers(_) | Response::Body(_) => false,
-        };
-        self.record_reply(now, request);
-        if is_busy {
-            self.avoid_node(request.node, now + BUSY_PENALTY);
-        }
-        if let Response::Status(status) = response {
-            if request.call == Call::Status {
-                self.record_round_trip(now, request);
-            }
-            self.record_status(now, request.node, status);
-        }
-    }
-
-    fn avoid_node(&mut self, node: NodeId, end: Duration) {
+    fn record_reply(&mut self, now: Duration, node: NodeId) {
         let record = self.get_record_mut(node);
-        record.avoided_until = record.avoided_until.max(end);
+        (record.heard_at, record.has_failed) = (Some(now), false);
+        record.silent_until = Duration::ZERO;
     }
 
-    /// Makes `node` a second choice for a while, and afterwards the last among equals.
-    pub fn penalize_node(&mut self, now: Duration, node: NodeId) {
-        self.avoid_node(node, now + FAULT_PENALTY);
+    fn record_round_trip(&mut self, now: Duration, request: &Request) {
+        let round_trip_count = self.count_round_trips(request.sent_at, request.node);
+        let sample = now.saturating_sub(request.sent_at) / round_trip_count;
+        let round_trip = &mut self.get_record_mut(request.node).round_trip;
+        *round_trip = Some(round_trip.map_or(sample, |known| known.min(sample)));
+    }
+
+    fn record_failure(&mut self, now: Duration, request: &Request) {
+        self.has_timed_out = now >= request.sent_at + SHORT_ATTEMPT_INTERVAL;
+        // Finding out once which nodes are down costs the committee nothing.
+        let record = self.get_record_mut(request.node);
+        if !std::mem::replace(&mut record.has_failed, true)
+            && record.is_in_use
+            && !self.has_timed_out
+        {
+            self.budget.refund_attempt();
+        }
+        self.demote_node(request.node, now + FAILURE_DELAY);
+    }
+
+    /// Records that a node was of use, which restores the budget.
+    pub fn record_success(&mut self) {
+        self.budget.record_success();
+    }
+
+    /// Makes `node` the last choice, and keeps uploads from it until `retry_at`.
+    pub fn demote_node(&mut self, node: NodeId, retry_at: Duration) {
+        let record = self.get_record_mut(node);
+        (record.is_in_use, record.retry_at) = (false, record.retry_at.max(retry_at));
         self.order.sort_by_key(|other| *other == node);
     }
 
-    /// Makes `node` the first among equals, because the client keeps a connection to it.
+    /// Demotes `node`, which has dropped a submission or sent something invalid.
+    pub fn penalize_node(&mut self, now: Duration, node: NodeId) {
+        self.get_record_mut(node).penalized_until = now + AVOIDANCE_PERIOD;
+        self.demote_node(node, now + FAILURE_DELAY);
+    }
+
+    /// Makes `node` a second choice until it is heard.
+    pub fn mark_silent(&mut self, now: Duration, node: NodeId) {
+        self.get_record_mut(node).silent_until = now + AVOIDANCE_PERIOD;
+    }
+
+    /// Makes `node` the first choice, because the client has a working connection to it.
     pub fn prefer_node(&mut self, node: NodeId) {
         self.order.sort_by_key(|other| *other != node);
     }
 
-    pub fn get_condition(&self, now: Duration, node: NodeId) -> Condition {
-        if self.is_unreachable(now, node) {
-            Condition::Unreachable
-        } else if self.is_isolated(node) {
-            Condition::Isolated
-        } else if now < self.get_record(node).avoided_until
-            || self.is_distant(node)
-            || self.is_lagging(node)
-        {
-            Condition::Degraded
-        } else if self.is_likely_live(now, node) {
-            Condition::Healthy
-        } else {
-            Condition::Unknown
-        }
+    /// Chooses the most suitable node that is not in `excluded`.
+    pub fn choose_node(&mut self, now: Duration, excluded: NodeSet) -> Option<NodeId> {
+        let candidates = (self.order.iter().copied()).filter(|node| !excluded.contains(*node));
+        let mut suitable = candidates.clone().filter(|node| {
+            let record = &self.nodes[usize::from(node.0) - 1];
+            now >= (record.retry_at.max(record.penalized_until)).max(record.silent_until)
+        });
+        let choice = match self.profile {
+            Profile::Carrier => suitable.next(),
+            Profile::Pooled => suitable.choose(&mut self.random),
+        };
+        choice.or(candidates.clone().next())
     }
 
-    /// Returns the first `count` nodes of the client's order whose condition is at least `worst`.
-    pub fn list_preferred_nodes(
-        &self,
+    /// Pays for a request to `node` unless it is in use, or returns when the budget allows that. The
+    /// default of `max_interval`, the longest time between two attempts, is for background requests.
+    pub fn reserve_node(
+        &mut self,
         now: Duration,
-        worst: Condition,
-        count: usize,
-    ) -> impl Iterator<Item = NodeId> {
-        let is_suitable = move |node: &NodeId| self.get_condition(now, *node) <= worst;
-        self.order.iter().copied().filter(is_suitable).take(count)
+        node: NodeId,
+        max_interval: Option<Duration>,
+    ) -> Result<(), Duration> {
+        let is_paid = self.get_record(node).is_in_use
+            && (max_interval.is_some() || self.is_connected(now, node));
+        if self.profile == Profile::Carrier && !is_paid {
+            let max_interval = max_interval.unwrap_or(match self.has_timed_out {
+                true => LONG_ATTEMPT_INTERVAL,
+                false => SHORT_ATTEMPT_INTERVAL,
+            });
+            let jitter = self.draw_jitter();
+            self.budget.charge_attempt(now, max_interval, jitter)?;
+        }
+        self.get_record_mut(node).is_in_use = true;
+        Ok(())
     }
 
-    /// Chooses among the nodes in the best condition that are not in `excluded`.
-    pub fn choose_node(&mut self, now: Duration, excluded: NodeSet) -> Option<(NodeId, Condition)> {
-        let (mut best_condition, mut best_nodes) = (Condition::Unreachable, NodeSet::default());
-        for node in self.committee.nodes().difference(excluded).iter() {
-            let condition = self.get_condition(now, node);
-            if condition < best_condition {
-                (best_condition, best_nodes) = (condition, NodeSet::default());
-            }
-            if condition == best_condition {
-                best_nodes.insert(node);
-            }
+    /// Does the same for a submission. In a pooled client each one pays from its `own_budget`, so that
+    /// it backs off as a carrier does without delaying the others.
+    pub fn reserve_delivery_node(
+        &mut self,
+        now: Duration,
+        node: NodeId,
+        max_interval: Duration,
+        own_budget: &mut Budget,
+    ) -> Result<(), Duration> {
+        if self.profile == Profile::Pooled {
+            own_budget.charge_attempt(now, max_interval, self.draw_jitter())?;
         }
-        // Any of the unreachable nodes may be the first to return.
-        let node = if self.profile == Profile::Pooled || best_condition == Condition::Unreachable {
-            best_nodes.iter().nth(self.draw_index(best_nodes.len()))
-        } else {
-            self.order
+        self.reserve_node(now, node, Some(max_interval))
+    }
+
+    /// Returns whether `node` was heard so shortly before `time` that its connection is still open.
+    pub fn is_connected(&self, time: Duration, node: NodeId) -> bool {
+        let record = self.get_record(node);
+        !record.has_failed
+            && record
+                .heard_at
+                .is_some_and(|heard| time < heard + IDLE_TIMEOUT)
+    }
+
+    /// Returns the round trips to the first byte of a response: a new connection adds TCP and TLS.
+    pub fn count_round_trips(&self, time: Duration, node: NodeId) -> u32 {
+        if self.is_connected(time, node) { 1 } else { 3 }
+    }
+
+    /// Returns the round trip to `node`, or else the longest to any node.
+    pub fn get_round_trip(&self, node: NodeId) -> Duration {
+        let longest = || {
+            self.nodes
                 .iter()
-                .copied()
-                .find(|node| best_nodes.contains(*node))
+                .filter_map(|record| record.round_trip)
+                .max()
         };
-        Some((node?, best_condition))
+        (self.get_record(node).round_trip.or_else(longest)).unwrap_or(INITIAL_ROUND_TRIP)
     }
 
-    fn draw_index(&mut self, length: usize) -> usize {
-        (self.draw_fraction() * length as f64) as usize
+    fn draw_jitter(&mut self) -> f64 {
+        self.random.random_range(0.75..1.0)
     }
 
-    /// Returns a duration between half of `duration` and all of it.
+    /// Returns a duration between three quarters of `duration` and all of it.
     pub fn add_jitter(&mut self, duration: Duration) -> Duration {
-        duration.mul_f64(0.5 + self.draw_fraction() / 2.0)
+        duration.mul_f64(self.draw_jitter())
     }
 
-    /// Returns a number in `[0, 1)` for load spreading and jitter, which need no unpredictability.
-    pub fn draw_fraction(&mut self) -> f64 {
-        // The output function of SplitMix64, so that consecutive seeds give unrelated sequences.
-        self.random_state = self.random_state.wrapping_add(0x9e37_79b9_7f4a_7c15);
-        let mut value = self.random_state;
-        value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        (value >> 32) as f64 / (1u64 << 32) as f64
-    }
-
-    /// Records that a submission that started at `started_at` has its verdicts.
-    pub fn record_completion(&mut self, started_at: Duration) {
-        self.newest_completed_start = self.newest_completed_start.max(Some(started_at));
-    }
-
-    /// Returns whether a submission that started after `time` has its verdicts.
-    pub fn has_completion_after(&self, time: Duration) -> bool {
-        self.newest_completed_start > Some(time)
-    }
-
-    /// Credits the resend budget for a new submission.
-    pub fn earn_credit(&mut self) {
-        self.credits = (self.credits + 1).min(MAX_CREDITS);
-    }
-
-    /// Pays for a speculative resend, and returns whether the budget allowed it.
-    pub fn spend_credits(&mut self, now: Duration) -> bool {
-        let earned = now
-            .saturating_sub(self.credited_at)
-            .div_duration_f64(CREDIT_INTERVAL) as u32;
-        if earned > 0 {
-            (self.credits, self.credited_at) =
-                (self.credits.saturating_add(earned).min(MAX_CREDITS), now);
-        }
-        let Some(credits) = self.credits.checked_sub(RESEND_COST) else {
-            return false;
-        };
-        self.credits = credits;
-        true
+    /// Returns a duration between zero and `duration`.
+    pub fn draw_delay(&mut self, duration: Duration) -> Duration {
+        duration.mul_f64(self.random.random())
     }
 }

@@ -9,29 +9,14 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::sleep_until;
 
 use super::Client;
-use crate::{Call, Command, Operation, Request, RequestId, Response};
+use crate::{Command, Operation, Request, RequestId, Response};
 
 /// The requests run in the driver's own task, which keeps their order on the wire.
 type Exchanges = FuturesUnordered<BoxFuture<'static, Option<(RequestId, Response)>>>;
 
-/// Other operations of the client rely on the probes, so they outlive the driver.
-#[derive(Default)]
-struct Probes(Exchanges);
-
-impl Drop for Probes {
-    fn drop(&mut self) {
-        if !self.0.is_empty()
-            && let Ok(runtime) = tokio::runtime::Handle::try_current()
-        {
-            runtime.spawn(std::mem::take(&mut self.0).count());
-        }
-    }
-}
-
 pub(super) struct Driver<T> {
     pub operation: T,
     pub client: Client,
-    probes: Probes,
     calls: Exchanges,
     abort_handles: HashMap<RequestId, AbortHandle>,
     progress_sender: UnboundedSender<(RequestId, usize)>,
@@ -44,7 +29,6 @@ impl<T: Operation> Driver<T> {
         Self {
             operation,
             client: client.clone(),
-            probes: Probes::default(),
             calls: Exchanges::new(),
             abort_handles: HashMap::new(),
             progress_sender,
@@ -54,16 +38,11 @@ impl<T: Operation> Driver<T> {
 
     fn start_request(&mut self, id: RequestId, request: Request) {
         let (client, sender) = (self.client.clone(), self.progress_sender.clone());
-        let exchanges = if request.call == Call::Status {
-            &self.probes.0
-        } else {
-            &self.calls
-        };
         let (exchange, handle) = abortable(async move {
             let on_progress = |size| sender.send((id, size)).unwrap_or_default();
             (id, client.execute(&request, on_progress).await)
         });
-        exchanges.push(exchange.map(Result::ok).boxed());
+        self.calls.push(exchange.map(Result::ok).boxed());
         self.abort_handles.insert(id, handle);
     }
 
@@ -90,7 +69,6 @@ impl<T: Operation> Driver<T> {
             let (mut progress, mut ended) = (None, None);
             tokio::select! {
                 biased;
-                Some(event) = self.probes.0.next() => ended = event,
                 Some(event) = self.calls.next() => ended = event,
                 event = self.progress_receiver.recv() => progress = event,
                 () = sleep_until(client.0.created_at + wakeup) => {}

@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use hyper::Method;
-use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE};
+use hyper::header::{ACCEPT_ENCODING, CONTENT_TYPE, RETRY_AFTER};
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
 use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound, get_wall_time};
 use tokio::time::Instant;
@@ -152,8 +152,7 @@ pub struct SubmitOptions {
     /// How long to try, after the last submission that reached a node, before reporting the
     /// remaining items as unknown.
     pub timeout: Duration,
-    /// When nodes stop admitting these items. The client learns it from the nodes within a round
-    /// trip, so this only matters for a new client's first submission, just before the deadline.
+    /// When nodes stop admitting these items. See [`DeliveryOptions::deadline`].
     pub deadline: Option<Timestamp>,
     /// Whether an earlier call has sent some of these items. See [`Transfer::mark_resent`].
     pub is_resent: bool,
@@ -259,6 +258,15 @@ impl Client {
                 .send_request(request.node, builder, target, request.timeout())
                 .await?;
             let http_status = response.status();
+            if let Some(Ok(header)) = response
+                .headers()
+                .get(RETRY_AFTER)
+                .map(|value| value.to_str())
+            {
+                self.0
+                    .health
+                    .handle_retry_after(self.now(), request, header);
+            }
             let report_progress = |received_size| {
                 if http_status.is_success() {
                     self.0

@@ -25,7 +25,7 @@ impl Watcher {
         let is_done = |watch: &mut Watch| {
             result = watch
                 .status()
-                .filter(|status| !watch.is_surveying() && is_expected(*status));
+                .filter(|status| !watch.is_confirming() && is_expected(*status));
             let is_unavailable = watch.is_unavailable();
             result.is_some()
                 || (!std::mem::replace(&mut was_unavailable, is_unavailable) && is_unavailable)

@@ -1,47 +1,50 @@
 //! Follows the committee's round and phase at the cost of one idle connection.
 //!
-//! A watch keeps a long poll at one node. Statuses are unsigned, so that node's word only counts for
-//! what the certified terms and the clock predict (`schedule`). Anything else starts a *survey* of a
-//! weak quorum. A node could also withhold a change, so another is asked when one is overdue, and
-//! every few minutes otherwise (journal/crowd.md).
+//! A watch keeps a long poll at one node, which relays each change with a [`StatusCertificate`]. That
+//! node could withhold a change, so another is asked when one is overdue, and every few minutes
+//! otherwise. A certificate can be old, so a first status other than open bidding takes a `quorum_read`.
 
 mod outlook;
-mod schedule;
-mod survey;
+mod quorum_read;
 mod table;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
-use tally_protocol::{Committee, NodeId, NodeSet, Timestamp, VerifiedRound};
+use tally_protocol::{
+    Committee, ItemKind, NodeId, NodeSet, StatusCertificate, Timestamp, VerifiedRound,
+};
 
 pub use self::outlook::{Availability, Outlook};
-use self::schedule::{Assessment, CLOCK_TOLERANCE, Schedule, assess_report};
-use self::survey::{SURVEY_DELAY, Survey};
+use self::quorum_read::QuorumRead;
 pub use self::table::Activity;
 use self::table::StatusTable;
-use crate::health::{ALTERNATIVE_NODE_COUNT, Condition, HealthTable};
+use crate::health::HealthTable;
 use crate::operation::RequestTable;
 use crate::{Call, Command, Failure, NodeHealth, Operation, RequestId, Response, RoundStatus};
 
-// Jitter shortens each of these intervals by up to half.
+// Jitter shortens each of these intervals by up to a quarter.
 /// How long a node may hold a poll.
 const POLL_WAIT: Duration = Duration::from_secs(20);
 /// The time between the starts of two polls, in case a node answers without waiting.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time over which the clients of a failed node spread their moves to others.
 const RECONNECT_DELAY: Duration = Duration::from_secs(2);
-const BIDDING_RECONNECT_FACTOR: f64 = 6.0;
 /// Connections that all carriers open at once are spread so that a node gets one per this interval.
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_SPREAD: Duration = Duration::from_secs(120);
+/// A page without unsent bids does not reconnect in this last part of bidding, unless the crowd is small.
+const BURST_PERIOD: Duration = Duration::from_secs(120);
+/// Two clocks agree if they differ by at most this.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
-/// A carrier that still has bids to send connects to its alternatives at least this long before the
+/// A carrier that still has bids to send connects to further nodes at least this long before the
 /// close.
 pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
+/// The nodes to which it is then connected.
+pub const WARM_NODE_COUNT: usize = 5;
 /// It does so at a random time up to this long before the close, within the nodes' idle timeout.
 const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
 
@@ -49,7 +52,7 @@ const MAX_WARM_UP_LEAD: Duration = Duration::from_secs(8);
 enum Purpose {
     Poll,
     Check,
-    Survey,
+    QuorumRead,
 }
 
 /// Follows the committee's progress. As an [`Operation`] it never finishes.
@@ -60,8 +63,9 @@ pub struct Watch {
     table: StatusTable,
     accepted: Option<RoundStatus>,
     accepted_at: Duration,
-    is_surveyed: bool,
-    schedule: Option<Schedule>,
+    is_confirmed: bool,
+    is_certified: bool,
+    carrier_count: usize,
     /// The Unix time minus the caller's monotonic time.
     clock_offset_ms: i64,
     /// The polled node, and its last report.
@@ -69,13 +73,13 @@ pub struct Watch {
     next_poll_at: Duration,
     next_check_at: Duration,
     checked: NodeSet,
-    survey: Option<Survey>,
-    /// When the next survey starts, if one is needed.
-    next_survey_at: Option<Duration>,
-    fruitless_survey_count: u32,
+    quorum_read: Option<QuorumRead>,
+    /// When the next quorum read starts, if one is needed.
+    next_read_at: Option<Duration>,
+    fruitless_read_count: u32,
     /// The nodes whose last request failed.
     failures: BTreeMap<NodeId, Failure>,
-    has_survey_failed: bool,
+    has_read_failed: bool,
     has_unsent_bids: bool,
     warm_up_lead: Option<Duration>,
     /// The close for which further connections have been opened.
@@ -92,19 +96,20 @@ impl Watch {
             table: StatusTable::default(),
             accepted: None,
             accepted_at: now,
-            is_surveyed: false,
-            schedule: None,
+            is_confirmed: false,
+            is_certified: false,
+            carrier_count: 0,
             clock_offset_ms: get_clock_offset_ms(wall_time, now),
             home: None,
             next_poll_at: now,
             next_check_at: Duration::MAX,
             checked: NodeSet::default(),
             // It ends early with a first report that is credible by itself.
-            survey: Some(Survey::new(now, 1)),
-            next_survey_at: None,
-            fruitless_survey_count: 0,
+            quorum_read: Some(QuorumRead::new(now, 1)),
+            next_read_at: None,
+            fruitless_read_count: 0,
             failures: BTreeMap::new(),
-            has_survey_failed: false,
+            has_read_failed: false,
             has_unsent_bids: false,
             warm_up_lead: None,
             prepared_close_time: None,
@@ -118,13 +123,13 @@ impl Watch {
     }
 
     /// Whether [`Self::status`] is being established or checked.
-    pub fn is_surveying(&self) -> bool {
-        self.survey.is_some() || self.next_survey_at.is_some()
+    pub fn is_confirming(&self) -> bool {
+        self.quorum_read.is_some() || self.next_read_at.is_some()
     }
 
     /// Whether so few nodes answer that [`Self::status`] may be out of date.
     pub fn is_unavailable(&self) -> bool {
-        self.has_survey_failed || self.failures.len() == self.committee.node_count()
+        self.has_read_failed || self.failures.len() == self.committee.node_count()
     }
 
     /// The nodes whose last request failed.
@@ -153,13 +158,9 @@ impl Watch {
 
     /// Checks the status against the certified terms of `round`.
     pub fn add_round(&mut self, now: Duration, round: &VerifiedRound) {
-        let schedule = Schedule::from(round);
-        if let Some(status) = self
-            .accepted
-            .filter(|status| status.round == schedule.round)
-        {
-            self.schedule = Some(schedule);
-            if status.close_time != Some(schedule.close_time) {
+        if let Some(status) = self.accepted.filter(|status| status.round == round.id()) {
+            self.carrier_count = round.manifest().carriers.len();
+            if !self.is_certified && status.close_time != Some(round.manifest().close_time) {
                 self.confirm_status(now);
             }
         }
@@ -168,8 +169,8 @@ impl Watch {
     /// Has a weak quorum confirm the status, unless one has. Call it when a document that the status
     /// implies cannot be had.
     pub fn confirm_status(&mut self, now: Duration) {
-        if !self.is_surveyed && !self.has_survey_failed {
-            (self.next_survey_at, self.next_wakeup) = (Some(now), now);
+        if !self.is_confirmed && !self.has_read_failed {
+            (self.next_read_at, self.next_wakeup) = (Some(now), now);
         }
     }
 
@@ -182,7 +183,7 @@ impl Watch {
     /// Opens those connections when they are due, and otherwise returns that time.
     fn poll_warm_up(&mut self, now: Duration, health: &mut HealthTable) -> Option<Duration> {
         let lead = *self.warm_up_lead.get_or_insert_with(|| {
-            WARM_UP_LEAD + (MAX_WARM_UP_LEAD - WARM_UP_LEAD).mul_f64(health.draw_fraction())
+            WARM_UP_LEAD + health.draw_delay(MAX_WARM_UP_LEAD - WARM_UP_LEAD)
         });
         let status = self
             .accepted
@@ -192,12 +193,8 @@ impl Watch {
             && std::mem::replace(&mut self.prepared_close_time, status.close_time)
                 != status.close_time
         {
-            for node in
-                health.list_preferred_nodes(now, Condition::Isolated, ALTERNATIVE_NODE_COUNT)
-            {
-                self.requests
-                    .send_request(now, node, Call::Status, (node, Purpose::Check));
-            }
+            self.checked = self.home.iter().map(|(node, _)| *node).collect();
+            (1..WARM_NODE_COUNT).for_each(|_| self.check_node(now, health, self.checked));
         }
         (now < due_at).then_some(due_at)
     }
@@ -209,28 +206,18 @@ impl Watch {
         )
     }
 
-    /// Returns the time in which `node_count` nodes take `connection_count` connections from every
-    /// carrier of the round, and at least `minimum`.
-    fn get_spread(&self, connection_count: f64, node_count: usize, minimum: Duration) -> Duration {
-        let carrier_count = self.schedule.map_or(0, |schedule| schedule.carrier_count);
-        let handshake_count = carrier_count as f64 * connection_count / node_count as f64;
-        (HANDSHAKE_INTERVAL.mul_f64(handshake_count)).clamp(minimum, MAX_SPREAD)
-    }
-
-    /// Returns the time over which the pages of failed nodes move to the others. Those also take over
-    /// the uploads, so during bidding the pages come more slowly, but in time for the result.
-    fn get_reconnect_spread(&self, now: Duration) -> Duration {
-        let threshold = self.committee.threshold();
-        let failed_fraction = 1.0 - threshold as f64 / self.committee.node_count() as f64;
-        let get_spread =
-            |factor: f64| self.get_spread(factor * failed_fraction, threshold, RECONNECT_DELAY);
+    /// Returns when a page reconnects whose node has failed, as a whole crowd then does.
+    fn draw_reconnect_time(&self, now: Duration, health: &mut HealthTable) -> Duration {
+        let page_count = self.carrier_count / self.committee.node_count();
+        let spread = HANDSHAKE_INTERVAL * page_count as u32;
         let close_time = self.accepted.and_then(|status| status.close_time);
-        let limit = close_time.map_or(Duration::ZERO, |time| {
-            self.convert_time(time) + RECONNECT_DELAY
-        });
-        limit
-            .saturating_sub(now)
-            .clamp(get_spread(1.0), get_spread(BIDDING_RECONNECT_FACTOR))
+        let may_wait = |close: &Duration| {
+            spread > RECONNECT_DELAY && !self.has_unsent_bids && *close < now + BURST_PERIOD
+        };
+        let start = close_time
+            .map(|time| self.convert_time(time))
+            .filter(may_wait);
+        now.max(start.unwrap_or(now)) + health.draw_delay(spread.max(RECONNECT_DELAY))
     }
 
     fn is_clock_plausible(&self, offset_ms: i64) -> bool {
@@ -243,9 +230,15 @@ impl Watch {
 
     fn accept_status(&mut self, now: Duration, health: &mut HealthTable, status: RoundStatus) {
         if self.accepted.replace(status) != Some(status) {
-            (self.accepted_at, self.fruitless_survey_count) = (now, 0);
+            (self.accepted_at, self.fruitless_read_count) = (now, 0);
             self.schedule_check(now, health);
         }
+        let deadline = match status.claim_deadline {
+            Some(time) => Some((ItemKind::Claim, time)),
+            None => status.close_time.map(|time| (ItemKind::Bid, time)),
+        };
+        health.deadline =
+            deadline.map(|(kind, time)| (status.round, kind, self.convert_time(time)));
     }
 
     /// Checks become rarer the longer a change is overdue.
@@ -276,25 +269,29 @@ impl Watch {
         // The node read its clock less than a round trip ago.
         let offset_ms = get_clock_offset_ms(
             status.time,
-            now.saturating_sub(health.round_trip().min(CLOCK_TOLERANCE / 4)),
+            now.saturating_sub(health.get_round_trip(node).min(CLOCK_TOLERANCE / 4)),
         );
+        let news = self.find_news(now, report, status.get_certificate());
+        // A minority that was cut off postpones its claim deadline, and takes that back after the heal.
+        let is_deadline_earlier = self.accepted.is_some_and(|accepted| {
+            accepted.is_after(report)
+                && report.claim_deadline.is_some()
+                && (report.round, report.phase) == (accepted.round, accepted.phase)
+        });
         self.table.add_status(now, node, offset_ms, status);
         self.failures.remove(&node);
-        let assessment = assess_report(
-            self.accepted,
-            self.schedule,
-            report,
-            self.get_wall_time(now),
-        );
         // Once the clock is confirmed, an earlier reading only shows that the reply was delayed.
         let is_delayed = self.accepted.is_some() && offset_ms < self.clock_offset_ms;
-        if !is_delayed && !self.is_clock_plausible(offset_ms) {
-            self.schedule_survey(now, health, SURVEY_DELAY);
-        } else if assessment == Assessment::Unpredicted {
-            self.schedule_survey(now, health, self.get_survey_spread());
-        } else if assessment == Assessment::Predicted && self.next_survey_at.is_none() {
-            (self.survey, self.is_surveyed) = (None, false);
-            self.accept_status(now, health, report);
+        let is_clock_wrong = !is_delayed && !self.is_clock_plausible(offset_ms);
+        if is_clock_wrong || is_deadline_earlier || self.accepted.is_none() && news.is_none() {
+            self.schedule_quorum_read(now, health);
+        }
+        if let Some((status, is_certified)) = news
+            && (self.accepted.is_some() || self.next_read_at.is_none())
+        {
+            self.quorum_read.take_if(|_| self.next_read_at.is_none());
+            (self.is_confirmed, self.is_certified) = (false, is_certified);
+            self.accept_status(now, health, status);
             // A polled node that has not reported this change is stalled or withholds it.
             self.requests
                 .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
@@ -304,6 +301,29 @@ impl Watch {
             && *home == node
         {
             *known = Some(report);
+        }
+    }
+
+    /// Returns the status that one node establishes with its `report` and `certificate`, if that is
+    /// new, and whether it is certified.
+    fn find_news(
+        &self,
+        now: Duration,
+        report: RoundStatus,
+        certificate: Option<StatusCertificate>,
+    ) -> Option<(RoundStatus, bool)> {
+        let is_new = |status: RoundStatus| match self.accepted {
+            Some(accepted) => status.is_after(accepted),
+            None => {
+                status.phase == Phase::Bidding && status.close_time > Some(self.get_wall_time(now))
+            }
+        };
+        let certificate = certificate.filter(|signed| signed.get_status().is_some_and(is_new));
+        match certificate.and_then(|certificate| certificate.verify(&self.committee)) {
+            Some(status) => Some((status, true)),
+            // The round's terms confirm this report, or else they start a quorum read.
+            None => (self.accepted.is_none() && is_new(report) && report.withdrawn_lane_count == 0)
+                .then_some((report, false)),
         }
     }
 
@@ -321,30 +341,31 @@ impl Watch {
         if now < self.next_poll_at {
             return Some(self.next_poll_at);
         }
-        if let Err(time) = health.take_request_permit(now) {
-            return Some(time);
-        }
-        // A backlog or a lost quorum is often everywhere, and a crowd that moved because of one would
-        // only cause handshakes. A check finds the changes that such a node misses.
-        self.home
-            .take_if(|(node, _)| health.is_unreachable(now, *node));
         let node = match self.home {
             Some((node, _)) => node,
-            None => health.choose_node(now, NodeSet::default())?.0,
+            None => health.choose_node(now, NodeSet::default())?,
         };
-        health.prefer_node(node);
+        if let Err(time) = health.reserve_node(now, node, None) {
+            return Some(time);
+        }
+        if self.home.is_none() {
+            health.prefer_node(node);
+        }
         // A long poll would take too long to show that an untried node does not answer.
-        let status = (self.table.list_statuses(now.saturating_sub(POLL_WAIT))).find_map(
-            |(other, status)| {
-                (other == node && !self.failures.contains_key(&node)).then_some(status)
+        let mut statuses = self.table.list_statuses(Duration::ZERO);
+        let status = statuses.find_map(|(other, status)| (other == node).then_some(status));
+        let known = status.filter(|_| !self.failures.contains_key(&node));
+        self.home = Some((node, known.map(RoundStatus::from)));
+        let certified = status.and_then(|status| status.get_certificate()?.get_status());
+        let call = match health.is_connected(now, node) {
+            true => Call::StatusChange {
+                since: certified
+                    .map(RoundStatus::get_certified_tag)
+                    .unwrap_or_default(),
+                wait: health.add_jitter(POLL_WAIT),
             },
-        );
-        self.home = Some((node, status.map(RoundStatus::from)));
-        let wait = health.add_jitter(POLL_WAIT);
-        let call = status.map_or(Call::Status, |status| Call::StatusChange {
-            since: status.get_state_tag(),
-            wait,
-        });
+            false => Call::Status,
+        };
         self.requests
             .send_request(now, node, call, (node, Purpose::Poll));
         self.next_poll_at = now + health.add_jitter(POLL_INTERVAL);
@@ -359,14 +380,18 @@ impl Watch {
         if self.checked.union(home) == self.committee.nodes() {
             self.checked = NodeSet::default();
         }
-        if let Some((node, _)) = health.choose_node(now, self.checked.union(home))
-            && health.take_request_permit(now).is_ok()
+        self.check_node(now, health, self.checked.union(home));
+        self.schedule_check(now, health);
+    }
+
+    /// Asks one node that is not in `excluded` for its status, if the budget allows it.
+    fn check_node(&mut self, now: Duration, health: &mut HealthTable, excluded: NodeSet) {
+        if let Some(node) = health.choose_node(now, excluded)
+            && health.reserve_node(now, node, None).is_ok()
         {
             self.checked.insert(node);
-            self.requests
-                .send_request(now, node, Call::Status, (node, Purpose::Check));
+            (self.requests).send_request(now, node, Call::Status, (node, Purpose::Check));
         }
-        self.schedule_check(now, health);
     }
 }
 
@@ -377,9 +402,8 @@ fn get_clock_offset_ms(wall_time: Timestamp, now: Duration) -> i64 {
 impl Operation for Watch {
     fn poll_commands(&mut self, now: Duration, health: &NodeHealth) -> Vec<Command> {
         let health = &mut *health.lock();
-        self.advance_urgent_survey(now, health);
         let timers = [
-            self.poll_survey(now, health),
+            self.poll_quorum_read(now, health),
             self.poll_home(now, health),
             self.poll_warm_up(now, health),
         ];
@@ -406,23 +430,21 @@ impl Operation for Watch {
             Ok(status) if crate::is_status_usable(&status) => {
                 return self.handle_status(now, health, node, status);
             }
-            // A node that is catching up reports a round or phase that has passed.
-            Ok(_) => Failure::Api(ApiError::new(
-                ErrorCode::Recovering,
-                "it is catching up after a start",
-            )),
+            // A node that is catching up reports a round or phase that has passed. After a restart of
+            // all nodes or at the start of a round, no other node is any better.
+            Ok(_) => {
+                let error = ApiError::new(ErrorCode::Recovering, "it is catching up after a start");
+                self.failures.insert(node, Failure::Api(error));
+                return;
+            }
             Err(failure) => failure,
         };
         self.failures.insert(node, failure);
         if purpose == Purpose::Poll {
+            health.demote_node(node, now);
             // Only the loss of a node that has answered is common to a whole crowd.
-            let has_answered = self.home.take().is_some_and(|(_, known)| known.is_some());
-            if has_answered {
-                let spread = self.get_reconnect_spread(now);
-                self.next_poll_at =
-                    (self.next_poll_at).max(now + spread.mul_f64(health.draw_fraction()));
-            } else if self.is_unavailable() {
-                self.next_poll_at = now + health.add_jitter(RECONNECT_DELAY);
+            if self.home.take().is_some_and(|(_, known)| known.is_some()) {
+                self.next_poll_at = self.next_poll_at.max(self.draw_reconnect_time(now, health));
             }
         }
     }

@@ -6,8 +6,9 @@ use serde::Serialize;
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{NodeId, NodeSet, Timestamp};
 
+use super::table::get_median;
 use super::{POLL_WAIT, Watch};
-use crate::{Failure, RoundStatus, get_median};
+use crate::{Failure, RoundStatus};
 
 /// A node whose last status is older than this has missed a poll.
 const MAX_STATUS_AGE: Duration = POLL_WAIT.saturating_mul(2);

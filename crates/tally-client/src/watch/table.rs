@@ -6,12 +6,20 @@ use std::time::Duration;
 use tally_protocol::api::NodeStatus;
 use tally_protocol::{Committee, LaneIndex, NodeId, NodeSet, RoundId};
 
-use crate::{RoundStatus, get_median, list_withdrawn_lanes, summarize_statuses};
+use crate::{RoundStatus, list_withdrawn_lanes, summarize_statuses};
 
 /// Counts come from the statuses that are at most this much older than the newest.
 const COUNT_WINDOW: Duration = Duration::from_millis(1_400);
 /// A status that is older than this is out of date.
 const MAX_AGE: Duration = Duration::from_secs(90);
+
+/// Returns the upper median, which a minority of false reports cannot move past the true ones.
+pub(super) fn get_median<T: Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    let middle = values.len() / 2;
+    values.into_iter().nth(middle)
+}
 
 /// What the nodes report besides the round's phase and deadlines. None of it is signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -135,11 +143,17 @@ impl StatusTable {
                 .filter(|_| is_delayed)
                 .map(|reason| reason.chars().take(300).collect()),
             cancelled_rounds: self.list_cancelled_rounds(committee),
-            withdrawn_lanes: list_withdrawn_lanes(
-                committee,
-                current.round,
-                self.list_statuses(Duration::ZERO).map(|(_, status)| status),
-            ),
+            withdrawn_lanes: self.list_withdrawn_lanes(committee, current),
+        }
+    }
+
+    /// One node's list suffices if it has the digest that a certificate has established.
+    fn list_withdrawn_lanes(&self, committee: &Committee, current: RoundStatus) -> Vec<LaneIndex> {
+        let statuses = self.list_statuses(Duration::ZERO).map(|(_, status)| status);
+        let mut lists = statuses.clone().map(|status| &status.withdrawn_lanes);
+        match lists.find(|lanes| RoundStatus::hash_lanes(lanes) == current.withdrawn_lanes_digest) {
+            Some(lanes) => lanes.iter().copied().map(LaneIndex).collect(),
+            None => list_withdrawn_lanes(committee, current.round, statuses),
         }
     }
 

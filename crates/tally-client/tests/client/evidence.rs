@@ -9,37 +9,40 @@ use tally_protocol::*;
 
 use crate::fixture::*;
 
-/// Feeds each node's answers to a delivery of `submission`, and returns the verdicts.
+/// Runs a transfer of `submission`, and returns the verdicts. Each node gives its `answers` in order,
+/// and then refuses connections. The first of them gets the upload.
 fn deliver_answers(
     committee: &Committee,
     submission: &Submission,
-    answers: Vec<(u8, Answers)>,
+    mut answers: Vec<(u8, Answers)>,
 ) -> Vec<Verdict> {
-    let (now, health) = (Duration::ZERO, NodeHealth::new(committee, 0));
-    let mut delivery = Delivery::new(
-        committee,
-        submission.clone(),
-        now,
-        DeliveryOptions::default(),
-    );
-    for (node, answers) in answers {
-        let call = Call::Submit {
-            submission: submission.clone(),
-            wait: now,
-        };
-        let request = Request {
-            node: NodeId(node),
-            call,
-            sent_at: now,
-        };
-        delivery.handle_response(now, &health, &request, Response::Answers(answers));
+    let (mut now, health) = (Duration::ZERO, NodeHealth::new(committee, 0));
+    let options = DeliveryOptions {
+        first_node: Some(NodeId(answers[0].0)),
+        ..DeliveryOptions::default()
+    };
+    let mut transfer = Transfer::new(committee, vec![submission.clone()], now, options);
+    while transfer.next_wakeup().is_some() {
+        for command in transfer.poll_commands(now, &health) {
+            if let Command::Send(id, request) = command
+                && request.call != Call::Heartbeats
+            {
+                let response = match answers.iter().position(|(node, _)| *node == request.node.0) {
+                    Some(index) => Response::Answers(answers.remove(index).1),
+                    None => Response::Failed("refused".to_owned()),
+                };
+                health.handle_response(now, &request, &response);
+                transfer.handle_response(now, &health, id, response);
+            }
+        }
+        now += Duration::from_millis(50);
     }
-    delivery
-        .into_report()
-        .items
-        .into_iter()
-        .map(|item| item.verdict)
-        .collect()
+    Vec::from_iter(
+        transfer
+            .get_items(0)
+            .iter()
+            .map(|item| item.verdict.clone()),
+    )
 }
 
 #[test]
@@ -102,6 +105,7 @@ fn refusals_of_another_submission_or_round_are_ignored() {
                 Answers {
                     items: Vec::new(),
                     refusal: Some(refusal),
+                    storage: None,
                 },
             )
         };
@@ -207,6 +211,7 @@ fn duplicate_needs_the_first_receipt() {
                 Answers {
                     items: vec![(id, answer)],
                     refusal: None,
+                    storage: None,
                 },
             )],
         )[0]
@@ -266,6 +271,7 @@ fn six_nodes_cannot_choose_the_current_round_or_its_close() {
             close_time: Some(Timestamp(10)),
             is_held: false,
             withdrawn_lane_count: 0,
+            withdrawn_lanes_digest: RoundStatus::hash_lanes(&[]),
             claim_deadline: None,
         };
         assert_eq!(summarize_statuses(&committee, &statuses), Some(expected));

@@ -38,16 +38,13 @@ fn healthy_committee_gets_one_upload_per_submission_spread_evenly() {
 }
 
 #[test]
-fn separate_clients_spread_evenly_and_use_two_connections() {
+fn separate_clients_spread_evenly_and_use_one_connection() {
     let run = Scenario {
         is_client_shared: false,
         ..Scenario::new(630, ms(3_000))
     }
     .run();
-    assert_eq!(
-        (run.get_upload_count(), run.connection_count),
-        (630, 2 * 630)
-    );
+    assert_eq!((run.get_upload_count(), run.connection_count), (630, 630));
     for node in 1..=21 {
         let reports = run
             .reports
@@ -58,45 +55,68 @@ fn separate_clients_spread_evenly_and_use_two_connections() {
 }
 
 #[test]
-fn two_nodes_cannot_excuse_a_stall_by_reporting_a_backlog() {
-    let [_, scenario] = create_scenarios();
-    let run = scenario
-        .with_fault(Fault::CensoringWithBacklog, 6, ms(0))
-        .run();
-    assert_eq!(run.count_verdicts(None), 200);
-    assert!(run.get_latencies()[199] < ms(3_000));
-}
-
-#[test]
-fn reported_delay_causes_no_resend_and_costs_a_weak_quorum_of_connections() {
-    let [_, scenario] = create_scenarios();
-    let run = Scenario {
-        commit_delay: ms(6_000),
-        is_delay_reported: true,
-        ..scenario
+fn censors_cost_one_more_upload_unless_they_are_asked_in_a_row() {
+    for fault in [Fault::Censoring, Fault::CensoringSilently] {
+        let [_, scenario] = create_scenarios();
+        let run = scenario.with_fault(fault, 6, ms(0)).run();
+        assert_eq!(run.count_verdicts(None), 200);
+        assert!(run.reports.iter().all(|report| report.uploads.len() <= 2));
+        // Two censors in a row have a probability of 7% and cost 3 s. Three (1.5%) cost 12 s, four (0.3%) 39 s.
+        let latencies = run.get_latencies();
+        assert!(
+            latencies[175] < ms(2_000) && latencies[197] < ms(4_500) && latencies[199] < ms(41_000),
+            "{:?}",
+            &latencies[170..]
+        );
     }
-    .run();
-    assert_eq!(
-        (run.count_verdicts(None), run.get_upload_count()),
-        (200, 200)
-    );
-    assert_eq!(run.connection_count, 200 * 7);
-    assert!(run.probe_count < 200 * 25, "{}", run.probe_count);
 }
 
 #[test]
-fn faulty_nodes_cannot_postpone_a_resend_by_reporting_a_delay() {
-    let [_, scenario] = create_scenarios();
-    let scenario = Scenario {
-        is_delay_reported: true,
-        ..scenario
-    };
-    let latencies = scenario
-        .with_fault(Fault::CensoringWithDelay, 6, ms(0))
-        .run()
-        .get_latencies();
-    assert_eq!(latencies.len(), 200);
-    assert!(latencies[199] < ms(3_000), "{:?}", latencies[199]);
+fn six_censors_make_no_bid_late_that_has_three_seconds_left() {
+    for fault in [Fault::Censoring, Fault::CensoringSilently] {
+        for mut scenario in create_scenarios() {
+            scenario.close = ms(5_000);
+            scenario.options.deadline = Some(scenario.close);
+            let run = scenario.with_fault(fault, 6, ms(0)).run();
+            assert_eq!(run.count_verdicts(None), 200, "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn heartbeats_without_an_acknowledgement_do_not_keep_a_submission() {
+    for scenario in create_scenarios() {
+        let run = scenario.with_fault(Fault::Unacknowledging, 6, ms(0)).run();
+        assert_eq!(run.count_verdicts(None), 200);
+        assert!(
+            run.get_latencies()[199] < ms(14_000),
+            "{:?}",
+            run.get_latencies()
+        );
+    }
+}
+
+#[test]
+fn late_verdict_causes_no_upload_and_few_connections() {
+    for (delay_ms, connection_count) in [(1_500, 2), (6_000, 3), (60_000, 7)] {
+        let [_, scenario] = create_scenarios();
+        let commit_delay = ms(delay_ms);
+        let run = Scenario {
+            commit_delay,
+            ..scenario
+        }
+        .run();
+        assert_eq!(
+            (run.count_verdicts(None), run.get_upload_count()),
+            (200, 200)
+        );
+        assert!(
+            run.connection_count <= 200 * connection_count,
+            "{}",
+            run.connection_count
+        );
+        assert!(run.query_count < 200 * 20, "{}", run.query_count);
+    }
 }
 
 #[test]
@@ -112,20 +132,8 @@ fn split_without_a_quorum_causes_no_second_upload() {
         (200, 200)
     );
     assert!(run.connection_count <= 200 * 7, "{}", run.connection_count);
-    let request_count = run.probe_count + run.query_count;
+    let request_count = run.query_count;
     assert!(request_count < 200 * 25, "{request_count}");
-}
-
-#[test]
-fn resuming_nodes_get_no_uploads_once_known() {
-    let run = Scenario::new(300, ms(3_000))
-        .with_fault(Fault::Resuming, 7, ms(0))
-        .run();
-    assert!(
-        run.reports[20..]
-            .iter()
-            .all(|report| report.uploads[0].node.0 > 7)
-    );
 }
 
 #[test]
@@ -151,7 +159,7 @@ fn lagging_holder_costs_a_query_instead_of_an_upload_or_its_lag() {
             (200, 200)
         );
         assert!(run.get_latencies()[199] < ms(700));
-        assert!((1..100).contains(&run.query_count));
+        assert!((1..125).contains(&run.query_count), "{}", run.query_count);
     }
 }
 
@@ -233,23 +241,16 @@ fn paced_transfer_is_not_resent_while_its_node_makes_progress() {
 
 #[test]
 fn slow_committee_is_polled_instead_of_flooded() {
-    let slow = Scenario {
+    let run = Scenario {
         commit_delay: ms(8_000),
         ..Scenario::new(1_000, ms(1_000))
-    };
-    let reported = Scenario {
-        is_backlog_reported: true,
-        ..slow.clone()
     }
     .run();
     assert_eq!(
-        (reported.count_verdicts(None), reported.get_upload_count()),
+        (run.count_verdicts(None), run.get_upload_count()),
         (1_000, 1_000)
     );
-    assert!(reported.query_count <= 1_000);
-    let unreported = slow.run();
-    assert_eq!(unreported.count_verdicts(None), 1_000);
-    assert!(unreported.get_upload_count() < 1_250);
+    assert!(run.query_count <= 7_000, "{}", run.query_count);
 }
 
 #[test]
@@ -286,14 +287,23 @@ fn unsigned_errors_leave_items_unknown_and_are_retried_with_backoff() {
         (Fault::Declining(ErrorCode::QuotaExceeded), 20),
         (Fault::Declining(ErrorCode::RoundEnded), 7),
     ];
-    for (fault, upload_limit) in cases {
-        let run = Scenario::new(1, ms(0)).with_fault(fault, 21, ms(0)).run();
+    let cases = cases
+        .iter()
+        .flat_map(|case| [(*case, true), (*case, false)]);
+    for ((fault, upload_limit), is_client_shared) in cases {
+        // A silent node may have the submission, so the client asks the others instead.
+        let min_upload_count = 1 + usize::from(fault != Fault::Paused);
+        let scenario = Scenario {
+            is_client_shared,
+            ..Scenario::new(1, ms(0))
+        };
+        let run = scenario.with_fault(fault, 21, ms(0)).run();
         assert!(
             run.get_latencies().is_empty() && run.reports[0].last_error.is_some(),
             "{fault:?}"
         );
         assert!(
-            (2..=upload_limit).contains(&run.get_upload_count()),
+            (min_upload_count..=upload_limit).contains(&run.get_upload_count()),
             "{fault:?}: {}",
             run.get_upload_count()
         );

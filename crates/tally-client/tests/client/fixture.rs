@@ -187,6 +187,7 @@ pub fn convert_receipts(receipts: Vec<Receipt>) -> Answers {
     Answers {
         items: receipts.into_iter().map(convert).collect(),
         refusal: None,
+        storage: None,
     }
 }
 
@@ -223,6 +224,7 @@ pub fn refuse_items(
     Answers {
         items,
         refusal: Some(sign_refusal(committee, node, scope)),
+        storage: None,
     }
 }
 

@@ -40,13 +40,12 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
             let refuse = |reason| Response::Answers(refuse_items(&committee, node, &ids, reason));
             let response = match request.call {
                 _ if node == ENTRY_NODE && now < restart_time => Response::Failed("refused".into()),
-                Call::Status => {
-                    Response::Status(create_connected_status(&committee, node, |_| true).into())
-                }
+                Call::Heartbeats => continue,
                 Call::Submit { .. } if node == ENTRY_NODE && is_lagging => {
                     Response::Answers(Answers {
                         items: Vec::new(),
                         refusal: None,
+                        storage: None,
                     })
                 }
                 _ if node == ENTRY_NODE && std::mem::take(&mut is_lagging) => continue,

@@ -8,10 +8,12 @@ use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tally_client::*;
-use tally_protocol::api::{ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL, Phase};
+use tally_protocol::api::{
+    ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL, Storage, StorageState,
+};
 use tally_protocol::{
-    Answer, Answers, Committee, Item, ItemId, ItemKind, LaneIndex, NodeId, Reason, RefusalScope,
-    Timestamp,
+    Answer, Answers, Committee, Item, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason,
+    RefusalScope,
 };
 
 use crate::fixture::*;
@@ -38,20 +40,18 @@ pub enum Fault {
     Killed,
     /// It never answers.
     Paused,
-    /// It answers clients, but reaches no peer, and says so.
+    /// It answers clients, but reaches no peer, so it alone stores what it admits.
     Isolated,
     /// It is on one side of a partition, and the healthy nodes on the other. It stores submissions.
     Partitioned,
-    /// It admits submissions, but reports a backlog and learns each verdict this much later.
+    /// It admits submissions, but says that it lags, and learns each verdict this much later.
     Lagging(Duration),
-    /// It looks healthy, but drops submissions.
+    /// It drops submissions, and says that a weak quorum has every one that it is asked about.
     Censoring,
-    /// It drops submissions, and reports a backlog.
-    CensoringWithBacklog,
-    /// It drops submissions, and reports that receipts are late.
-    CensoringWithDelay,
-    /// It has no backlog and gives no verdict, because it is still fetching what it missed.
-    Resuming,
+    /// It acknowledges requests and sends heartbeats, but never answers.
+    CensoringSilently,
+    /// It sends heartbeats, but neither acknowledges nor answers anything else.
+    Unacknowledging,
     /// It declines every submission with this code.
     Declining(ErrorCode),
     /// It signs that every item is late.
@@ -78,10 +78,6 @@ pub struct Scenario {
     pub commit_delay: Duration,
     /// What each submission that was admitted before adds to `commit_delay`.
     pub pacing_interval: Duration,
-    /// Whether the nodes' statuses report a verification backlog.
-    pub is_backlog_reported: bool,
-    /// Whether they report `commit_delay` as their receipt delay.
-    pub is_delay_reported: bool,
     pub close: Duration,
     pub options: DeliveryOptions,
 }
@@ -99,8 +95,6 @@ impl Scenario {
             fault_at: Duration::ZERO,
             commit_delay: ms(300),
             pacing_interval: Duration::ZERO,
-            is_backlog_reported: false,
-            is_delay_reported: false,
             close: ms(3_600_000),
             options: DeliveryOptions::default(),
         }
@@ -129,14 +123,14 @@ impl Scenario {
             let node_count = if self.is_client_shared {
                 committee.node_count()
             } else if self.start_times[seed as usize] + WARM_UP_LEAD > self.close {
-                ALTERNATIVE_NODE_COUNT
+                WARM_NODE_COUNT
             } else {
                 1
             };
             for node in health.rank_nodes(ms(0)).into_iter().take(node_count) {
-                let call = Call::Document(Document::new(&committee, ROUND, "terms"));
+                let call = Call::Status;
                 health.handle_progress(
-                    2 * get_one_way_delay(node),
+                    6 * get_one_way_delay(node),
                     &Request {
                         node,
                         call,
@@ -155,7 +149,9 @@ impl Scenario {
             pending: HashMap::new(),
             events: BTreeMap::new(),
             event_count: 0,
+            arrival_times: HashMap::new(),
             decided_at: HashMap::new(),
+            entry_nodes: HashMap::new(),
             run: Run::default(),
             committee,
             scenario: Self {
@@ -180,7 +176,6 @@ pub struct Run {
     /// One per submission, in order.
     pub reports: Vec<Report>,
     pub query_count: usize,
-    pub probe_count: usize,
     pub connection_count: usize,
     pub sent_size: usize,
 }
@@ -243,8 +238,11 @@ struct Model {
     /// An entry without an event wakes the transfer.
     events: BTreeMap<(Duration, u64), (RequestKey, Option<Event>)>,
     event_count: u64,
+    arrival_times: HashMap<RequestKey, Duration>,
     /// When the verdict on a submission exists, by its first item.
     decided_at: HashMap<ItemId, Duration>,
+    /// The nodes that have admitted it.
+    entry_nodes: HashMap<ItemId, NodeSet>,
     run: Run,
 }
 
@@ -335,7 +333,6 @@ impl Model {
                 Command::Send(id, request) => {
                     self.run.query_count +=
                         usize::from(matches!(request.call, Call::Outcomes { .. }));
-                    self.run.probe_count += usize::from(request.call == Call::Status);
                     let size = request.get_body().map_or(0, |(_, body)| body.len());
                     let arrival_time =
                         self.clients[client_index]
@@ -368,7 +365,7 @@ impl Model {
         } else if self.pending.contains_key(&key) {
             self.schedule(arrival_time, key, Event::Progress(number));
             let mut next_time = now + HEARTBEAT_INTERVAL;
-            if number.is_multiple_of(UNACKNOWLEDGED_HEARTBEAT_COUNT) {
+            if (number + 1).is_multiple_of(UNACKNOWLEDGED_HEARTBEAT_COUNT) {
                 next_time = self.clients[key.0 % self.clients.len()]
                     .1
                     .get_acknowledgement_time(next_time);
@@ -389,106 +386,105 @@ impl Model {
 
     fn serve_request(&mut self, now: Duration, key: RequestKey, request: Request, is_new: bool) {
         let (node, fault) = (request.node, self.get_fault(now, request.node));
+        let is_acknowledged = !matches!(
+            request.call,
+            Call::Outcomes {
+                is_first: false,
+                ..
+            }
+        );
         let response = match (&request.call, fault) {
             (_, Some(Fault::Paused)) => {
-                let (time, response) = (
-                    now.max(request.sent_at + request.timeout()),
-                    Response::Failed("timeout".to_owned()),
-                );
-                return self.schedule(time, key, Event::Response(response));
+                let timeout = match is_new || !is_acknowledged {
+                    true => request.sent_at + request.timeout(),
+                    false => now + Request::IDLE_TIMEOUT,
+                };
+                let response = Response::Failed("timeout".to_owned());
+                return self.schedule(now.max(timeout), key, Event::Response(response));
             }
             (_, Some(Fault::Killed)) => Some(Response::Failed("connection refused".to_owned())),
-            (Call::Status, _) => Some(self.create_status(now, node)),
-            (Call::Heartbeats, _) => return self.send_heartbeat(now, key, request, 1),
-            (Call::StatusChange { .. } | Call::Document(_), _) => {
+            (Call::Heartbeats, _) => return self.send_heartbeat(now, key, request, 0),
+            (Call::Status | Call::StatusChange { .. } | Call::Document(_), _) => {
                 unreachable!("a transfer makes no such request")
             }
-            (
-                Call::Submit { .. } | Call::AcknowledgedSubmit { .. },
-                Some(Fault::Declining(code)),
-            ) => Some(Response::Error(ApiError::new(code, "no"))),
-            (
-                Call::Submit { submission, .. } | Call::AcknowledgedSubmit { submission, .. },
-                Some(Fault::RefusingSubmissions),
-            ) => {
+            (Call::Submit { .. }, Some(Fault::Declining(code))) => {
+                Some(Response::Error(ApiError::new(code, "no")))
+            }
+            (Call::Submit { submission, .. }, Some(Fault::RefusingSubmissions)) => {
                 let scope = RefusalScope::Submission(submission.id(), Reason::UnknownCarrier);
-                let refusal = Some(sign_refusal(&self.committee, node, scope));
                 Some(Response::Answers(Answers {
-                    items: Vec::new(),
-                    refusal,
+                    refusal: Some(sign_refusal(&self.committee, node, scope)),
+                    ..Answers::default()
                 }))
             }
-            (
-                Call::Submit { submission, wait } | Call::AcknowledgedSubmit { submission, wait },
-                _,
-            ) => {
-                if is_new && matches!(request.call, Call::AcknowledgedSubmit { .. }) {
-                    self.schedule(now + get_one_way_delay(node), key, Event::Progress(0));
-                }
-                let error = if is_new {
-                    self.admit_submission(now, submission.header().item_ids[0], fault)
-                } else {
-                    None
-                };
-                error.or_else(|| {
-                    self.get_answers(now, &request, &submission.header().item_ids, *wait)
-                })
+            (Call::Submit { submission, wait }, _) => {
+                let ids = &submission.header().item_ids;
+                let error = is_new.then(|| self.admit_submission(now, node, ids[0]));
+                (error.flatten()).or_else(|| self.get_answers(now, key, &request, ids, *wait))
             }
             (Call::Outcomes { query, wait, .. }, _) => {
-                self.get_answers(now, &request, &query.ids, *wait)
+                self.get_answers(now, key, &request, &query.ids, *wait)
             }
         };
+        let arrival_time = now + get_one_way_delay(node);
+        if is_new
+            && is_acknowledged
+            && fault != Some(Fault::Unacknowledging)
+            && !matches!(response, Some(Response::Failed(_) | Response::Error(_)))
+        {
+            self.schedule(arrival_time, key, Event::Progress(0));
+        }
         match response {
-            Some(response) => self.schedule(
-                now + get_one_way_delay(node),
-                key,
-                Event::Response(response),
-            ),
-            None => self.schedule(now + ms(20), key, Event::Check(request)),
+            Some(response) => self.schedule(arrival_time, key, Event::Response(response)),
+            None if self.pending.contains_key(&key) => {
+                self.schedule(now + ms(20), key, Event::Check(request))
+            }
+            None => {}
         }
     }
 
-    fn create_status(&self, now: Duration, node: NodeId) -> Response {
-        let is_connected = |node| {
-            !matches!(
+    /// Returns what `node` says about the submission that starts with item `id`.
+    fn get_storage(&self, now: Duration, node: NodeId, id: ItemId) -> Storage {
+        let is_cut_off = |node| {
+            matches!(
                 self.get_fault(now, node),
-                Some(Fault::Killed | Fault::Paused | Fault::Isolated)
+                Some(Fault::Isolated | Fault::Partitioned)
             )
         };
-        let mut status = create_connected_status(&self.committee, node, |peer| {
-            let is_partitioned = |node| self.get_fault(now, node) == Some(Fault::Partitioned);
-            is_connected(node) && is_connected(peer) && is_partitioned(node) == is_partitioned(peer)
-        });
-        if now >= self.scenario.close {
-            status.phase = Phase::Closing;
+        let fault = self.get_fault(now, node);
+        let mut entry_nodes = self
+            .entry_nodes
+            .get(&id)
+            .copied()
+            .unwrap_or_default()
+            .iter();
+        let state = match fault {
+            Some(Fault::Censoring) => StorageState::Replicated,
+            Some(Fault::Isolated) if entry_nodes.any(|entry| entry == node) => StorageState::Stored,
+            Some(Fault::Isolated) => StorageState::Missing,
+            _ if entry_nodes.any(|entry| is_cut_off(entry) == is_cut_off(node)) => {
+                StorageState::Replicated
+            }
+            _ => StorageState::Missing,
+        };
+        let cut_off_count = self
+            .committee
+            .nodes()
+            .iter()
+            .filter(|node| is_cut_off(*node))
+            .count();
+        Storage {
+            state,
+            batch: None,
+            is_admitting: now < self.scenario.close,
+            has_quorum: !is_cut_off(node) && cut_off_count <= 7,
+            is_lagging: matches!(fault, Some(Fault::Isolated | Fault::Lagging(_))),
         }
-        (status.time, status.close_time) =
-            (Timestamp(0) + now, Some(Timestamp(0) + self.scenario.close));
-        status.verification_backlog = if self.scenario.is_backlog_reported
-            || matches!(
-                self.get_fault(now, node),
-                Some(Fault::Lagging(_) | Fault::CensoringWithBacklog)
-            ) {
-            100_000
-        } else {
-            0
-        };
-        status.receipt_delay_ms = match self.get_fault(now, node) {
-            Some(Fault::CensoringWithDelay) => u64::MAX,
-            _ if self.scenario.is_delay_reported => self.scenario.commit_delay.as_millis() as u64,
-            _ => 0,
-        };
-        status.is_resuming = self.get_fault(now, node) == Some(Fault::Resuming);
-        Response::Status(Box::new(status))
     }
 
     /// Returns the error, if the submission is neither admitted nor waited for.
-    fn admit_submission(
-        &mut self,
-        now: Duration,
-        id: ItemId,
-        fault: Option<Fault>,
-    ) -> Option<Response> {
+    fn admit_submission(&mut self, now: Duration, node: NodeId, id: ItemId) -> Option<Response> {
+        let fault = self.get_fault(now, node);
         let Scenario {
             close,
             commit_delay,
@@ -498,20 +494,27 @@ impl Model {
             let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
             self.decided_at.entry(id).or_insert(now + delay);
         }
+        if now < close && (fault == Some(Fault::Isolated) || self.decided_at.contains_key(&id)) {
+            self.entry_nodes.entry(id).or_default().insert(node);
+        }
         let is_closing =
             (close..close + SEAL_DELAY).contains(&now) && !self.decided_at.contains_key(&id);
         is_closing.then(|| Response::Error(ApiError::new(ErrorCode::Closing, "closing")))
     }
 
     fn get_answers(
-        &self,
+        &mut self,
         now: Duration,
+        key: RequestKey,
         request: &Request,
         ids: &[ItemId],
         wait: Duration,
     ) -> Option<Response> {
         let (committee, decided_at) = (&self.committee, self.decided_at.get(&ids[0]));
         let is_closed = now >= self.scenario.close + SEAL_DELAY;
+        let storage = self.get_storage(now, request.node, ids[0]);
+        let needs_upload = storage.state == StorageState::Missing && storage.is_admitting;
+        let arrived_at = *self.arrival_times.entry(key).or_insert(now);
         let answers = match self.get_fault(now, request.node) {
             Some(Fault::RefusingItems) => refuse_items(committee, request.node, ids, Reason::Late),
             Some(Fault::ForgingReceipts) => {
@@ -526,10 +529,17 @@ impl Model {
             None if decided_at.is_none() && is_closed => {
                 refuse_items(committee, request.node, ids, Reason::Late)
             }
-            _ if now < request.sent_at + wait => return None,
+            Some(Fault::CensoringSilently | Fault::Unacknowledging) => return None,
+            _ if now < arrived_at + wait
+                && !needs_upload
+                && !(storage.is_lagging && request.get_path().contains("report_lag=true")) =>
+            {
+                return None;
+            }
             _ => Answers {
                 items: ids.iter().map(|id| (*id, Answer::Unknown)).collect(),
                 refusal: None,
+                storage: Some(storage),
             },
         };
         Some(Response::Answers(answers))

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_client::*;
-use tally_protocol::api::{EndedRound, NodeStatus, Phase};
-use tally_protocol::{Committee, Digest, NodeId, NodeSet, Roster, RoundId, Timestamp};
+use tally_protocol::api::{EndedRound, HoldStatus, NodeStatus, Phase, encode_base64};
+use tally_protocol::{
+    Committee, Digest, NodeId, NodeSet, Roster, RoundId, Signed, StatusCertificate, Timestamp,
+};
 
 use crate::fixture::*;
 use crate::model::ms;
@@ -102,8 +104,8 @@ impl Harness<Watch> {
         modify: impl Fn(Duration, &mut NodeStatus),
     ) {
         let committee = self.committee.clone();
-        self.run_until(end, |now, request| {
-            let mut status = create_connected_status(&committee, request.node, |_| true);
+        let get_status = |now, node| {
+            let mut status = create_connected_status(&committee, node, |_| true);
             (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
             if now >= CLOSE + ms(3_000) {
                 (status.phase, status.claim_deadline) =
@@ -112,12 +114,43 @@ impl Harness<Watch> {
                 status.phase = Phase::Closing;
             }
             modify(now, &mut status);
+            status
+        };
+        let certificates = std::cell::RefCell::new(BTreeMap::new());
+        self.run_until(end, |now, request| {
+            let mut status = get_status(now, request.node);
+            // A node signs in the name of its peers whatever it reports, but has only their true signatures.
+            let claimed = RoundStatus::from(&status);
+            let peers = committee
+                .nodes()
+                .difference(request.node.into())
+                .iter()
+                .take(6);
+            let certify = || {
+                let sign = |node| {
+                    let actual = RoundStatus::from(&get_status(now, node));
+                    Signed {
+                        statement: claimed,
+                        ..Signed::new(&committee, node, &get_node_key(node), actual)
+                    }
+                };
+                let signers = [request.node].into_iter().chain(peers);
+                encode_base64(&StatusCertificate(signers.map(sign).collect()))
+            };
+            let key = (request.node, claimed.get_certified_tag());
+            status.certificate = Some(
+                certificates
+                    .borrow_mut()
+                    .entry(key)
+                    .or_insert_with(certify)
+                    .clone(),
+            );
             match &request.call {
                 _ if down.contains(request.node) => {
                     Reply::Complete(Response::Failed("refused".into()))
                 }
                 Call::StatusChange { since, wait }
-                    if *since == status.get_state_tag() && now < request.sent_at + *wait =>
+                    if *since == claimed.get_certified_tag() && now < request.sent_at + *wait =>
                 {
                     Reply::Nothing
                 }
@@ -152,7 +185,7 @@ fn undisturbed_round_is_followed_at_one_node() {
 }
 
 #[test]
-fn result_and_claim_deadline_may_appear_in_either_order_without_a_survey() {
+fn result_and_claim_deadline_may_appear_in_either_order_at_one_node() {
     for (result_at, deadline_at) in [(3_000, 4_000), (4_000, 3_000)] {
         let mut harness = Harness::start_watch(Timestamp(0));
         let status = harness.open_round(CLOSE + ms(5_000), |now, status| {
@@ -165,7 +198,7 @@ fn result_and_claim_deadline_may_appear_in_either_order_without_a_survey() {
         });
         let expected = (Phase::Claiming, Some(CLOSE_TIME + ms(3_000)));
         assert_eq!((status.phase, status.claim_deadline), expected);
-        assert!(harness.contacted.len() == 1 && !harness.operation.is_surveying());
+        assert!(harness.contacted.len() == 1 && !harness.operation.is_confirming());
     }
 }
 
@@ -177,7 +210,7 @@ fn page_stays_at_its_node_while_no_node_has_a_quorum() {
 }
 
 #[test]
-fn delayed_reply_starts_no_survey() {
+fn delayed_reply_starts_no_quorum_read() {
     let mut harness = Harness::start_watch(Timestamp(0));
     let status = harness.open_round(CLOSE + ms(3_100), |now, status| {
         if now >= CLOSE {
@@ -190,51 +223,72 @@ fn delayed_reply_starts_no_survey() {
     );
 }
 
-/// Returns how many of 100 pages in a round of 40,000 carriers know of an extension at each of
-/// `delays` after it. It is adopted 20 s before the close.
-fn count_informed_pages<const N: usize>(
-    has_unsent_bids: bool,
-    delays: [Duration; N],
-) -> [usize; N] {
-    let (adopted_at, close_time) = (CLOSE - ms(20_000), CLOSE_TIME + CLOSE);
-    let extend_round = |now, status: &mut NodeStatus| {
-        (status.phase, status.claim_deadline) = (Phase::Bidding, None);
-        if now >= adopted_at {
-            status.close_time = Some(close_time);
-        }
-    };
+/// Returns a page of a round of 40,000 carriers, 100 s before the close.
+fn open_crowded_round(seed: u64) -> Harness<Watch> {
     let roster = Roster::Omitted {
         count: 40_000,
         root: Digest([0; 32]),
     };
-    let round = create_round_with_roster(&create_offline_committee(), ROUND, roster);
-    let mut counts = [0; N];
-    for seed in 0..100 {
-        let mut harness =
-            Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
-        harness.watch_until(ms(200), NodeSet::default(), extend_round);
-        harness.operation.add_round(harness.now, &round);
-        harness.operation.set_has_unsent_bids(has_unsent_bids);
-        for (count, delay) in counts.iter_mut().zip(delays) {
-            harness.watch_until(adopted_at + delay, NodeSet::default(), extend_round);
-            let known_time = harness
-                .operation
-                .status()
-                .and_then(|status| status.close_time);
-            *count += usize::from(known_time == Some(close_time));
-        }
-    }
-    counts
+    let mut harness =
+        Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
+    let round = create_round_with_roster(&harness.committee, ROUND, roster);
+    harness.watch_until(ms(200), NodeSet::default(), |_, _| {});
+    harness.operation.add_round(harness.now, &round);
+    harness.watch_until(CLOSE - ms(100_000), NodeSet::default(), |_, _| {});
+    harness
 }
 
 #[test]
-fn crowd_spreads_its_surveys_but_unsent_bids_do_not_wait_past_the_old_close() {
-    let [early_count, final_count] = count_informed_pages(false, [ms(7_000), ms(68_000)]);
-    assert!(
-        early_count < 25 && final_count == 100,
-        "{early_count}, {final_count}"
-    );
-    assert_eq!(count_informed_pages(true, [ms(18_000)]), [100]);
+fn extension_hold_and_cancellation_reach_a_page_from_one_node_at_once() {
+    let changes: [fn(&mut NodeStatus); 3] = [
+        |status| status.close_time = Some(CLOSE_TIME + CLOSE),
+        |status| status.phase = Phase::Cancelled,
+        |status| {
+            status.phase = Phase::Closing;
+            status.hold = Some(HoldStatus {
+                end_time: CLOSE_TIME,
+            });
+        },
+    ];
+    for change in changes {
+        let mut harness = open_crowded_round(1);
+        let mut expected = create_connected_status(&harness.committee, NodeId(1), |_| true);
+        expected.close_time = Some(CLOSE_TIME);
+        change(&mut expected);
+        harness.watch_until(harness.now + ms(600), NodeSet::default(), |_, status| {
+            change(status)
+        });
+        assert_eq!(harness.operation.status(), Some((&expected).into()));
+        assert_eq!(harness.contacted.len(), 1);
+    }
+}
+
+#[test]
+fn page_returns_from_a_postponed_claim_deadline_to_the_earlier_one() {
+    let mut harness = open_crowded_round(1);
+    for (end, period) in [(ms(10_000), ms(900_000)), (ms(40_000), ms(600_000))] {
+        let deadline = Some(CLOSE_TIME + period);
+        harness.watch_until(CLOSE + end, NodeSet::default(), |_, status| {
+            status.claim_deadline = status.claim_deadline.and(deadline)
+        });
+        assert_eq!(harness.operation.status().unwrap().claim_deadline, deadline);
+    }
+}
+
+#[test]
+fn only_a_page_with_unsent_bids_reconnects_during_the_burst() {
+    for (seed, has_unsent_bids) in (0..10).zip([false, true].into_iter().cycle()) {
+        let mut harness = open_crowded_round(seed);
+        harness.operation.set_has_unsent_bids(has_unsent_bids);
+        let down = harness.first_node.into();
+        harness.watch_until(CLOSE - ms(10_000), down, |_, _| {});
+        assert_eq!(harness.contacted.len(), 1 + usize::from(has_unsent_bids));
+        harness.watch_until(CLOSE + ms(10_000), down, |_, _| {});
+        assert_eq!(
+            harness.operation.status().map(|status| status.phase),
+            Some(Phase::Claiming)
+        );
+    }
 }
 
 fn time_out(now: Duration, request: &Request) -> Reply {
@@ -342,20 +396,6 @@ fn polled_node_cannot_forge_a_deadline_a_cancellation_the_time_or_a_message() {
             );
         }
     }
-}
-
-#[test]
-fn extension_is_followed_once_a_weak_quorum_reports_it() {
-    let mut harness = Harness::start_watch(Timestamp(0));
-    let status = harness.open_round(ms(14_000), |now, status| {
-        if now >= ms(10_000) {
-            status.close_time = Some(CLOSE_TIME + CLOSE);
-        }
-    });
-    assert_eq!(
-        (status.close_time, harness.contacted.len()),
-        (Some(CLOSE_TIME + CLOSE), 7)
-    );
 }
 
 #[test]

@@ -67,13 +67,7 @@ impl Api {
         self: &Arc<Self>,
         request: &Request,
     ) -> HttpResult<Option<Answers>> {
-        let (round_id, kind, ids) = match request {
-            Request::Submit(submission) => {
-                let header = submission.header();
-                (header.round, header.kind, &header.item_ids)
-            }
-            Request::Query { round, kind, ids } => (*round, *kind, ids),
-        };
+        let (round_id, kind, ids) = request.get_subject();
         if !self.has_ended(round_id)
             || self.check_not_cancelled(round_id).is_err()
             || self.inventory.is_expired(round_id)

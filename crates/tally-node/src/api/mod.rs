@@ -102,7 +102,8 @@ impl Api {
             )
             .route(
                 "/v1/rounds/{round}/outcomes",
-                post(requests::query_outcomes),
+                post(requests::query_outcomes)
+                    .layer(middleware::from_fn(progress::acknowledge_body)),
             )
             .route("/v1/rounds/{round}", get(documents::get_round))
             .route("/v1/rounds/{round}/result", get(documents::get_result))

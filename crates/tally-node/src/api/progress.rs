@@ -6,19 +6,22 @@ use std::future::ready;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::Request;
+use axum::extract::{Query, Request};
 use axum::http::{HeaderName, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, stream};
 use http_body_util::BodyExt;
 use tally_protocol::api::{HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 /// An answer that is ready within this time, such as an error, replaces the acknowledgement.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
+/// A response that has started gets a byte at this interval, so that no idle timeout ends it.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// JSON may start with whitespace.
 const LINE_FEED: Bytes = Bytes::from_static(b"\n");
 
@@ -31,11 +34,18 @@ fn create_streaming_headers(content_type: &'static str) -> [(HeaderName, &'stati
     ]
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct AcknowledgeParameters {
+    /// Answer with status 202 as soon as the body has arrived.
+    acknowledge: Option<bool>,
+}
+
 /// With `acknowledge=true`, answers 202 once the handler has read the request's body. The handler's
 /// answer or error follows as the body of that response.
 pub(super) async fn acknowledge_body(request: Request, next: Next) -> Response {
-    let query = request.uri().query().unwrap_or_default();
-    if !query.split('&').any(|pair| pair == "acknowledge=true") {
+    let parameters = Query::<AcknowledgeParameters>::try_from_uri(request.uri());
+    if !parameters.is_ok_and(|parameters| parameters.acknowledge == Some(true)) {
         return next.run(request).await;
     }
     // The handler drops the body when it has read it, and that closes the channel.
@@ -51,8 +61,15 @@ pub(super) async fn acknowledge_body(request: Request, next: Next) -> Response {
         biased;
         response = &mut response => response,
         () = receiver.then(|_| sleep(ACKNOWLEDGEMENT_DELAY)) => {
-            let answer = response.map(|response| response.into_body().into_data_stream());
-            let body = stream::once(ready(Ok(LINE_FEED))).chain(answer.flatten_stream());
+            let wait_for_answer = async |response: Option<BoxFuture<'static, Response>>| {
+                let mut response = response?;
+                Some(match timeout(KEEP_ALIVE_INTERVAL, &mut response).await {
+                    Ok(response) => (response.into_body(), None),
+                    Err(_) => (Body::from(LINE_FEED), Some(response)),
+                })
+            };
+            let parts = stream::unfold(Some(response), wait_for_answer).flat_map(Body::into_data_stream);
+            let body = stream::once(ready(Ok(LINE_FEED))).chain(parts);
             let headers = create_streaming_headers("application/json");
             (StatusCode::ACCEPTED, headers, Body::from_stream(body)).into_response()
         }

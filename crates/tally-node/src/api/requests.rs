@@ -16,7 +16,9 @@ use tally_replica::Request;
 use tokio::sync::oneshot;
 
 use super::openapi::Binary;
+use super::progress::AcknowledgeParameters;
 use super::{Api, ApiPath};
+use crate::clock::get_now;
 use crate::http::{Connection, HttpError, HttpResult, Reservation};
 use crate::inbox::{Input, Priority, Responder};
 use crate::network::run_sized_work;
@@ -33,6 +35,14 @@ pub(super) struct WaitParameters {
     wait_ms: Option<u64>,
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LagParameters {
+    /// Answer without waiting if `storage.is_lagging` would be true.
+    report_lag: Option<bool>,
+}
+
+type LagQuery = Result<Query<LagParameters>, QueryRejection>;
 pub(super) type WaitQuery = Result<Query<WaitParameters>, QueryRejection>;
 
 pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
@@ -42,11 +52,18 @@ pub(super) fn get_max_wait(query: WaitQuery) -> HttpResult<Duration> {
     ))
 }
 
+/// Returns how long to wait for outcomes, and whether a lag ends the wait.
+fn parse_wait(wait: WaitQuery, lag: LagQuery) -> HttpResult<(Duration, bool)> {
+    let lag = lag.map_err(|_| HttpError::malformed("report_lag must be true or false"))?;
+    Ok((get_max_wait(wait)?, lag.report_lag == Some(true)))
+}
+
 impl Api {
     async fn answer_request(
         self: &Arc<Self>,
         request: Request,
-        max_wait: Duration,
+        (max_wait, reports_lag): (Duration, bool),
+        read_at: Duration,
         reservation: Reservation,
     ) -> HttpResult<Response> {
         if let Some(answers) = self.answer_for_ended_round(&request).await? {
@@ -57,8 +74,14 @@ impl Api {
             sender,
             reservation,
         };
-        self.inbox
-            .push(Priority::Low, Input::Request(request, max_wait, responder));
+        let input = Input::Request {
+            request,
+            max_wait,
+            reports_lag,
+            read_at,
+            responder,
+        };
+        self.inbox.push(Priority::Client, input);
         let answers = receiver.await.map_err(|_| {
             HttpError::new(
                 ErrorCode::NotAvailable,
@@ -74,7 +97,7 @@ impl Api {
 /// Sending the same bytes again, to any node, is safe and returns the same receipts.
 #[utoipa::path(
     post, path = "/v1/submissions",
-    params(WaitParameters, ("acknowledge" = Option<bool>, Query, description = "Answer with status 202 as soon as the body has arrived")),
+    params(WaitParameters, LagParameters, AcknowledgeParameters),
     request_body(content = Binary, content_type = "application/octet-stream", description = "A `Submission`"),
     responses(
         (status = 200, description = "One answer per item", body = AnswersResponse),
@@ -84,48 +107,57 @@ impl Api {
 pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
-    query: WaitQuery,
+    (wait, lag): (WaitQuery, LagQuery),
     body: Body,
 ) -> HttpResult<Response> {
-    let max_wait = get_max_wait(query)?;
+    let wait = parse_wait(wait, lag)?;
     let (bytes, reservation) = connection.read_body(body, Submission::MAX_SIZE).await?;
+    let read_at = get_now().monotonic;
     let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
     let submission = submission.map_err(|error| match error {
         SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
         SubmissionError::Malformed(_) => HttpError::malformed(error),
     })?;
-    api.answer_request(Request::Submit(submission), max_wait, reservation)
+    api.answer_request(Request::Submit(submission), wait, read_at, reservation)
         .await
 }
 
 /// Get the outcomes of bids or claims by their ids.
 #[utoipa::path(
     post, path = "/v1/rounds/{round}/outcomes",
-    params(("round" = u64, Path, description = "The round"), WaitParameters),
+    params(("round" = u64, Path, description = "The round"), WaitParameters, LagParameters, AcknowledgeParameters),
     request_body = OutcomesRequest,
-    responses((status = 200, description = "One answer per id", body = AnswersResponse)),
+    responses(
+        (status = 200, description = "One answer per id", body = AnswersResponse),
+        (status = 202, description = "With `acknowledge`: the `AnswersResponse` or `ApiError` follows", body = Object),
+    ),
 )]
 pub(super) async fn query_outcomes(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath(round): ApiPath<RoundId>,
-    query: WaitQuery,
+    (wait, lag): (WaitQuery, LagQuery),
     body: Body,
 ) -> HttpResult<Response> {
-    let max_wait = get_max_wait(query)?;
+    let wait = parse_wait(wait, lag)?;
     let (bytes, reservation) = connection.read_body(body, MAX_QUERY_SIZE).await?;
-    let OutcomesRequest { kind, ids } = serde_json::from_slice(&bytes)
+    let query: OutcomesRequest = serde_json::from_slice(&bytes)
         .map_err(|error| HttpError::malformed(format!("invalid outcomes request: {error}")))?;
-    if ids.len() > Submission::MAX_ITEMS {
+    if query.ids.len() > Submission::MAX_ITEMS {
         let message = format!(
             "ids has {} entries; the limit is {}",
-            ids.len(),
+            query.ids.len(),
             Submission::MAX_ITEMS
         );
         return Err(HttpError::new(ErrorCode::TooLarge, message));
     }
-    api.answer_request(Request::Query { round, kind, ids }, max_wait, reservation)
-        .await
+    api.answer_request(
+        Request::Query { round, query },
+        wait,
+        get_now().monotonic,
+        reservation,
+    )
+    .await
 }
 
 /// Pass a proposal of the exchange to the committee.
@@ -151,7 +183,7 @@ pub(super) async fn post_proposal(
         HttpResult::Ok((proposal, reservation))
     })
     .await?;
-    let call = api.inbox.call(Priority::Low, move |current| {
+    let call = api.inbox.call(Priority::Client, move |current| {
         let _reservation = reservation;
         current.replica.propose(proposal)
     });

@@ -1,4 +1,5 @@
-//! The node's status. Clients use it as a liveness probe, so it never waits behind submissions.
+//! The node's status. One task takes the snapshots, so any number of requests share one call to the
+//! replica, and none waits for another.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -9,8 +10,9 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
-use tally_protocol::api::{ApiError, NodeStatus};
-use tokio::sync::watch;
+use tally_protocol::RoundStatus;
+use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
+use tokio::sync::{Notify, watch};
 
 use super::Api;
 use super::representation::{accepts_gzip, compress, describe_encoding};
@@ -32,30 +34,33 @@ struct Snapshot {
 
 #[derive(Default)]
 pub(super) struct StatusCache {
-    snapshot: tokio::sync::Mutex<Option<Arc<Snapshot>>>,
-    /// [`NodeStatus::get_state_tag`] of the latest snapshot.
-    state_tag: watch::Sender<String>,
+    snapshot: watch::Sender<Option<Arc<Snapshot>>>,
+    is_outdated: Notify,
+    /// The tags of the latest snapshot's status, and of the latest certified one.
+    tags: [watch::Sender<Option<String>>; 2],
 }
 
 impl Api {
     async fn get_snapshot(&self) -> Result<Arc<Snapshot>, ApiError> {
-        let mut cache = self.status.snapshot.lock().await;
-        if let Some(snapshot) = cache
-            .as_ref()
-            .filter(|snapshot| snapshot.time.elapsed() < MAX_AGE)
-        {
-            return Ok(snapshot.clone());
+        let mut snapshots = self.status.snapshot.subscribe();
+        let latest = snapshots.borrow_and_update().clone();
+        if let Some(snapshot) = latest.filter(|snapshot| snapshot.time.elapsed() < MAX_AGE) {
+            return Ok(snapshot);
         }
+        self.status.is_outdated.notify_one();
+        drop(snapshots.changed().await);
+        let latest = snapshots.borrow().clone();
+        latest.ok_or_else(|| ApiError::new(ErrorCode::NotAvailable, "the node is stopping"))
+    }
+
+    async fn take_snapshot(&self) -> Option<Arc<Snapshot>> {
         let call = self
             .inbox
             .call(Priority::High, |current| current.replica.get_status());
-        let mut status = call.await?;
+        let mut status = call.await.ok()?;
         status.missing_archives = self.inventory.list_missing();
         status.missing_awards = self.inventory.list_missing_awards();
         status.alarms.extend(self.metrics.alarms.list_active());
-        let tag = status.get_state_tag();
-        (self.status.state_tag)
-            .send_if_modified(|latest| std::mem::replace(latest, tag) != *latest);
         let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
         let snapshot = Snapshot {
             time: Instant::now(),
@@ -63,7 +68,7 @@ impl Api {
             json: json.into(),
             compressed_json: OnceLock::new(),
         };
-        Ok(cache.insert(Arc::new(snapshot)).clone())
+        Some(Arc::new(snapshot))
     }
 
     /// Returns a status that is at most [`MAX_AGE`] old.
@@ -71,12 +76,30 @@ impl Api {
         Ok(self.get_snapshot().await?.status.clone())
     }
 
-    /// Takes snapshots, for ever, whenever a client waits for the state to change.
+    /// Takes snapshots, for ever, whenever a client needs one or waits for the state to change.
     pub async fn watch_state(self: Arc<Self>) {
+        let cache = &self.status;
         loop {
-            tokio::time::sleep(WATCH_INTERVAL).await;
-            if self.status.state_tag.receiver_count() > 0 {
-                drop(self.get_snapshot().await);
+            let request = tokio::time::timeout(WATCH_INTERVAL, cache.is_outdated.notified());
+            if request.await.is_err() && cache.tags.iter().all(watch::Sender::is_closed) {
+                continue;
+            }
+            let snapshot = self.take_snapshot().await;
+            cache.snapshot.send_replace(snapshot.clone());
+            let Some(status) = snapshot.as_ref().map(|snapshot| &snapshot.status) else {
+                continue;
+            };
+            let certified = status
+                .get_certificate()
+                .and_then(|signed| signed.get_status());
+            let tags = [
+                Some(RoundStatus::from(status).get_tag()),
+                certified.map(RoundStatus::get_certified_tag),
+            ];
+            for (sender, tag) in cache.tags.iter().zip(tags) {
+                if tag.is_some() {
+                    sender.send_if_modified(|latest| std::mem::replace(latest, tag) != *latest);
+                }
             }
         }
     }
@@ -88,6 +111,8 @@ pub(super) struct PollParameters {
     /// Wait for `wait_ms`, or until `round.phase.close_time.claim_deadline` differs from this text.
     /// A time that is not set is written as 0.
     since: Option<String>,
+    /// Like `since`, for the status in `certificate`, with a dot and its number of withdrawn lanes appended.
+    certified_since: Option<String>,
 }
 
 /// Get this node's unsigned view of itself and of the current round.
@@ -101,12 +126,19 @@ pub(super) async fn get_status(
     wait: WaitQuery,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
-    let Query(poll) = poll.map_err(|_| HttpError::malformed("since must appear once"))?;
+    let Query(poll) =
+        poll.map_err(|_| HttpError::malformed("since and certified_since must appear once"))?;
     let is_gzip = accepts_gzip(&headers);
-    if let Some(since) = poll.since {
+    let mut conditions = api
+        .status
+        .tags
+        .iter()
+        .zip([poll.since, poll.certified_since]);
+    if let Some((tags, since)) = conditions.find_map(|(tags, since)| Some((tags, since?))) {
         api.get_snapshot().await?;
-        let mut tags = api.status.state_tag.subscribe();
-        drop(tokio::time::timeout(get_max_wait(wait)?, tags.wait_for(|tag| *tag != since)).await);
+        let (mut tags, wait) = (tags.subscribe(), get_max_wait(wait)?);
+        let change = tags.wait_for(|tag| tag.as_ref().is_some_and(|tag| *tag != since));
+        drop(tokio::time::timeout(wait, change).await);
     }
     let snapshot = api.get_snapshot().await?;
     let body = if is_gzip {

@@ -36,6 +36,7 @@ pub(crate) struct HttpMetrics {
     pub(super) handshakes: Counter,
     pub(super) failed_handshakes: Counter,
     pub(super) throttled_operations: Counter,
+    pub service: super::service::ServiceMonitor,
     refusals: LimitCounter,
     evictions: LimitCounter,
     last_warnings: [Option<Instant>; 3],

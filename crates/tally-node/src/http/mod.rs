@@ -4,6 +4,7 @@ mod body;
 mod connection;
 mod metrics;
 mod server;
+mod service;
 mod socket;
 mod table;
 mod tls;

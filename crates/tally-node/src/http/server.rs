@@ -1,13 +1,14 @@
 //! Serves a router over HTTP/1.1 and HTTP/2, with or without TLS, within the limits of a [`Table`].
 
 use std::convert::Infallible;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
 use axum::response::{IntoResponse, Response};
+use futures_util::FutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
@@ -21,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::service::REPORT_INTERVAL;
 use super::socket::ClientSocket;
 use super::table::{Eviction, Table};
 use super::{Connection, HttpMetrics, REQUEST_OVERHEAD};
@@ -91,7 +93,7 @@ impl Server {
                 tokio::task::yield_now().await;
             }
             let permit = sockets.clone().acquire_owned().await;
-            let (socket, address) = accept_connection(&listener).await;
+            let (socket, address) = self.accept_socket(&listener).await;
             if let Some((connection, eviction)) = self.admit_connection(address.ip()) {
                 let server = self.clone();
                 tokio::spawn(async move {
@@ -104,6 +106,19 @@ impl Server {
                     drop(permit);
                 });
             }
+        }
+    }
+
+    /// Accepts the next connection, and reports whenever there is none.
+    async fn accept_socket(&self, listener: &TcpListener) -> (TcpStream, SocketAddr) {
+        let mut accept = pin!(accept_connection(listener));
+        let mut accepted = accept.as_mut().now_or_never();
+        loop {
+            if let Some(accepted) = accepted {
+                return accepted;
+            }
+            self.metrics.service.record_idle(Instant::now());
+            accepted = timeout(REPORT_INTERVAL, accept.as_mut()).await.ok();
         }
     }
 

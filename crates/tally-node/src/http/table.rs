@@ -154,9 +154,25 @@ impl Table {
         });
         match victim {
             Some(victim) => self.evict(victim, limit, now),
-            None => self.metrics.record_refusal(limit, address, now),
+            None => self.record_refusal(limit, address, now),
         }
         victim.is_some()
+    }
+
+    fn record_refusal(&mut self, limit: Limit, address: IpAddr, now: Instant) {
+        // An address that has most of what is short has only reached its own share.
+        let is_own_share = self.sources.get(&address).is_some_and(|source| {
+            !source.is_trusted
+                && match limit {
+                    Limit::AddressConnections => true,
+                    Limit::Connections => 2 * source.connections.len() > self.connection_count,
+                    Limit::BufferedBytes => 2 * source.held_bytes > self.held_bytes,
+                }
+        });
+        if !is_own_share {
+            self.metrics.service.record_refusal(now);
+        }
+        self.metrics.record_refusal(limit, address, now);
     }
 
     fn find_largest(&self, get_size: impl Fn(&Source) -> usize) -> Option<IpAddr> {
@@ -202,8 +218,7 @@ impl Table {
         if fits {
             self.change_held_bytes(id, now, |held_bytes| held_bytes + byte_count);
         } else {
-            self.metrics
-                .record_refusal(Limit::BufferedBytes, id.address, now);
+            self.record_refusal(Limit::BufferedBytes, id.address, now);
         }
         fits
     }

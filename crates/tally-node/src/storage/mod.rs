@@ -213,6 +213,8 @@ impl Storage {
         state.uptimes = records;
         let (omissions, records) = Log::open(&directory.join("omissions"), self.codec)?;
         state.omissions = records;
+        let (announcements, records) = Log::open(&directory.join("announcements"), self.codec)?;
+        state.announcements = records;
         // The replica lays a damaged plan out again.
         state.archive_plan = self.read_archive_plan(round).unwrap_or_default();
         let data_store = DataStore {
@@ -220,6 +222,7 @@ impl Storage {
             commits,
             uptimes,
             omissions,
+            announcements,
             plan_path: self.get_plan_path(round),
             codec: self.codec,
         };

@@ -87,7 +87,7 @@ impl Storage {
                 continue;
             }
             let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["omissions"]
+            let names = ["omissions", "announcements"]
                 .into_iter()
                 .chain(super::commits::FILE_NAMES)
                 .chain(super::cache::FILE_NAMES);

@@ -36,6 +36,7 @@ pub(crate) struct DataStore {
     pub(super) commits: CommitLog,
     pub(super) uptimes: Log,
     pub(super) omissions: Log,
+    pub(super) announcements: Log,
     pub(super) plan_path: PathBuf,
     pub(super) codec: RecordCodec,
 }
@@ -51,6 +52,7 @@ impl Store for DataStore {
             Write::Commit(bytes) => self.commits.append(bytes),
             Write::Uptime(bytes) => _ = self.uptimes.append(&bytes),
             Write::Omissions(bytes) => _ = self.omissions.append(&bytes),
+            Write::Announcements(bytes) => _ = self.announcements.append(&bytes),
             Write::ArchivePlan(bytes) => {
                 self.sync()?;
                 self.codec.replace_single_record(&self.plan_path, &bytes)?;
@@ -64,6 +66,7 @@ impl Store for DataStore {
         self.batches.sync()?;
         self.uptimes.sync()?;
         self.omissions.sync()?;
+        self.announcements.sync()?;
         self.commits.sync()
     }
 }

@@ -40,14 +40,6 @@ fn sample_shows_every_setting_with_its_default() {
 }
 
 #[test]
-fn screen_proofs_of_version_0_1_0_still_loads_and_is_not_written_again() {
-    let text = SAMPLE_CONFIG.replace("\n[limits]\n", "\n[limits]\nscreen_proofs = false\n");
-    let config = load_config(&text).unwrap();
-    assert_eq!(config.limits.screen_proofs, Some(false));
-    assert!(!config.to_toml().unwrap().contains("screen_proofs"));
-}
-
-#[test]
 fn relative_paths_start_at_the_file() {
     let config = load_config(SAMPLE_CONFIG).unwrap();
     assert_eq!(

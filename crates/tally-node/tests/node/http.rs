@@ -170,7 +170,7 @@ async fn invalid_requests_get_their_error_codes() {
             ErrorCode::Malformed,
         ),
         (
-            post("/v1/rounds/1/outcomes?wait_ms=0", create_query(1)),
+            post("/v1/rounds/2/outcomes?wait_ms=0", create_query(1)),
             ErrorCode::Recovering,
         ),
     ] {

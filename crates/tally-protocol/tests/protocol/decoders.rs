@@ -147,6 +147,7 @@ fn answers_survive_json() {
     let answers = Answers {
         items,
         refusal: Some(refusal),
+        storage: None,
     };
     let text = serde_json::to_string(&AnswersResponse::from(&answers)).unwrap();
     let response: AnswersResponse = serde_json::from_str(&text).unwrap();

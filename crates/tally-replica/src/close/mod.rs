@@ -25,9 +25,8 @@ pub(crate) use self::outage::Hold;
 use self::outage::OutageMonitor;
 use self::state::{Observation, State};
 use self::timing::CloseTiming;
-pub(crate) use self::timing::MIN_QUIET_PERIOD;
 use self::uptime::Uptime;
-use crate::clock::get_interval;
+use crate::clock::{get_interval, subtract_duration};
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, Relay};
@@ -38,26 +37,17 @@ use crate::{BatchId, Deadline, UptimeReport};
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
 
-/// The next limit that a delayed batch can miss.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) enum Cutoff {
-    /// Its id must arrive within this time.
-    ExpiresIn(Duration),
-    /// Its content must arrive before the drain ends.
-    Expired { grace: Duration },
-    #[default]
-    None,
-}
-
 /// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CloseView {
     /// The kind of items that are admitted from clients, and for how much longer.
     pub admission: Option<(ItemKind, Duration)>,
-    /// The kind of batches that can be timely, and the monotonic time of the expiry.
-    expiry: Option<(ItemKind, Duration)>,
+    /// The kind of the open set, and the monotonic time of its expiry.
+    kind: Option<ItemKind>,
+    expiry: Duration,
     now: Duration,
-    pub cutoff: Cutoff,
+    /// Whether a held round has been drained, so that no batch is in time any more.
+    pub is_cut_off: bool,
 }
 
 impl CloseView {
@@ -65,17 +55,26 @@ impl CloseView {
         self.admission.is_some_and(|(admitted, _)| admitted == kind)
     }
 
+    /// Returns whether the set of `kind` is open, before or after its deadline.
+    pub fn has_set(&self, kind: ItemKind) -> bool {
+        self.kind == Some(kind)
+    }
+
     pub fn admission_time_left(&self) -> Duration {
         self.admission.map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// Returns whether batch `id` is still stored if it was announced in time.
+    pub fn is_collecting(&self, id: &BatchId) -> bool {
+        id.kind == self.kind && !self.is_cut_off
     }
 
     /// Returns whether batch `id` is timely if it arrives now. `announced_at` is the monotonic time
     /// of its first acknowledgement, which may have come before the node knew the deadline. A record
     /// is always timely.
     pub fn is_timely(&self, id: &BatchId, announced_at: Option<Duration>) -> bool {
-        let is_before_expiry =
-            |(kind, expiry)| id.kind == Some(kind) && announced_at.unwrap_or(self.now) < expiry;
-        id.kind.is_none() || self.expiry.is_some_and(is_before_expiry)
+        id.kind.is_none()
+            || self.is_collecting(id) && announced_at.unwrap_or(self.now) < self.expiry
     }
 }
 
@@ -88,6 +87,8 @@ pub(crate) struct Environment<'a> {
     pub peers: &'a Peers,
     /// Whether the node has caught up after its start.
     pub is_ready: bool,
+    /// Whether it reads and admits clients' submissions promptly.
+    pub is_serving: bool,
     /// The number of committed blocks.
     pub height: u64,
 }
@@ -101,6 +102,9 @@ struct OpenSet {
     connected_since: Option<Duration>,
     /// The peers that have been live since before the expiry, and so have heard what was announced.
     steady_peers: NodeSet,
+    /// The peers that have been live since a grace period before the deadline, if only for a moment.
+    /// Their clients had no time to use another node, so the drain waits for them to return.
+    recent_peers: NodeSet,
     /// Whether an outage has held this set.
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
@@ -134,6 +138,15 @@ impl Close {
     pub fn get_view(&self, context: &Context) -> CloseView {
         let view = self.set.as_ref().map(|set| set.get_view(context));
         view.unwrap_or_default()
+    }
+
+    /// Returns the view with the admission as it was `age` ago.
+    pub fn get_past_view(&self, context: &Context, age: Duration) -> CloseView {
+        let time = subtract_duration(context.get_time(), age);
+        CloseView {
+            admission: self.set.as_ref().and_then(|set| set.get_admission(time)),
+            ..self.get_view(context)
+        }
     }
 
     pub fn deadline(&self) -> Option<Deadline> {
@@ -250,6 +263,7 @@ impl Close {
             ),
             connected_since: None,
             steady_peers: NodeSet::default(),
+            recent_peers: NodeSet::default(),
             was_held: false,
             frozen_batches: Vec::new(),
             relay: Relay::default(),
@@ -262,10 +276,14 @@ impl OpenSet {
         self.monitor.uptime.deadline
     }
 
+    fn get_admission(&self, time: Timestamp) -> Option<(ItemKind, Duration)> {
+        let deadline = self.monitor.effective_deadline();
+        (time < deadline).then(|| (self.deadline().kind, get_interval(time, deadline)))
+    }
+
     fn get_view(&self, context: &Context) -> CloseView {
         let (kind, time) = (self.deadline().kind, context.get_time());
-        let deadline = self.monitor.effective_deadline();
-        let expiry = deadline + self.timing.grace;
+        let expiry = self.monitor.effective_deadline() + self.timing.grace;
         let monotonic_expiry = (context
             .now
             .monotonic
@@ -275,21 +293,15 @@ impl OpenSet {
         let is_cut_off =
             self.was_held && matches!(self.state, State::Drained | State::Frozen | State::Sealed);
         CloseView {
-            admission: (time < deadline).then(|| (kind, get_interval(time, deadline))),
-            expiry: (!is_cut_off).then_some((kind, monotonic_expiry)),
+            admission: self.get_admission(time),
+            kind: Some(kind),
+            expiry: monotonic_expiry,
             now: context.now.monotonic,
-            cutoff: match self.state {
-                _ if time < expiry => Cutoff::ExpiresIn(get_interval(time, expiry)),
-                State::Open | State::Grace | State::Draining { .. } => Cutoff::Expired {
-                    grace: self.timing.grace,
-                },
-                State::Drained | State::Frozen | State::Sealed => Cutoff::None,
-            },
+            is_cut_off,
         }
     }
 
     fn observe(&self, context: &Context, environment: &Environment) -> Observation {
-        let live_peers = environment.peers.live();
         // The search takes time in proportion to the backlog, so it waits until it can matter.
         let is_quiet = matches!(self.state, State::Draining { .. })
             && context.now.monotonic
@@ -301,14 +313,14 @@ impl OpenSet {
             quorum_time: context.get_quorum_time(),
             is_current: environment.is_ready && environment.ledger.is_idle(),
             last_timely_sync: environment.mempool.last_timely_sync(),
-            last_delayed_send: environment.mempool.last_delayed_send(),
+            last_quorum_delivery: environment.mempool.last_quorum_delivery(context),
             connected_since: self.connected_since,
             may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind),
             is_awaiting_batch: is_quiet
                 && (environment.mempool).is_awaiting_batch(
                     context,
                     &self.get_view(context),
-                    live_peers,
+                    self.recent_peers,
                     self.steady_peers,
                 ),
             is_released: self.monitor.hold() == Hold::Released,
@@ -331,6 +343,11 @@ impl OpenSet {
         self.steady_peers = match self.state {
             State::Grace => peers.live(),
             _ => self.steady_peers.intersection(peers.live()),
+        };
+        let is_early = context.get_time() + self.timing.grace < self.monitor.effective_deadline();
+        self.recent_peers = match is_early {
+            true => peers.live(),
+            false => self.recent_peers.union(peers.live()),
         };
         let observation = loop {
             // A batch that the disk has lost may have had no other copy.

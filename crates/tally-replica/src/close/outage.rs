@@ -78,7 +78,12 @@ impl OutageMonitor {
     pub fn update(
         &mut self,
         context: &mut Context,
-        Environment { ledger, peers, .. }: &Environment,
+        Environment {
+            ledger,
+            peers,
+            is_serving,
+            ..
+        }: &Environment,
         has_quorum: bool,
         has_sealed: bool,
     ) {
@@ -103,7 +108,8 @@ impl OutageMonitor {
 
         let is_measuring = match deadline.kind {
             ItemKind::Bid => {
-                if can_take_bids(context, peers) {
+                // Trouble that starts after the deadline has cost no bid.
+                if (*is_serving || time >= deadline.time) && can_take_bids(context, peers) {
                     let gap = self.last_available.replace(now).map(|time| now - time);
                     // A running node is polled once per heartbeat interval at least.
                     let interval_count = match gap == Some(elapsed) {

@@ -37,7 +37,8 @@ pub(super) struct Observation {
     /// Whether the node has caught up after its start, and applied every committed block.
     pub is_current: bool,
     pub last_timely_sync: Duration,
-    pub last_delayed_send: Option<Duration>,
+    /// The latest time since which a weak quorum of origins has delivered a timely batch.
+    pub last_quorum_delivery: Option<Duration>,
     /// Since when the node has had a quorum and its clocks without interruption, and has missed too
     /// few peers for them to certify a batch.
     pub connected_since: Option<Duration>,
@@ -87,14 +88,12 @@ impl State {
         let Self::Draining { start: Some(start) } = self else {
             return None;
         };
+        let limit = start.max(observation.last_quorum_delivery.unwrap_or(start)) + timing.max_drain;
         // A full link can be silent for longer than the quiet period.
         if observation.is_awaiting_batch {
-            return Some(start + timing.max_drain);
+            return Some(limit);
         }
-        let quiet_end = start.max(observation.last_timely_sync) + timing.quiet_period;
-        let send_end = (observation.last_delayed_send)
-            .map_or(start, |time| time + timing.delayed_send_timeout);
-        let timeout_end = quiet_end.max(send_end).min(start + timing.max_drain);
+        let timeout_end = limit.min(start.max(observation.last_timely_sync) + timing.quiet_period);
         // No batch becomes timely after the expiry, so with all of them ordered none is left to
         // wait for. A node that has just connected must first hear its peers' acknowledgements.
         Some(match observation.connected_since {

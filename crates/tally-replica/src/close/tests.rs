@@ -115,12 +115,14 @@ fn batch_that_a_live_peer_holds_is_awaited_for_up_to_ten_grace_periods() {
 }
 
 #[test]
-fn delayed_batch_and_its_acknowledgements_get_a_grace_period_each() {
+fn backlog_of_a_weak_quorum_of_origins_prolongs_the_drain_without_a_limit() {
     for grace_ms in GRACE_PERIODS_MS {
-        let seal_time = find_seal_time(grace_ms, |_, observation| {
-            observation.last_delayed_send = Some(START + Duration::from_millis(grace_ms));
+        let seal_time = find_seal_time(grace_ms, |elapsed_ms, observation| {
+            observation.is_awaiting_batch = true;
+            observation.last_quorum_delivery =
+                Some(START + Duration::from_millis(elapsed_ms.min(90_000)));
         });
-        assert_eq!(seal_time, Some(3 * grace_ms));
+        assert_eq!(seal_time, Some(90_000 + 10 * grace_ms));
     }
 }
 
@@ -272,4 +274,21 @@ fn batch_that_is_announced_before_the_node_knows_the_deadline_is_timely() {
     open_bidding(&mut node);
     node.receive(2, Message::Batch(batch.clone()));
     assert!(node.has_stored(batch.id()));
+}
+
+#[test]
+fn announcement_stays_timely_across_a_restart_after_the_expiry() {
+    for (announced_ms, is_timely) in [(0, true), (CLOSE_MS + 1_000, false)] {
+        let mut node = create_open_node();
+        let batch = node.create_bid_batch();
+        (node.now.wall, node.now.monotonic) =
+            (Timestamp(announced_ms), Duration::from_millis(announced_ms));
+        node.acknowledge(2..=2, batch.id());
+        node.advance_time(200);
+        let mut node = node.restart();
+        node.now.wall = DEADLINE.time + Duration::from_secs(5);
+        open_bidding(&mut node);
+        node.receive(2, Message::Batch(batch.clone()));
+        assert_eq!(node.has_stored(batch.id()), is_timely);
+    }
 }

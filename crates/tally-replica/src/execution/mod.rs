@@ -58,6 +58,8 @@ use crate::{Action, Batch, BatchId, CacheWrite};
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.
 const PREFETCHED_BATCH_COUNT: usize = 256;
+/// About 200 ms of verification.
+const BUSY_ITEMS_PER_WORKER: usize = 1_024;
 /// The outcomes after which one poll imports no further block.
 const MAX_IMPORTS_PER_POLL: usize = 8192;
 
@@ -123,9 +125,9 @@ impl Execution {
         self.backlog() + self.backlog.item_count()
     }
 
-    /// The number of items that wait for a verification job, and that a receipt may wait for.
-    pub fn queued_item_count(&self) -> usize {
-        self.scheduler.backlog()
+    /// Returns whether the workers would have enough to do until a batch that is requested now arrives.
+    pub fn are_workers_busy(&self, context: &Context) -> bool {
+        self.backlog() > BUSY_ITEMS_PER_WORKER * context.worker_count()
     }
 
     /// Takes every bid of batch `id`, which is being stored, so that they are not verified again.
@@ -339,7 +341,6 @@ impl Execution {
         peers: &Peers,
         round: &Arc<VerifiedRound>,
         result: Option<&Arc<PublishedResult>>,
-        may_verify: bool,
     ) {
         let (Some((verifier, _)), None) = (&self.state, self.diverged_height) else {
             return;
@@ -363,17 +364,15 @@ impl Execution {
         } else {
             self.prefetch_batches(context, mempool);
         }
-        if may_verify {
-            self.scheduler.start_jobs(context, &verifier);
-            // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
-            let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
-            let max_job_count = (context.worker_count() + usize::from(is_final))
-                .saturating_sub(self.scheduler.running_job_count());
-            self.backlog
-                .extend_window(context, mempool, &verifier, !is_importing);
-            self.backlog
-                .start_jobs(context, mempool, &verifier, max_job_count);
-        }
+        self.scheduler.start_jobs(context, &verifier);
+        // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
+        let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
+        let max_job_count = (context.worker_count() + usize::from(is_final))
+            .saturating_sub(self.scheduler.running_job_count());
+        self.backlog
+            .extend_window(context, mempool, &verifier, !is_importing);
+        self.backlog
+            .start_jobs(context, mempool, &verifier, max_job_count);
         self.importer
             .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
         self.exporter

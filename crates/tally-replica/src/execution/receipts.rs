@@ -51,7 +51,6 @@ pub(crate) struct Receipts {
     next_replies: BTreeMap<NodeId, Duration>,
     /// Whether a receipt may have become available since [`Self::take_progress`].
     has_progress: bool,
-    signed_height: u64,
 }
 
 impl Receipts {
@@ -60,11 +59,6 @@ impl Receipts {
         self.signatures = self.signatures.split_off(&(roots.last_height() + 1));
         self.next_request = Some((Duration::ZERO, roots.count()));
         (self.roots, self.uncertified, self.has_progress) = (roots, uncertified, true);
-    }
-
-    /// The last height for which a quorum has sent signatures, even if this node has not executed it.
-    pub fn signed_height(&self) -> u64 {
-        self.signed_height
     }
 
     /// The number of blocks with outcomes.
@@ -171,9 +165,6 @@ impl Receipts {
             self.signatures.entry(height).or_default(),
         );
         signatures.push((node, signature));
-        if signatures.len() >= committee.threshold() {
-            self.signed_height = self.signed_height.max(height);
-        }
         let Some(index) = index.filter(|_| signatures.len() >= committee.threshold()) else {
             return;
         };
@@ -196,7 +187,6 @@ impl Receipts {
         index: u32,
         certificate: Certificate<OutcomeRoot>,
     ) {
-        self.signed_height = self.signed_height.max(certificate.statement.height);
         let bytes = encode_versioned(&certificate).into();
         context.push_action(Action::WriteCache(CacheWrite::Certificate(index, bytes)));
         self.uncertified.remove(&index);

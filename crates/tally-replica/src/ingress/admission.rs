@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind, Submission};
+use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind};
 
 use super::queue::Admitted;
 use crate::context::Context;
@@ -32,8 +32,8 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub fn contains(&self, submission: &Submission) -> bool {
-        self.admitted_submissions.contains(&submission.id())
+    pub fn contains(&self, submission_id: &Digest) -> bool {
+        self.admitted_submissions.contains(submission_id)
     }
 
     pub fn was_admitted(&self, id: &ItemId) -> bool {

@@ -1,7 +1,7 @@
 //! Turns admitted submissions into batches (`docs/spec/replication.md`, section 2).
 //!
 //! A node screens its bids before it broadcasts them, so that an invalid one costs one node and not
-//! all. Screening and pacing only save work: neither may make a bid late. So what is not screened in
+//! all. Screening only saves work, and must not make a bid late. So what is not screened in
 //! time is published as it is, and so is everything that still waits when admission ends. See
 //! `journal/entry-screening.md`.
 
@@ -10,21 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind, Submission};
+use tally_protocol::{Digest, ItemId, ItemKind};
 
 use super::Environment;
-use super::pacer::Pacer;
-use super::queue::{Admitted, Priority, QueueKey, Queues};
+use super::queue::{Admitted, Position, Queue};
 use super::screening::{LogStatus, Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
-use crate::context::Context;
-use crate::execution::Execution;
 use crate::job::Output;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};
 
-/// Express submissions that arrive within this time of the last group share the next one.
+/// Submissions that arrive within this time of the last group share the next one.
 const GROUP_INTERVAL: Duration = Duration::from_millis(50);
 /// A group whose screening takes longer is published unscreened, as are those behind it.
 const SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
@@ -36,17 +33,6 @@ const MAX_PENALIZED_ITEMS: usize = 512;
 /// What screening one of them may take. Every node would have to check one that left unscreened, so
 /// the queue holds only what can be screened before admission ends.
 const PENALIZED_ITEM_TIME: Duration = Duration::from_millis(2);
-/// How long they wait while this node has more than this many items to verify, for each worker.
-const MAX_PENALIZED_DELAY: Duration = Duration::from_secs(3);
-const BACKLOG_ITEMS_PER_WORKER: usize = 512;
-
-/// Where a group was in the queues, which its batch keeps in the pacer's.
-#[derive(Clone, Copy)]
-struct Position {
-    priority: Priority,
-    key: QueueKey,
-    carrier: CarrierIndex,
-}
 
 struct RunningJob {
     position: Position,
@@ -57,9 +43,8 @@ struct RunningJob {
 
 #[derive(Default)]
 pub(super) struct Batcher {
-    queues: Queues,
-    pacer: Pacer,
-    next_express_group: Duration,
+    queue: Queue,
+    next_group: Duration,
     jobs: BTreeMap<u64, RunningJob>,
     job_count: u64,
     /// The batch of each submission that is stored here, from any entry node.
@@ -69,11 +54,21 @@ pub(super) struct Batcher {
     omission_log: OmissionLog,
 }
 
-/// Returns the batch of a `group` that is not screened, or `None` if it is empty.
-fn create_unscreened_batch(group: &[Admitted]) -> Option<Batch> {
-    let kind = group.first()?.submission.header().kind;
-    let submissions = group.iter().map(|admitted| admitted.submission.clone());
-    Some(Batch::from_submissions(kind, submissions.collect()))
+/// Stores and spreads the `batch` of a group that was at `position` in the queue.
+fn publish_batch(environment: &mut Environment, position: Position, batch: Batch) {
+    let delay = match position.is_penalized {
+        true => Duration::MAX,
+        false => (position.virtual_time).saturating_sub(environment.context.now.monotonic),
+    };
+    (environment.mempool).publish_batch(environment.context, environment.peers, batch, delay);
+}
+
+fn publish_unscreened(environment: &mut Environment, position: Position, group: &[Admitted]) {
+    if let Some(first) = group.first() {
+        let submissions = group.iter().map(|admitted| admitted.submission.clone());
+        let batch = Batch::from_submissions(first.submission.header().kind, submissions.collect());
+        publish_batch(environment, position, batch);
+    }
 }
 
 impl Batcher {
@@ -86,35 +81,24 @@ impl Batcher {
         (self.stored_submissions).extend(complete.map(|entry| (entry.id(), batch.id())));
     }
 
-    pub fn is_stored(&self, submission: &Submission) -> bool {
-        self.stored_submissions.contains_key(&submission.id())
+    /// Returns the synced batch with this submission. A client that fails over resends what another
+    /// node has usually spread already, and this node's acknowledgement then announces it too.
+    pub fn find_batch(&self, mempool: &Mempool, submission_id: &Digest) -> Option<BatchId> {
+        let id = self.stored_submissions.get(submission_id)?;
+        (mempool.contains(id) || mempool.availability.is_settled(id)).then_some(*id)
     }
 
-    /// Adopts the stored batch with `submission`, and returns whether there is one. A client that
-    /// fails over resends what another node has usually broadcast already.
-    fn adopt_copy(&self, mempool: &mut Mempool, submission: &Submission) -> bool {
-        (self.stored_submissions.get(&submission.id())).is_some_and(|id| mempool.adopt(*id))
-    }
-
-    /// Checks that the queue that `admitted` would join has room, `time_left` before admission ends.
+    /// Checks that the queue has room for `admitted`, `time_left` before admission ends.
     pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
-        let (priority, _) = self.queues.classify(admitted);
-        let queue = self.queues.get(priority);
-        if queue.byte_count() >= MAX_QUEUED_BYTES {
+        let is_penalized = self.queue.is_penalized(admitted.carrier);
+        if self.queue.get_size(is_penalized).byte_count >= MAX_QUEUED_BYTES {
             let message = "too many submissions wait for this node's workers";
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
-        if priority != Priority::Penalized {
-            return Ok(());
-        }
-        let groups = (self
-            .jobs
-            .values()
-            .filter(|job| job.position.priority == priority))
-        .flat_map(|job| job.group.as_deref().unwrap_or_default());
-        let item_count = queue.item_count()
-            + (groups.map(|admitted| admitted.submission.items().len())).sum::<usize>();
-        if item_count < MAX_PENALIZED_ITEMS && PENALIZED_ITEM_TIME * item_count as u32 <= time_left
+        let item_count = self.count_penalized_items();
+        if !is_penalized
+            || item_count < MAX_PENALIZED_ITEMS
+                && PENALIZED_ITEM_TIME * item_count as u32 <= time_left
         {
             return Ok(());
         }
@@ -124,9 +108,19 @@ impl Batcher {
         Err(ApiError::new(ErrorCode::QuotaExceeded, message))
     }
 
-    pub fn push(&mut self, mempool: &mut Mempool, admitted: Admitted) {
-        if !self.adopt_copy(mempool, &admitted.submission) {
-            self.queues.push(admitted);
+    fn count_penalized_items(&self) -> usize {
+        let jobs = self.jobs.values().filter(|job| job.position.is_penalized);
+        let running = jobs.flat_map(|job| job.group.as_deref().unwrap_or_default());
+        let running_count: usize = running.map(|entry| entry.submission.items().len()).sum();
+        self.queue.get_size(true).item_count + running_count
+    }
+
+    pub fn push_submission(&mut self, now: Duration, mempool: &Mempool, admitted: Admitted) {
+        if self
+            .find_batch(mempool, &admitted.submission.id())
+            .is_none()
+        {
+            self.queue.push_submission(now, admitted);
         }
     }
 
@@ -140,15 +134,9 @@ impl Batcher {
         std::mem::take(&mut self.has_new_omissions)
     }
 
-    pub fn handle_screened(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        execution: &mut Execution,
-        screened: Screened,
-    ) {
+    pub fn handle_screened(&mut self, environment: &mut Environment, screened: Screened) {
         for (carrier, id, omission) in screened.bids {
-            self.queues.count_screened_bid(carrier, omission.is_some());
+            self.queue.count_screened_bid(carrier, omission.is_some());
             if let Some(omission) = omission {
                 if matches!(omission, Omission::DuplicateOf(_)) {
                     self.omission_log.push(id);
@@ -158,130 +146,79 @@ impl Batcher {
             }
         }
         let job = self.jobs.remove(&screened.job_number);
-        if let Some(job) = job.filter(|job| job.group.is_some()) {
-            let id = screened.batch.as_ref().map(Batch::id);
-            if let Some(id) = id.filter(|id| !mempool.contains(id)) {
-                execution.add_screened_bids(id, screened.kept_bids);
+        if let (Some(job), Some(batch)) = (job.filter(|job| job.group.is_some()), screened.batch) {
+            if !environment.mempool.contains(&batch.id()) {
+                (environment.execution).add_screened_bids(batch.id(), screened.kept_bids);
             }
-            self.publish_batch(context, mempool, job.position, screened.batch);
-        }
-    }
-
-    fn publish_batch(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        position: Position,
-        batch: Option<Batch>,
-    ) {
-        match batch {
-            Some(batch) if position.priority == Priority::Express => {
-                mempool.publish_batch(context, batch)
-            }
-            Some(batch) => {
-                self.pacer
-                    .hold_batch(context, mempool, position.key, position.carrier, batch)
-            }
-            None => {}
+            publish_batch(environment, job.position, batch);
         }
     }
 
     /// Starts the screening jobs that are due, and publishes what cannot wait for one.
-    pub fn advance(&mut self, environment: &mut Environment) {
-        let Environment {
-            context,
-            mempool,
-            close,
-            ..
-        } = environment;
-        self.omission_log.advance(context);
-        let admission_end = context.now.monotonic + close.admission_time_left();
-        let take_overdue_group = |job: &mut RunningJob| {
-            let deadline = match job.position.priority {
-                Priority::Penalized => admission_end,
-                _ => admission_end.min(job.started_at + SCREENING_TIMEOUT),
+    pub fn publish_batches(&mut self, environment: &mut Environment) {
+        self.omission_log.advance(environment.context);
+        let now = environment.context.now.monotonic;
+        let admission_end = now + environment.close.admission_time_left();
+        for job in self.jobs.values_mut() {
+            let deadline = match job.position.is_penalized {
+                true => admission_end,
+                false => admission_end.min(job.started_at + SCREENING_TIMEOUT),
             };
-            let group = (job.group).take_if(|_| context.poll_deadline(Timer::Batch, deadline))?;
-            Some((job.position, group))
-        };
-        let overdue: Vec<_> = self
-            .jobs
-            .values_mut()
-            .filter_map(take_overdue_group)
-            .collect();
-        for (position, group) in overdue {
-            self.publish_batch(context, mempool, position, create_unscreened_batch(&group));
+            let context = &mut *environment.context;
+            let is_overdue = |_: &mut _| context.poll_deadline(Timer::ScreeningTimeout, deadline);
+            if let Some(group) = job.group.take_if(is_overdue) {
+                publish_unscreened(environment, job.position, &group);
+            }
         }
-        for priority in Priority::ALL {
-            self.advance_queue(environment, priority, admission_end);
-        }
-        self.pacer.release_batches(environment, &self.queues);
-    }
-
-    fn advance_queue(
-        &mut self,
-        environment: &mut Environment,
-        priority: Priority,
-        admission_end: Duration,
-    ) {
-        while let Some((&key, first)) = self.queues.get(priority).get_first() {
-            let position = Position {
-                priority,
-                key,
-                carrier: first.carrier,
+        while let Some(position) = self.queue.get_first_position() {
+            let start_time = self.get_start_time(environment, position, admission_end);
+            let context = &mut *environment.context;
+            let is_same_class =
+                |job: &&RunningJob| job.position.is_penalized == position.is_penalized;
+            let jobs = self.jobs.values().filter(is_same_class);
+            let may_screen = !context.poll_deadline(Timer::ScreeningTimeout, admission_end)
+                && jobs.clone().all(|job| job.group.is_some());
+            let max_job_count = match position.is_penalized {
+                true => context.worker_count().div_ceil(2),
+                false => context.worker_count().max(2),
             };
-            let start_time = self.get_start_time(environment, priority, first, admission_end);
-            let Environment {
-                context, mempool, ..
-            } = environment;
-            let jobs = || {
-                self.jobs
-                    .values()
-                    .filter(|job| job.position.priority == priority)
-            };
-            let may_screen = !context.poll_deadline(Timer::Batch, admission_end)
-                && jobs().all(|job| job.group.is_some());
-            let max_job_count = match priority {
-                Priority::Express => context.worker_count().max(2),
-                Priority::Bulk | Priority::Penalized => context.worker_count().div_ceil(2),
-            };
-            if !context.poll_deadline(Timer::Batch, start_time.min(admission_end))
-                || may_screen && jobs().count() >= max_job_count
+            if !context.poll_deadline(Timer::Screening, start_time.min(admission_end))
+                || may_screen && jobs.count() >= max_job_count
             {
                 return;
             }
-            if priority == Priority::Express {
-                self.next_express_group = context.now.monotonic + GROUP_INTERVAL;
+            if !position.is_penalized {
+                self.next_group = now + GROUP_INTERVAL;
             }
-            let mut group = self.queues.get_mut(priority).take_group();
-            group.retain(|admitted| !self.adopt_copy(mempool, &admitted.submission));
+            let mut group = self.queue.take_group(position);
+            group.retain(|entry| {
+                self.find_batch(environment.mempool, &entry.submission.id())
+                    .is_none()
+            });
             let is_bid = |first: &Admitted| first.submission.header().kind == ItemKind::Bid;
             if may_screen && group.first().is_some_and(is_bid) {
                 self.start_job(environment, position, group.into());
             } else {
-                self.publish_batch(context, mempool, position, create_unscreened_batch(&group));
+                publish_unscreened(environment, position, &group);
             }
         }
     }
 
-    /// Returns when the group that starts with `first` may leave the queue of `priority`.
+    /// Returns when the group that starts at `position` may leave the queue.
     fn get_start_time(
         &self,
         environment: &Environment,
-        priority: Priority,
-        first: &Admitted,
+        position: Position,
         admission_end: Duration,
     ) -> Duration {
-        let queue = self.queues.get(priority);
-        let max_backlog = BACKLOG_ITEMS_PER_WORKER * environment.context.worker_count();
-        match priority {
-            Priority::Express if !queue.has_full_group() => self.next_express_group,
-            Priority::Penalized if environment.execution.queued_item_count() > max_backlog => {
-                let screening_time = PENALIZED_ITEM_TIME * queue.item_count() as u32;
-                (first.admitted_at + MAX_PENALIZED_DELAY)
-                    .min(admission_end.saturating_sub(screening_time))
-            }
-            _ => Duration::ZERO,
+        if !position.is_penalized && !self.queue.get_size(false).is_full_group() {
+            self.next_group
+        } else if position.is_penalized
+            && environment.execution.are_workers_busy(environment.context)
+        {
+            admission_end.saturating_sub(PENALIZED_ITEM_TIME * self.count_penalized_items() as u32)
+        } else {
+            Duration::ZERO
         }
     }
 
@@ -327,7 +264,7 @@ impl Batcher {
             group: Some(group.clone()),
         };
         self.jobs.insert(job_number, job);
-        context.schedule(Timer::Batch, SCREENING_TIMEOUT);
+        context.schedule(Timer::ScreeningTimeout, SCREENING_TIMEOUT);
         context.run_job("screen_bids", move |_, rng| {
             Output::Screened(screen_group(&round, job_number, &group, &statuses, rng))
         });

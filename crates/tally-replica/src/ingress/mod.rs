@@ -5,11 +5,9 @@
 
 mod admission;
 mod batcher;
-mod load;
-mod pacer;
 mod queue;
-mod receipt_delay;
 mod screening;
+mod service;
 #[cfg(test)]
 mod tests;
 mod uncounted;
@@ -18,18 +16,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_protocol::api::{ApiError, ErrorCode};
+use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
-    Answer, Answers, Certificate, Checkpoint, Conclusion, ItemId, ItemKind, Reason, Refusal,
-    RefusalScope, RoundId, Submission, VerifiedRound,
+    Answer, Answers, Certificate, Checkpoint, Conclusion, Digest, ItemId, ItemKind, Reason,
+    Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
 use self::batcher::Batcher;
 use self::queue::Admitted;
-use self::receipt_delay::ReceiptDelay;
 use self::screening::Omission;
 pub(crate) use self::screening::Screened;
+use self::service::Service;
 use self::uncounted::UncountedItems;
 use crate::close::CloseView;
 use crate::context::Context;
@@ -38,7 +36,7 @@ use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{Action, Batch, Request, RequestId};
+use crate::{Action, Batch, BatchId, Request, RequestId};
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
@@ -52,7 +50,18 @@ pub(crate) struct Environment<'a> {
     pub checkpoints: &'a [Certificate<Checkpoint>],
     /// Whether the node has caught up after its start.
     pub is_ready: bool,
+    /// Whether its execution has not.
+    pub is_resuming: bool,
     pub close: CloseView,
+}
+
+impl Environment<'_> {
+    /// See [`Storage::is_lagging`]. The lack of a quorum alone is common to all nodes that can be reached.
+    pub fn is_lagging(&self) -> bool {
+        let committee = self.context.committee();
+        self.peers.live().len() < committee.node_count() - committee.threshold()
+            || self.is_ready && self.is_resuming
+    }
 }
 
 struct Waiter {
@@ -61,8 +70,8 @@ struct Waiter {
     /// The number of leading items whose answers are final.
     resolved_count: usize,
     deadline: Duration,
-    /// When the request came, if it is a submission.
-    submitted_at: Option<Duration>,
+    /// The submission that the request is or names.
+    submission_id: Option<Digest>,
 }
 
 #[derive(Default)]
@@ -70,11 +79,12 @@ pub(crate) struct Ingress {
     admission: Admission,
     batcher: Batcher,
     pub uncounted: UncountedItems,
-    pub receipt_delay: ReceiptDelay,
+    pub service: Service,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
     /// What the waiters have last been checked against, besides receipts.
     completeness: [bool; 4],
+    was_admitting: bool,
 }
 
 impl Ingress {
@@ -85,18 +95,11 @@ impl Ingress {
 
     /// Screens and publishes the admitted submissions that are due.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
-        self.batcher.advance(environment);
+        self.batcher.publish_batches(environment);
     }
 
-    pub fn handle_screened(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        execution: &mut Execution,
-        screened: Screened,
-    ) {
-        self.batcher
-            .handle_screened(context, mempool, execution, screened);
+    pub fn handle_screened(&mut self, environment: &mut Environment, screened: Screened) {
+        self.batcher.handle_screened(environment, screened);
     }
 
     pub fn handle_request(
@@ -106,53 +109,89 @@ impl Ingress {
         request: Request,
         max_wait: Duration,
     ) {
-        let (round, kind, ids) = match &request {
-            Request::Submit(submission) => {
-                let header = submission.header();
-                (header.round, header.kind, header.item_ids.clone())
-            }
-            Request::Query { round, kind, ids } => (*round, *kind, ids.clone()),
+        let (round, kind, ids) = request.get_subject();
+        let (submission_id, query) = match &request {
+            Request::Submit(submission) => (Some(submission.id()), None),
+            Request::Query { query, .. } => (query.submission, Some(query.batch)),
         };
-        let now = environment.context.now.monotonic;
-        let submitted_at = matches!(request, Request::Submit(_)).then_some(now);
-        let response = match self.start_request(environment, request, round, kind, &ids) {
-            Ok(Some(answers)) => Ok(answers),
-            Ok(None) => {
-                let deadline = now + max_wait;
-                if submitted_at.is_some() {
-                    self.receipt_delay.add_submission(now);
-                }
-                let mut waiter = Waiter {
-                    kind,
-                    ids,
-                    resolved_count: 0,
-                    deadline,
-                    submitted_at,
-                };
-                let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
-                if !is_resolved && self.can_wait(environment.context) {
-                    self.deadlines.insert((deadline, id));
-                    self.waiters.insert(id, waiter);
-                    return;
-                }
-                // A submission is still admitted, and answered without waiting. Otherwise a
-                // verification backlog would make it late.
-                if submitted_at.is_none() && !is_resolved {
-                    let message = format!("{} requests are already waiting", self.waiters.len());
-                    Err(ApiError::new(ErrorCode::Overloaded, message))
-                } else {
-                    Ok(self.finish_request(environment, &waiter))
-                }
-            }
-            Err(error) => Err(error),
+        let waiter = Waiter {
+            kind,
+            ids: ids.to_vec(),
+            resolved_count: 0,
+            deadline: environment.context.now.monotonic + max_wait,
+            submission_id,
         };
-        environment
-            .context
-            .push_action(Action::Respond(id, response));
+        let response = match self.start_request(environment, request, round, kind, &waiter.ids) {
+            Ok(None) => self.start_wait(environment, id, waiter, query),
+            response => response,
+        };
+        if let Some(response) = response.transpose() {
+            (environment.context).push_action(Action::Respond(id, response));
+        }
     }
 
-    fn can_wait(&self, context: &Context) -> bool {
-        self.waiters.len() < context.limits().max_waiting_requests
+    /// Returns the response, or `None` if the request waits. `query` is the batch that a query names.
+    fn start_wait(
+        &mut self,
+        environment: &mut Environment,
+        id: RequestId,
+        mut waiter: Waiter,
+        query: Option<Option<Digest>>,
+    ) -> Result<Option<Answers>, ApiError> {
+        let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
+        let is_fetching = query.flatten().is_some_and(|digest| {
+            let kind = Some(waiter.kind);
+            (environment.mempool).expedite_batch(environment.context, BatchId { kind, digest })
+        });
+        if is_resolved || !is_fetching && self.needs_upload(environment, &waiter) {
+            return Ok(Some(self.get_answers(environment, &waiter)));
+        }
+        if self.waiters.len() < environment.context.limits().max_waiting_requests {
+            self.deadlines.insert((waiter.deadline, id));
+            self.waiters.insert(id, waiter);
+            return Ok(None);
+        }
+        // A submission is admitted all the same, or a verification backlog would make it late.
+        if waiter.submission_id.is_none() {
+            let message = format!("{} requests are already waiting", self.waiters.len());
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(Some(self.get_answers(environment, &waiter)))
+    }
+
+    /// Returns whether this node lacks the submission of `waiter`, and would admit it.
+    fn needs_upload(&self, environment: &Environment, waiter: &Waiter) -> bool {
+        self.get_storage(environment, waiter)
+            .is_some_and(|storage| storage.state == StorageState::Missing && storage.is_admitting)
+    }
+
+    fn get_storage(&self, environment: &Environment, waiter: &Waiter) -> Option<Storage> {
+        let Environment {
+            context, mempool, ..
+        } = environment;
+        let submission_id = waiter.submission_id?;
+        let batch = self.batcher.find_batch(mempool, &submission_id);
+        let is_executed = |id| environment.execution.outcomes.find(id).is_some();
+        let is_replicated = |id: BatchId| {
+            mempool.availability.is_ordered(&id)
+                || mempool.availability.has_weak_certificate(context, &id)
+        };
+        let state = if waiter.ids.iter().all(is_executed) || batch.is_some_and(is_replicated) {
+            StorageState::Replicated
+        } else if batch.is_some() {
+            StorageState::Stored
+        } else if self.admission.contains(&submission_id) {
+            StorageState::Received
+        } else {
+            StorageState::Missing
+        };
+        Some(Storage {
+            state,
+            batch: batch.map(|id| id.digest),
+            is_admitting: environment.close.is_admitting(waiter.kind),
+            has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold(),
+            is_lagging: environment.is_lagging(),
+        })
     }
 
     /// Returns the response, or `None` if it is to come from the outcomes.
@@ -196,10 +235,9 @@ impl Ingress {
             };
         }
         // Storing an item needs no quorum. Only its verdict waits until the node has caught up.
-        let is_admissible = matches!(request, Request::Submit(_))
-            && round == context.round
-            && environment.close.is_admitting(kind);
-        if !environment.is_ready && !is_admissible {
+        let is_servable = round == context.round
+            && (environment.close.has_set(kind) || matches!(request, Request::Query { .. }));
+        if !environment.is_ready && !is_servable {
             return Err(create_recovering_error());
         }
         if round > context.round {
@@ -226,7 +264,6 @@ impl Ingress {
     ) -> Result<Option<Answers>, ApiError> {
         let Environment {
             context,
-            mempool,
             ledger,
             execution,
             round,
@@ -258,6 +295,7 @@ impl Ingress {
                 return Ok(Some(Answers {
                     items,
                     refusal: Some(refusal),
+                    storage: None,
                 }));
             }
         };
@@ -269,29 +307,51 @@ impl Ingress {
         {
             return Ok(None);
         }
-        if !close.is_admitting(header.kind)
-            && ledger
-                .deadline()
-                .is_none_or(|deadline| deadline.kind != header.kind)
-        {
+        if !close.has_set(header.kind) {
             return Err(not_open("claims"));
         }
-        let is_in_flight =
-            self.admission.contains(&submission) || self.batcher.is_stored(&submission);
-        if !close.is_admitting(header.kind) {
+        let (round, kind, now) = (Arc::clone(round), header.kind, context.now.monotonic);
+        let result = self.admit_submission(
+            environment,
+            &round,
+            Admitted {
+                carrier,
+                submission,
+            },
+        );
+        if kind == ItemKind::Bid {
+            let error = result.as_ref().err().map(|error| error.code);
+            self.service.record_submission(now, carrier, error);
+        }
+        result.map(|()| None)
+    }
+
+    fn admit_submission(
+        &mut self,
+        environment: &mut Environment,
+        round: &VerifiedRound,
+        admitted: Admitted,
+    ) -> Result<(), ApiError> {
+        let Environment {
+            context,
+            mempool,
+            ledger,
+            execution,
+            close,
+            ..
+        } = environment;
+        let (carrier, submission) = (admitted.carrier, &admitted.submission);
+        let is_in_flight = self.admission.contains(&submission.id())
+            || self.batcher.find_batch(mempool, &submission.id()).is_some();
+        if !close.is_admitting(submission.header().kind) {
             let message =
                 "the deadline has passed on this node's clock, and the set is not closed yet";
             return if is_in_flight {
-                Ok(None)
+                Ok(())
             } else {
                 Err(ApiError::new(ErrorCode::Closing, message))
             };
         }
-        let admitted = Admitted {
-            carrier,
-            submission,
-            admitted_at: context.now.monotonic,
-        };
         if !is_in_flight {
             let lane_count = round.manifest().lanes.len() as u32;
             let refused_count = execution.outcomes.get_refused_count(carrier);
@@ -301,10 +361,10 @@ impl Ingress {
                     || self.batcher.get_omission(id).is_some()
             });
             (self.admission).check_quota(context, lane_count, carrier, refused_count)?;
-            if !mempool.has_capacity(context) {
+            if !mempool.has_disk_capacity(context) {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,
-                    "too many submissions wait for this node's disk or its peers",
+                    "too many submissions wait for this node's disk",
                 ));
             }
             self.batcher
@@ -312,9 +372,9 @@ impl Ingress {
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
         if self.admission.admit(&admitted, claim_size) {
-            self.batcher.push(mempool, admitted);
+            (self.batcher).push_submission(context.now.monotonic, mempool, admitted);
         }
-        Ok(None)
+        Ok(())
     }
 
     pub fn advance(&mut self, environment: &mut Environment) {
@@ -334,6 +394,15 @@ impl Ingress {
             finished.extend(self.waiters.extract_if(.., |_, waiter| {
                 waiter.resolve(environment, &self.uncounted, &self.batcher)
             }));
+        }
+        // After an extension, a client that waits for a refusal can still upload.
+        let is_admitting = environment.close.admission.is_some();
+        if !std::mem::replace(&mut self.was_admitting, is_admitting) && is_admitting {
+            let waiters = std::mem::take(&mut self.waiters).into_iter();
+            let (reopened, others): (BTreeMap<_, _>, _) =
+                waiters.partition(|(_, waiter)| self.needs_upload(environment, waiter));
+            self.waiters = others;
+            finished.extend(reopened);
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
             && environment
@@ -357,22 +426,10 @@ impl Ingress {
 
     fn respond(&mut self, environment: &mut Environment, id: RequestId, waiter: &Waiter) {
         self.deadlines.remove(&(waiter.deadline, id));
-        let answers = self.finish_request(environment, waiter);
+        let answers = self.get_answers(environment, waiter);
         environment
             .context
             .push_action(Action::Respond(id, Ok(answers)));
-    }
-
-    fn finish_request(&mut self, environment: &mut Environment, waiter: &Waiter) -> Answers {
-        let answers = self.get_answers(environment, waiter);
-        if let Some(submitted_at) = waiter.submitted_at {
-            self.receipt_delay.record_answers(
-                environment.context.now.monotonic,
-                submitted_at,
-                &answers,
-            );
-        }
-        answers
     }
 
     fn get_answers(&self, environment: &mut Environment, waiter: &Waiter) -> Answers {
@@ -380,6 +437,7 @@ impl Ingress {
             environment.is_ready,
             is_complete(environment, &self.uncounted, waiter.kind),
         );
+        let storage = self.get_storage(environment, waiter);
         let Environment {
             context,
             ledger,
@@ -420,12 +478,15 @@ impl Ingress {
             };
             Some(Answer::Decided { receipt, first })
         };
-        let items = waiter
+        let items: Vec<_> = waiter
             .ids
             .iter()
             .map(|id| (*id, get_answer(id).unwrap_or(Answer::Unknown)))
             .collect();
-        sign_answers(context, context.round, waiter.kind, items)
+        Answers {
+            storage: storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown)),
+            ..sign_answers(context, context.round, waiter.kind, items)
+        }
     }
 }
 
@@ -497,5 +558,9 @@ fn sign_answers(
             scope: RefusalScope::Items(kind, refused),
         })
     });
-    Answers { items, refusal }
+    Answers {
+        items,
+        refusal,
+        storage: None,
+    }
 }

@@ -1,171 +1,123 @@
-//! Orders admitted submissions by carrier, so that no carrier's volume or faults delay the others
-//! (replication.md, section 2.2).
+//! The fair queue of admitted submissions, in which no carrier's volume or faults delay the others
+//! (replication.md, section 2.1).
 //!
 //! Each carrier has a virtual clock that advances by [`ITEM_TIME`] for each of its items, and is never
-//! behind real time. How a carrier divides its bids into submissions therefore changes nothing.
+//! behind real time. Submissions are screened in the order of those clocks, and peers fetch them in it.
+//! How a carrier divides its bids into submissions therefore changes nothing.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use tally_protocol::{CarrierIndex, Submission};
 
+use crate::Batch;
+
 /// What one item adds to its carrier's virtual clock.
-const ITEM_TIME: Duration = Duration::from_millis(16);
-/// A submission is [`Priority::Express`] if it leaves its carrier's clock at most this many items ahead.
-const EXPRESS_ITEMS: u32 = 64;
+const ITEM_TIME: Duration = Duration::from_millis(4);
+/// The virtual times of a group are at most this far apart, so that a bulk upload shares no batch
+/// with a small submission.
+const MAX_GROUP_SPAN: Duration = Duration::from_millis(400);
 /// A carrier is penalized while its omitted bids exceed its published ones by more than this. So the
 /// bids that cost one node never cost more than the carrier's valid ones, which cost every node.
 const SPARE_OMISSIONS: i64 = 16;
-/// A group takes no further submission once it has this many items or bytes, so that no batch is
-/// large enough to block a link.
+/// A group takes no further submission once it has this many items, or [`Batch::FULL_SIZE`] bytes.
 const FULL_GROUP_ITEMS: usize = 128;
-const FULL_GROUP_BYTES: usize = 512 << 10;
-
-/// From most to least urgent. Submissions of different priorities never share a proof check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Priority {
-    /// The carrier has sent few items lately.
-    Express,
-    /// The carrier is uploading many items.
-    Bulk,
-    /// This node has omitted most of the carrier's bids in this round.
-    Penalized,
-}
-
-impl Priority {
-    pub const ALL: [Self; 3] = [Self::Express, Self::Bulk, Self::Penalized];
-}
 
 /// An authentic submission that this node has to publish.
 #[derive(Clone)]
 pub(super) struct Admitted {
     pub carrier: CarrierIndex,
     pub submission: Submission,
-    pub admitted_at: Duration,
 }
 
-/// A virtual time, then a sequence number. The lowest goes first.
-pub(super) type QueueKey = (Duration, u64);
-
-/// The submissions of one priority.
-#[derive(Default)]
-pub(super) struct Queue {
-    entries: BTreeMap<QueueKey, Admitted>,
-    item_count: usize,
-    byte_count: usize,
+/// The lowest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Position {
+    pub is_penalized: bool,
+    pub virtual_time: Duration,
+    sequence_number: u64,
 }
 
-impl Queue {
-    pub fn item_count(&self) -> usize {
-        self.item_count
-    }
-
-    pub fn byte_count(&self) -> usize {
-        self.byte_count
-    }
-
-    /// Returns the key and the submission that go first.
-    pub fn get_first(&self) -> Option<(&QueueKey, &Admitted)> {
-        self.entries.first_key_value()
-    }
-
-    fn peek(&self) -> Option<&Admitted> {
-        self.entries.values().next()
-    }
-
-    pub fn has_full_group(&self) -> bool {
-        is_full(self.item_count, self.byte_count)
-    }
-
-    /// Removes the submissions of the next batch.
-    pub fn take_group(&mut self) -> Vec<Admitted> {
-        let (mut group, mut item_count, mut byte_count) = (Vec::new(), 0, 0);
-        let get_kind = |admitted: &Admitted| admitted.submission.header().kind;
-        let kind = self.peek().map(get_kind);
-        while !is_full(item_count, byte_count)
-            && self.peek().map(get_kind) == kind
-            && let Some((_, admitted)) = self.entries.pop_first()
-        {
-            item_count += admitted.submission.items().len();
-            byte_count += admitted.submission.bytes().len();
-            group.push(admitted);
-        }
-        self.item_count -= item_count;
-        self.byte_count -= byte_count;
-        group
-    }
+/// The total size of some submissions.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Size {
+    pub item_count: usize,
+    pub byte_count: usize,
 }
 
-fn is_full(item_count: usize, byte_count: usize) -> bool {
-    item_count >= FULL_GROUP_ITEMS || byte_count >= FULL_GROUP_BYTES
+impl Size {
+    fn add_submission(&mut self, submission: &Submission) {
+        self.item_count += submission.items().len();
+        self.byte_count += submission.bytes().len();
+    }
+
+    pub fn is_full_group(self) -> bool {
+        self.item_count >= FULL_GROUP_ITEMS || self.byte_count >= Batch::FULL_SIZE
+    }
 }
 
 #[derive(Clone, Copy, Default)]
 struct Carrier {
     virtual_time: Duration,
-    /// Its items since its virtual clock was last at real time.
-    upload_size: usize,
     /// Its omitted bids minus its published ones.
     omission_balance: i64,
 }
 
 #[derive(Default)]
-pub(super) struct Queues {
-    /// Indexed by [`Priority`].
-    queues: [Queue; 3],
+pub(super) struct Queue {
+    entries: BTreeMap<Position, Admitted>,
+    /// Indexed by [`Position::is_penalized`].
+    sizes: [Size; 2],
     carriers: HashMap<CarrierIndex, Carrier>,
     sequence_number: u64,
 }
 
-impl Queues {
-    pub fn get(&self, priority: Priority) -> &Queue {
-        &self.queues[priority as usize]
+impl Queue {
+    /// Returns the size of the entries whose carriers were, or were not, penalized.
+    pub fn get_size(&self, is_penalized: bool) -> Size {
+        self.sizes[usize::from(is_penalized)]
     }
 
-    pub fn get_mut(&mut self, priority: Priority) -> &mut Queue {
-        &mut self.queues[priority as usize]
+    pub fn is_penalized(&self, carrier: CarrierIndex) -> bool {
+        (self.carriers.get(&carrier)).is_some_and(|entry| entry.omission_balance > SPARE_OMISSIONS)
     }
 
-    /// Returns the priority of `admitted`, and its carrier's virtual time after it.
-    pub fn classify(&self, admitted: &Admitted) -> (Priority, Duration) {
-        let carrier = self.carriers.get(&admitted.carrier).copied();
-        let (carrier, now) = (carrier.unwrap_or_default(), admitted.admitted_at);
-        let item_count = admitted.submission.items().len() as u32;
-        let virtual_time = carrier.virtual_time.max(now) + ITEM_TIME * item_count;
-        let priority = if carrier.omission_balance > SPARE_OMISSIONS {
-            Priority::Penalized
-        } else if virtual_time <= now + ITEM_TIME * EXPRESS_ITEMS {
-            Priority::Express
-        } else {
-            Priority::Bulk
-        };
-        (priority, virtual_time)
+    pub fn get_first_position(&self) -> Option<Position> {
+        self.entries.keys().next().copied()
     }
 
-    pub fn push(&mut self, admitted: Admitted) {
-        let (priority, virtual_time) = self.classify(&admitted);
+    pub fn push_submission(&mut self, now: Duration, admitted: Admitted) {
+        let is_penalized = self.is_penalized(admitted.carrier);
         let carrier = self.carriers.entry(admitted.carrier).or_default();
-        if carrier.virtual_time <= admitted.admitted_at {
-            carrier.upload_size = 0;
-        }
-        carrier.upload_size += admitted.submission.items().len();
-        carrier.virtual_time = virtual_time;
+        carrier.virtual_time =
+            carrier.virtual_time.max(now) + ITEM_TIME * admitted.submission.items().len() as u32;
         self.sequence_number += 1;
-        let key = match priority {
-            Priority::Express => (admitted.admitted_at, self.sequence_number),
-            Priority::Bulk | Priority::Penalized => (virtual_time, self.sequence_number),
+        let position = Position {
+            is_penalized,
+            virtual_time: carrier.virtual_time,
+            sequence_number: self.sequence_number,
         };
-        let queue = self.get_mut(priority);
-        queue.item_count += admitted.submission.items().len();
-        queue.byte_count += admitted.submission.bytes().len();
-        queue.entries.insert(key, admitted);
+        self.sizes[usize::from(is_penalized)].add_submission(&admitted.submission);
+        self.entries.insert(position, admitted);
     }
 
-    /// Returns how many items `carrier` has sent in its latest burst.
-    pub fn get_upload_size(&self, carrier: CarrierIndex) -> usize {
-        self.carriers
-            .get(&carrier)
-            .map_or(0, |entry| entry.upload_size)
+    /// Removes the submissions of the next batch, the first of which is at `first`.
+    pub fn take_group(&mut self, first: Position) -> Vec<Admitted> {
+        let (mut group, mut size) = (Vec::<Admitted>::new(), Size::default());
+        let get_kind = |admitted: &Admitted| admitted.submission.header().kind;
+        while let Some(entry) = self.entries.first_entry()
+            && !size.is_full_group()
+            && entry.key().is_penalized == first.is_penalized
+            && entry.key().virtual_time <= first.virtual_time + MAX_GROUP_SPAN
+            && (group.first()).is_none_or(|other| get_kind(other) == get_kind(entry.get()))
+        {
+            size.add_submission(&entry.get().submission);
+            group.push(entry.remove());
+        }
+        let total = &mut self.sizes[usize::from(first.is_penalized)];
+        total.item_count -= size.item_count;
+        total.byte_count -= size.byte_count;
+        group
     }
 
     /// Notes that screening has published or omitted a bid of `carrier`.

@@ -3,12 +3,12 @@
 use rand_core::SeedableRng;
 use tally_crypto::bid::{encrypt_bid, forge_bid};
 use tally_crypto::threshold::TransportSecret;
+use tally_protocol::api::OutcomesRequest;
 use tally_protocol::{
     Carrier, CertifiedRound, Item, Lane, LaneIndex, Manifest, NodeId, NodeSet, RoundKeys,
     SigningKey, Timestamp,
 };
 
-use super::load::CommitteeLoad;
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::ledger::Stage;
@@ -37,6 +37,7 @@ struct EntryNode {
     node: Harness,
     round: Arc<VerifiedRound>,
     request_count: u64,
+    taken_batch_count: usize,
 }
 
 impl EntryNode {
@@ -86,16 +87,8 @@ impl EntryNode {
             node,
             round,
             request_count: 0,
+            taken_batch_count: 0,
         }
-    }
-
-    /// Returns a node that has screened 576 bids of carrier 0.
-    fn start_with_fleet() -> Self {
-        let mut entry = Self::start();
-        entry.submit_valid_bids(0, 0..576);
-        entry.node.advance_time(50);
-        (0..10).for_each(|_| entry.finish_jobs());
-        entry
     }
 
     fn list_stored_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {
@@ -128,17 +121,50 @@ impl EntryNode {
         }
     }
 
-    fn submit_items(&mut self, carrier: u8, items: &[Item]) {
+    fn sign_items(&self, carrier: u8, items: &[Item]) -> Submission {
         let key = derive_carrier_key(carrier);
         let submission = Submission::sign(&self.node.committee, &key, ItemKind::Bid, ROUND, items);
+        submission.expect("the items are within the limits")
+    }
+
+    /// Sends a `request` whose last byte was read `age_ms` ago.
+    fn send_request(&mut self, request: Request, age_ms: u64) {
         self.request_count += 1;
         let event = Event::Request {
             id: RequestId(self.request_count),
-            request: Request::Submit(submission.expect("the items are within the limits")),
+            request,
             max_wait: Duration::from_secs(5),
+            reports_lag: false,
+            age: Duration::from_millis(age_ms),
         };
         self.node.replica.handle_event(self.node.now, event);
         self.node.poll();
+    }
+
+    fn submit_items(&mut self, carrier: u8, items: &[Item]) {
+        self.send_request(Request::Submit(self.sign_items(carrier, items)), 0);
+    }
+
+    fn query_submission(&mut self, submission: &Submission, batch: Option<BatchId>) {
+        let query = OutcomesRequest {
+            kind: ItemKind::Bid,
+            ids: submission.header().item_ids.clone(),
+            submission: Some(submission.id()),
+            batch: batch.map(|id| id.digest),
+        };
+        self.send_request(
+            Request::Query {
+                round: ROUND,
+                query,
+            },
+            0,
+        );
+    }
+
+    /// Returns the storage state in each response since the last call.
+    fn take_states(&mut self) -> Vec<StorageState> {
+        let responses = self.node.responses.drain(..);
+        Vec::from_iter(responses.map(|response| response.unwrap().storage.unwrap().state))
     }
 
     fn submit_valid_bids(&mut self, carrier: u8, lanes: std::ops::Range<u32>) {
@@ -177,14 +203,16 @@ impl EntryNode {
     }
 
     fn take_batches(&mut self) -> Vec<Arc<Batch>> {
-        let get_batch = |message| match message {
-            Message::Batch(batch) => Some(batch).filter(|batch| batch.record().is_none()),
-            _ => None,
-        };
-        self.node.sent.drain(..).filter_map(get_batch).collect()
+        let batches = Vec::from_iter(
+            self.list_stored_batches()
+                .skip(self.taken_batch_count)
+                .cloned(),
+        );
+        self.taken_batch_count += batches.len();
+        batches
     }
 
-    /// Returns the number of items and of hints of each batch that was sent since the last call.
+    /// Returns the number of items and of hints of each batch that was published since the last call.
     fn take_batch_sizes(&mut self) -> Vec<(usize, usize)> {
         let get_sizes = |batch: &Arc<Batch>| (batch.item_count(), batch.get_hints().len());
         self.take_batches().iter().map(get_sizes).collect()
@@ -239,109 +267,109 @@ fn stalled_screening_publishes_each_bid_once_and_unscreened() {
 }
 
 #[test]
-fn fleet_is_stored_at_once_and_published_after_a_later_small_submission() {
-    let mut entry = EntryNode::start_with_fleet();
-    let stored_count: usize = entry
-        .list_stored_batches()
-        .map(|batch| batch.item_count())
-        .sum();
-    assert_eq!(stored_count, 576);
-    let is_acknowledged = |entry: &EntryNode, id| {
-        let mut sent = entry.node.sent.iter();
-        sent.any(|message| matches!(message, Message::Acknowledge(signed) if signed.statement.batches.contains(&id)))
-    };
-    let last_id = entry
-        .list_stored_batches()
-        .last()
-        .expect("there are batches")
-        .id();
-    entry.node.advance_time(50);
-    assert!(!is_acknowledged(&entry, last_id));
-    let early_sizes = entry.take_batch_sizes();
-    entry.submit_valid_bids(1, 0..5);
-    entry.finish_jobs();
-    assert_eq!(entry.take_batch_sizes(), [(5, 5)]);
-
-    entry.node.now.wall = CLOSE_TIME;
-    entry.node.poll();
-    entry.node.advance_time(50);
-    assert!(is_acknowledged(&entry, last_id));
-    let sizes = [early_sizes, entry.take_batch_sizes()].concat();
-    assert_eq!(
-        sizes
-            .iter()
-            .map(|(_, hint_count)| hint_count)
-            .sum::<usize>(),
-        576
-    );
-}
-
-#[test]
-fn fleet_waits_while_the_committee_is_loaded_but_not_for_ever() {
+fn bulk_upload_is_announced_at_once_and_offered_behind_a_later_small_submission() {
     let mut entry = EntryNode::start();
-    for digest in (0..30).map(create_digest) {
-        let kind = Some(ItemKind::Bid);
-        entry.node.acknowledge(2..=2, BatchId { kind, digest });
-    }
     entry.submit_valid_bids(0, 0..576);
-    (0..10).for_each(|_| entry.finish_jobs());
-    let mut count_published_items = |duration_ms, last_live_node| {
-        for _ in 0..duration_ms / 100 {
-            (2..=last_live_node)
-                .for_each(|peer| entry.node.receive(peer, Message::Missing(Vec::new())));
-            entry.node.advance_time(100);
-            entry.finish_jobs();
-        }
-        entry
-            .take_batch_sizes()
+    entry.submit_valid_bids(1, 0..5);
+    for _ in 0..12 {
+        entry.node.receive(2, Message::Missing(Vec::new()));
+        entry.finish_jobs();
+        entry.node.advance_time(50);
+    }
+    let (batches, sent) = (entry.take_batches(), &entry.node.sent);
+    assert_eq!(
+        batches
             .iter()
-            .map(|(item_count, _)| item_count)
-            .sum::<usize>()
+            .map(|batch| batch.item_count())
+            .sum::<usize>(),
+        581
+    );
+    let get_delay_ms = |id: BatchId| {
+        let is_announcement = |message: &Message| matches!(message, Message::Acknowledge(signed) if signed.statement.batches.contains(&id));
+        assert!(sent.iter().any(is_announcement));
+        sent.iter().find_map(|message| match message {
+            Message::Offer(offer) if offer.id == id => Some(offer.delay_ms),
+            _ => None,
+        })
     };
-    assert_eq!(count_published_items(1_700, 14), 64);
-    assert_eq!(count_published_items(200, 14), 32);
-    // Without a quorum, nothing is held.
-    assert_eq!(count_published_items(600, 13), 480);
+    let small_index = batches
+        .iter()
+        .position(|batch| batch.item_count() % 32 == 5)
+        .unwrap();
+    assert!(small_index <= 2 && batches.len() > 5);
+    assert_eq!(get_delay_ms(batches[small_index].id()), Some(0));
+    assert!(get_delay_ms(batches[batches.len() - 1].id()) > Some(1_500));
 }
 
 #[test]
-fn estimated_latency_is_the_unsigned_items_divided_by_the_throughput() {
-    let (mut node, _) = Harness::start_voting();
-    let (replica, mut load) = (&mut node.replica, CommitteeLoad::default());
-    for (time_ms, ordered_totals, signed_height, expected_ms) in [
-        (0, (1, 1_024), 0, 500),
-        (100, (2, 11_024), 2, 0),
-        (200, (3, 13_780), 2, 250),
-        (1_200, (3, 13_780), 2, 1_345),
-        (5_200, (3, 13_780), 2, 0),
-    ] {
-        replica.context.now.monotonic = Duration::from_millis(time_ms);
-        load.update(replica.context.now.monotonic, ordered_totals, signed_height);
-        let latency = load.estimate_latency(&replica.context, &replica.mempool, Duration::MAX);
-        assert!(
-            latency.as_millis().abs_diff(expected_ms) <= 1,
-            "{latency:?} at {time_ms} ms"
-        );
+fn backlog_that_no_peer_has_fetched_is_no_reason_to_decline() {
+    let mut entry = EntryNode::start();
+    entry
+        .node
+        .replica
+        .context
+        .config
+        .limits
+        .max_uncertified_bytes = 1;
+    for carrier in 0..3 {
+        entry.submit_valid_bids(carrier, 0..2);
+        entry.node.advance_time(50);
+        entry.finish_jobs();
+    }
+    entry.node.advance_time(5_000);
+    assert_eq!(entry.take_states(), [StorageState::Stored; 3]);
+}
+
+#[test]
+fn deadline_applies_to_the_time_at_which_the_request_was_read() {
+    let mut entry = EntryNode::start();
+    entry.node.now.wall = CLOSE_TIME + Duration::from_millis(300);
+    for (lane, age_ms, batch_count) in [(0, 300, 0), (1, 301, 1)] {
+        let submission = entry.sign_items(0, &[entry.create_bid(0, lane, true)]);
+        entry.send_request(Request::Submit(submission), age_ms);
+        assert_eq!(entry.take_batches().len(), batch_count);
     }
 }
 
 #[test]
-fn held_batch_that_another_node_publishes_is_acknowledged() {
-    let mut entry = EntryNode::start_with_fleet();
-    let id = entry
-        .list_stored_batches()
-        .last()
-        .expect("there are batches")
-        .id();
-    entry.node.acknowledge(2..=2, id);
-    entry.node.advance_time(50);
-    let acknowledgers = entry.node.sent.iter().filter_map(|message| match message {
-        Message::Acknowledge(signed) if signed.statement.batches.contains(&id) => {
-            Some(signed.signer)
-        }
-        _ => None,
-    });
-    assert!(acknowledgers.eq([NodeId(1)]));
+fn query_gets_missing_at_once_unless_the_batch_is_announced_and_arrives() {
+    let mut entry = EntryNode::start();
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    let batch = Arc::new(Batch::from_submissions(
+        ItemKind::Bid,
+        vec![submission.clone()],
+    ));
+    entry.query_submission(&submission, Some(batch.id()));
+    assert_eq!(entry.take_states(), [StorageState::Missing]);
+
+    // The origin announces the batch and withholds it, and then names one without the submission.
+    let other_batch = entry.node.create_bid_batch();
+    for id in [batch.id(), other_batch.id()] {
+        entry.node.acknowledge(2..=2, id);
+        entry.query_submission(&submission, Some(id));
+    }
+    entry.node.receive(2, Message::Batch(other_batch));
+    assert_eq!(entry.take_states(), []);
+    entry.node.advance_time(5_000);
+    assert_eq!(entry.take_states(), [StorageState::Missing; 2]);
+
+    entry.query_submission(&submission, Some(batch.id()));
+    entry.node.receive(2, Message::Batch(batch));
+    entry.node.advance_time(5_000);
+    assert_eq!(entry.take_states(), [StorageState::Stored]);
+}
+
+#[test]
+fn node_without_a_quorum_after_its_start_keeps_a_query_waiting() {
+    let mut entry = EntryNode::start();
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    entry.send_request(Request::Submit(submission.clone()), 0);
+    entry.finish_jobs();
+    let mut restarted = entry.node.restart();
+    restarted.replica.ingress = std::mem::take(&mut entry.node.replica.ingress);
+    entry.node = restarted;
+    entry.query_submission(&submission, None);
+    assert!(entry.node.replica.get_status().is_recovering && entry.node.responses.is_empty());
 }
 
 #[test]
@@ -402,4 +430,33 @@ fn undecided_items_of_a_carrier_are_bounded_until_they_are_decided() {
     assert_eq!(entry.submit_malformed_bids(1, 1), None);
     (0..10).for_each(|_| entry.finish_jobs());
     assert_eq!(entry.submit_malformed_bids(0, 107), None);
+}
+
+#[test]
+fn carriers_that_find_no_capacity_or_come_too_late_are_counted_once() {
+    let mut entry = EntryNode::start();
+    let get_state = |entry: &EntryNode| {
+        let service = &entry.node.replica.ingress.service;
+        (
+            service.turned_away_count(),
+            service.is_serving(entry.node.now.monotonic),
+        )
+    };
+    entry.node.replica.context.config.limits.max_unsynced_bytes = 0;
+    (0..2).for_each(|_| {
+        assert_eq!(
+            entry.submit_malformed_bids(0, 1),
+            Some(ErrorCode::Overloaded)
+        )
+    });
+    assert_eq!(get_state(&entry), (1, false));
+    entry.node.replica.context.config.limits.max_unsynced_bytes = 1 << 20;
+    entry.node.advance_time(600);
+    assert_eq!(
+        (entry.submit_malformed_bids(0, 1), get_state(&entry)),
+        (None, (0, true))
+    );
+    entry.node.now.wall = CLOSE_TIME;
+    assert_eq!(entry.submit_malformed_bids(1, 1), Some(ErrorCode::Closing));
+    assert_eq!(get_state(&entry), (1, true));
 }

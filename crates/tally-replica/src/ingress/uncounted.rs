@@ -33,7 +33,9 @@ impl OmissionLog {
     }
 
     pub fn advance(&mut self, context: &mut Context) {
-        if !self.unwritten_ids.is_empty() && context.poll_deadline(Timer::Batch, self.next_write) {
+        if !self.unwritten_ids.is_empty()
+            && context.poll_deadline(Timer::OmissionWrite, self.next_write)
+        {
             self.next_write = context.now.monotonic + OMISSION_WRITE_INTERVAL;
             let record = encode_versioned(&std::mem::take(&mut self.unwritten_ids));
             context.write(Write::Omissions(record.into()));

@@ -21,9 +21,19 @@ use crate::context::Context;
 struct Unordered {
     /// When a node first acknowledged it. Its content was then fixed, however late it arrives.
     announced_at: Option<Duration>,
+    /// That node, unless it is this one.
+    origin: Option<NodeId>,
+    /// Whether an earlier run found the announcement in time.
+    was_timely: bool,
     certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
+}
+
+impl Unordered {
+    fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
+        view.is_timely(id, self.announced_at) || self.was_timely && view.is_collecting(id)
+    }
 }
 
 #[derive(Default)]
@@ -52,17 +62,33 @@ impl Availability {
         self.ordered.insert(id)
     }
 
+    pub fn is_ordered(&self, id: &BatchId) -> bool {
+        self.ordered.contains(id)
+    }
+
     /// Returns whether acknowledgements for `id` no longer matter.
     pub fn is_settled(&self, id: &BatchId) -> bool {
-        self.ordered.contains(id)
+        self.is_ordered(id)
             || id
                 .kind
                 .is_some_and(|kind| self.closed_kinds.contains(&kind))
     }
 
     pub(super) fn is_timely(&self, view: &CloseView, id: &BatchId) -> bool {
-        let announced_at = self.unordered.get(id).and_then(|entry| entry.announced_at);
-        !self.is_settled(id) && view.is_timely(id, announced_at)
+        let unannounced = Unordered::default();
+        let entry = self.unordered.get(id).unwrap_or(&unannounced);
+        !self.is_settled(id) && entry.is_timely(view, id)
+    }
+
+    /// Notes that an earlier run heard `origin` announce `id` in time.
+    pub(super) fn restore_timely(&mut self, origin: NodeId, id: BatchId) {
+        let entry = self.unordered.entry(id).or_default();
+        (entry.origin, entry.was_timely) = (Some(origin), true);
+    }
+
+    /// Returns the peer that announced the unordered batch `id` first.
+    pub(super) fn get_origin(&self, id: &BatchId) -> Option<NodeId> {
+        self.unordered.get(id)?.origin
     }
 
     /// Returns the acknowledgements of `id`, if it is unordered.
@@ -105,7 +131,11 @@ impl Availability {
         acknowledgement: &Arc<SharedAcknowledgement>,
     ) -> bool {
         let entry = self.unordered.entry(id).or_default();
-        entry.announced_at.get_or_insert(context.now.monotonic);
+        if entry.announced_at.is_none() {
+            entry.announced_at = Some(context.now.monotonic);
+            let signer = Some(acknowledgement.signed.signer).filter(|node| *node != context.node);
+            entry.origin = entry.origin.or(signer);
+        }
         if !entry.certificate.insert(acknowledgement) {
             return false;
         }
@@ -153,15 +183,8 @@ impl Availability {
         view: &CloseView,
     ) -> impl Iterator<Item = (&BatchId, NodeSet)> {
         let entries = (self.unordered.iter())
-            .filter(|(id, entry)| id.kind.is_some() && view.is_timely(id, entry.announced_at));
+            .filter(|(id, entry)| id.kind.is_some() && entry.is_timely(view, id));
         entries.map(|(id, entry)| (id, entry.certificate.signers()))
-    }
-
-    /// Returns the unordered batches that were not announced before `since`.
-    pub(super) fn iterate_recent(&self, since: Duration) -> impl Iterator<Item = &BatchId> {
-        let entries = self.unordered.iter();
-        (entries.filter(move |(_, entry)| entry.announced_at.is_none_or(|time| time >= since)))
-            .map(|(id, _)| id)
     }
 
     pub fn has_orderable(&self) -> bool {

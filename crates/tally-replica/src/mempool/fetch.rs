@@ -1,239 +1,430 @@
-//! Requests for missing batches, spread over several peers.
+//! Requests the batches that this node lacks, each from one holder at a time, within the
+//! [windows](super::window) of the node and of that holder (replication.md, section 2.2).
+//!
+//! A missing batch waits in the queue of every peer that holds it. The batch of the lowest [`Rank`]
+//! goes first, to the holder with the fewest bytes in flight. A holder with none may always get one
+//! request, so slow or faulty peers cannot keep the window from the others.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
-use super::congestion::{Congestion, MAX_LATENESS};
+use super::window::{Window, get_period};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{BatchId, Message};
+use crate::{Batch, BatchId, Message, Offer};
 
-/// The number of batches that are requested from one peer at a time.
-pub(crate) const WINDOW: usize = 16;
-/// How long a batch may trail its first acknowledgement, besides two round trips.
-const FETCH_DELAY: Duration = Duration::from_millis(250);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// How long a peer that lacked one batch is asked last. It is usually catching up itself.
-const MISS_PENALTY: Duration = Duration::from_secs(2);
-/// A peer is asked for this many batches before the next one is. Fewer, larger packets cost less CPU.
-const GROUP_SIZE: usize = 4;
-const BASE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most ids in one request.
+pub(super) const MAX_REQUEST_IDS: usize = 256;
+/// Requests leave with this node's votes, or this long after the last ones. A packet costs far more than
+/// its bytes.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
+/// Each peer's credit is this fraction of the window. An origin's traffic comes in bursts, and its
+/// pushes stay unacknowledged during a sync.
+const CREDIT_DIVISOR: usize = 8;
+/// A transfer has failed after this time and four round trips.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy)]
-struct PendingFetch {
+/// Returns the time after which a batch that was sent or requested counts as lost.
+pub(super) fn get_transfer_timeout(peers: &Peers) -> Duration {
+    TRANSFER_TIMEOUT + peers.quorum_round_trip() * 4
+}
+
+/// The order of requests. The lowest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    /// Whether it can wait for the workers: it is no record, and neither the log nor a client needs it.
+    is_deferrable: bool,
+    /// When it was announced, plus [`Offer::delay_ms`].
+    time: Duration,
     id: BatchId,
-    /// The peers that have failed to deliver since the last pause.
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    /// Until this time it may arrive unasked, or every holder has just failed.
+    Waiting(Duration),
+    /// It is in the queues of its holders that are not tried.
+    Queued,
+    Requested(NodeId),
+}
+
+struct MissingBatch {
+    state: State,
+    rank: Rank,
+    /// The node that offered it, and the size that it named.
+    offer: Option<(NodeId, usize)>,
+    holders: NodeSet,
+    /// The holders that are asked only after the others.
     tried: NodeSet,
+}
+
+struct Request {
+    id: BatchId,
+    size: usize,
+    sent_at: Duration,
+}
+
+/// What one peer is asked.
+#[derive(Default)]
+struct Source {
+    queue: BTreeSet<Rank>,
+    requests: VecDeque<Request>,
+    in_flight_size: usize,
+    window: Window,
+}
+
+/// The rest of the node, as far as it decides requests.
+pub(super) struct Environment<'a> {
+    pub peers: &'a Peers,
+    /// Whether the workers have enough to do, and whether deferrable batches wait for them.
+    pub are_workers_busy: bool,
+    pub may_defer: bool,
+    /// Returns whether the node would store a batch from a peer, which may have offered it.
+    pub would_store: &'a dyn Fn(&Context, &BatchId, NodeId, bool) -> bool,
 }
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    /// The batches that may still arrive unasked, with the time of their first acknowledgement. The
-    /// wait follows the current round trip time, so a brief overestimate does not prolong it.
-    expected: BTreeSet<(Duration, BatchId)>,
-    expected_times: HashMap<BatchId, Duration>,
-    /// The same for the batches that became overdue within [`MAX_LATENESS`]. Their first copies are the
-    /// latest of all, so the links would seem least congested when they are most, if they did not count.
-    overdue: VecDeque<(Duration, BatchId)>,
-    overdue_times: HashMap<BatchId, Duration>,
-    pub congestion: Congestion,
-    /// The batches that are in `queue` or in `requests`, each with its latest key in `queue`.
-    pending: HashMap<BatchId, (Duration, u64)>,
-    /// Keyed by the earliest time of the request, then by a sequence number.
-    queue: BTreeMap<(Duration, u64), PendingFetch>,
-    sequence: u64,
-    /// The outstanding requests to each peer, with the times at which they were sent.
-    requests: BTreeMap<NodeId, Vec<(PendingFetch, Duration)>>,
-    /// When each peer's [`MISS_PENALTY`] ends.
-    penalties: BTreeMap<NodeId, Duration>,
+    batches: HashMap<BatchId, MissingBatch>,
+    waiting: BTreeSet<(Duration, BatchId)>,
+    sources: BTreeMap<NodeId, Source>,
+    /// The peers that were live at the last poll.
+    live: NodeSet,
+    window: Window,
+    /// The round trip to a quorum, without the queues that this node's requests cause.
+    base_round_trip: Duration,
+    /// The moving average of the sizes of arriving batches.
+    mean_size: usize,
+    next_request: Duration,
+    is_link_full: bool,
+    is_deferring: bool,
 }
 
 impl Fetcher {
-    /// Fetches `id` from `start` on, unless it is already expected or being fetched.
-    pub fn request(&mut self, id: BatchId, start: Duration) {
-        if !self.pending.contains_key(&id) && !self.expected_times.contains_key(&id) {
-            self.enqueue(
-                PendingFetch {
-                    id,
-                    tried: NodeSet::default(),
-                },
-                start,
-            );
+    /// Returns the bytes that each peer may have pushed to this node and not had acknowledged. There
+    /// are none while requests wait, so that those decide the order.
+    pub fn get_credit(&self, peers: &Peers) -> u32 {
+        let has_queue = peers.quorum_round_trip() > get_period(self.base_round_trip);
+        if self.is_link_full || self.is_deferring || has_queue {
+            return 0;
+        }
+        let share = self.window.size() / CREDIT_DIVISOR;
+        u32::try_from(share.max(2 * Batch::FULL_SIZE)).unwrap_or(u32::MAX)
+    }
+
+    /// Returns whether batch `id` has been announced or required, and has not arrived.
+    pub fn is_missing(&self, id: &BatchId) -> bool {
+        self.batches.contains_key(id)
+    }
+
+    /// Notes that `holder` has acknowledged batch `id`. Its origin may have pushed it.
+    pub fn add_holder(&mut self, context: &Context, id: BatchId, holder: NodeId) {
+        let push_timeout = 2 * get_period(self.base_round_trip);
+        self.insert_batch(context, id, push_timeout);
+        if !self.batches[&id].holders.contains(holder) {
+            self.update_batch(id, |batch| _ = batch.holders.insert(holder));
         }
     }
 
-    /// Fetches `id`, which a peer acknowledged at `now`, unless it arrives soon.
-    pub fn request_if_overdue(&mut self, id: BatchId, now: Duration) {
-        if !self.pending.contains_key(&id) {
-            let time = *self.expected_times.entry(id).or_insert(now);
-            self.expected.insert((time, id));
-        }
+    /// Notes that `origin` has not pushed a batch that it has acknowledged.
+    pub fn handle_offer(&mut self, context: &Context, origin: NodeId, offer: &Offer) {
+        self.update_batch(offer.id, |batch| {
+            if batch.offer.is_some() || !batch.holders.contains(origin) {
+                return;
+            }
+            // A false size must not take the whole window.
+            batch.offer = Some((origin, (offer.size as usize).min(2 * Batch::FULL_SIZE)));
+            if batch.rank.is_deferrable {
+                batch.rank.time =
+                    context.now.monotonic + Duration::from_millis(offer.delay_ms.into());
+            }
+            if let State::Waiting(_) = batch.state {
+                batch.state = State::Waiting(context.now.monotonic);
+            }
+        });
     }
 
-    /// Stops fetching `id`, unless a request for it is outstanding.
-    pub fn cancel(&mut self, id: &BatchId) {
-        if let Some(time) = self.expected_times.remove(id) {
-            self.expected.remove(&(time, *id));
-        }
-        self.cancel_request(id);
+    /// Returns whether batch `id` waits for this node's workers.
+    pub fn is_deferred(&self, id: &BatchId) -> bool {
+        self.is_deferring && (self.batches.get(id)).is_some_and(|batch| batch.rank.is_deferrable)
     }
 
-    /// Like [`Self::cancel`], but only if `id` is already overdue.
-    pub fn cancel_request(&mut self, id: &BatchId) {
+    /// Moves batch `id` ahead of those that can wait.
+    pub fn prioritize_batch(&mut self, context: &Context, id: BatchId) {
         if self
-            .pending
-            .get(id)
-            .is_some_and(|key| self.queue.remove(key).is_some())
+            .batches
+            .get(&id)
+            .is_some_and(|batch| batch.rank.is_deferrable)
         {
-            self.pending.remove(id);
+            self.update_batch(id, |batch| {
+                (batch.rank.is_deferrable, batch.rank.time) = (false, context.now.monotonic);
+            });
         }
     }
 
-    /// Notes that `peer` has sent batch `id`.
-    pub fn handle_arrival(&mut self, context: &Context, peer: NodeId, id: &BatchId) {
-        if self.is_awaited(peer, id) {
-            return self.handle_reply(peer, id);
+    /// Fetches batch `id` from any peer, and first from those that have acknowledged it.
+    pub fn require_batch(&mut self, context: &Context, id: BatchId) {
+        self.insert_batch(context, id, Duration::ZERO);
+        let others = context.peers().difference(self.batches[&id].holders);
+        if !others.is_empty() {
+            self.update_batch(id, |batch| {
+                (batch.holders, batch.tried) = (context.peers(), batch.tried.union(others));
+                if batch.state == State::Queued {
+                    batch.state = State::Waiting(context.now.monotonic);
+                }
+            });
         }
-        let time = self.overdue_times.get(id).or(self.expected_times.get(id));
-        if time.is_some() || !self.pending.contains_key(id) {
-            let lateness = time.map_or(Duration::ZERO, |time| context.now.monotonic - *time);
-            self.congestion.add_sample(context, peer, lateness);
+        self.prioritize_batch(context, id);
+    }
+
+    fn insert_batch(&mut self, context: &Context, id: BatchId, delay: Duration) {
+        let time = context.now.monotonic;
+        self.batches.entry(id).or_insert_with(|| {
+            self.waiting.insert((time + delay, id));
+            MissingBatch {
+                state: State::Waiting(time + delay),
+                rank: Rank {
+                    is_deferrable: id.kind.is_some(),
+                    time,
+                    id,
+                },
+                offer: None,
+                holders: NodeSet::default(),
+                tried: NodeSet::default(),
+            }
+        });
+    }
+
+    /// Stops fetching batch `id`. A request for it stays in flight.
+    pub fn remove_batch(&mut self, id: &BatchId) {
+        self.take_batch(id);
+    }
+
+    fn take_batch(&mut self, id: &BatchId) -> Option<MissingBatch> {
+        let batch = self.batches.remove(id)?;
+        match batch.state {
+            State::Waiting(end) => _ = self.waiting.remove(&(end, *id)),
+            State::Queued => {
+                for peer in batch.holders.difference(batch.tried).iter() {
+                    (self.sources.entry(peer).or_default().queue).remove(&batch.rank);
+                }
+            }
+            State::Requested(_) => {}
         }
+        Some(batch)
     }
 
-    fn enqueue(&mut self, fetch: PendingFetch, start: Duration) {
-        self.sequence += 1;
-        self.pending.insert(fetch.id, (start, self.sequence));
-        self.queue.insert((start, self.sequence), fetch);
-    }
-
-    /// Returns whether a request to `peer` for `id` is outstanding.
-    pub fn is_awaited(&self, peer: NodeId, id: &BatchId) -> bool {
-        let mut requests = self.requests.get(&peer).into_iter().flatten();
-        requests.any(|(fetch, _)| fetch.id == *id)
-    }
-
-    /// Notes that `peer` does not have batch `id`.
-    pub fn handle_missing(&mut self, context: &Context, peer: NodeId, id: &BatchId) {
-        self.penalties
-            .insert(peer, context.now.monotonic + MISS_PENALTY);
-        self.handle_reply(peer, id);
-    }
-
-    /// Ends the request to `peer` for `id`. The batch is requested elsewhere if it is still missing.
-    fn handle_reply(&mut self, peer: NodeId, id: &BatchId) {
-        self.end_requests(peer, |fetch, _| fetch.id == *id);
-    }
-
-    fn end_requests(
-        &mut self,
-        peer: NodeId,
-        mut has_ended: impl FnMut(&PendingFetch, Duration) -> bool,
-    ) {
-        let Some(requests) = self.requests.get_mut(&peer) else {
+    /// Applies `change` to batch `id` if it is missing, and keeps the queues consistent with it.
+    fn update_batch(&mut self, id: BatchId, change: impl FnOnce(&mut MissingBatch)) {
+        let Some(mut batch) = self.take_batch(&id) else {
             return;
         };
-        let ended: Vec<_> = requests
-            .extract_if(.., |(fetch, sent_at)| has_ended(fetch, *sent_at))
-            .collect();
-        for (mut fetch, _) in ended {
-            fetch.tried.insert(peer);
-            self.enqueue(fetch, Duration::ZERO);
+        change(&mut batch);
+        match batch.state {
+            _ if batch.holders.is_empty() => return,
+            State::Waiting(end) => _ = self.waiting.insert((end, id)),
+            State::Queued => {
+                for peer in batch.holders.difference(batch.tried).iter() {
+                    (self.sources.entry(peer).or_default().queue).insert(batch.rank);
+                }
+            }
+            State::Requested(_) => {}
         }
+        self.batches.insert(id, batch);
     }
 
-    /// Sends the requests that are due. `get_holders` returns the peers to ask for a batch, or
-    /// `None` if it is no longer needed.
-    pub fn advance(
+    /// Counts a `batch` that `peer` has sent, and returns whether this node had requested it from a
+    /// holder that did not offer it.
+    pub fn handle_arrival(
         &mut self,
         context: &mut Context,
         peers: &Peers,
-        get_holders: impl Fn(&BatchId) -> Option<NodeSet>,
-    ) {
-        let is_old =
-            |(time, _): &mut (Duration, BatchId)| *time + MAX_LATENESS < context.now.monotonic;
-        while let Some((_, id)) = self.overdue.pop_front_if(is_old) {
-            self.overdue_times.remove(&id);
+        peer: NodeId,
+        batch: &Batch,
+    ) -> bool {
+        let (now, id, size) = (context.now.monotonic, batch.id(), batch.bytes().len());
+        (self.window).add_arrival(now, get_period(self.base_round_trip), size);
+        let period = get_period(peers.get_round_trip(peer).unwrap_or_default());
+        (self.sources.entry(peer).or_default().window).add_arrival(now, period, size);
+        self.mean_size = (15 * self.mean_size + size.min(2 * Batch::FULL_SIZE)) / 16;
+        let offer = self.batches.get(&id).and_then(|batch| batch.offer);
+        self.end_request(context, peers, peer, &id)
+            && offer.is_none_or(|(origin, _)| origin != peer)
+    }
+
+    /// Ends the request to `peer` for `id`, and returns whether there was one. Unless the batch is
+    /// removed, it is requested elsewhere.
+    pub fn end_request(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        peer: NodeId,
+        id: &BatchId,
+    ) -> bool {
+        let source = self.sources.entry(peer).or_default();
+        let index = source.requests.iter().position(|request| request.id == *id);
+        let Some(request) = index.and_then(|index| source.requests.remove(index)) else {
+            return false;
+        };
+        source.in_flight_size -= request.size;
+        if (self.batches.get(id)).is_some_and(|batch| batch.state == State::Requested(peer)) {
+            self.retry_batch(context, peers, *id, |batch| _ = batch.tried.insert(peer));
         }
-        if self.expected.is_empty() && self.pending.is_empty() {
+        true
+    }
+
+    /// Applies `exclude_holder` to batch `id`, and queues it at the others, after a pause if none is left.
+    fn retry_batch(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        id: BatchId,
+        exclude_holder: impl FnOnce(&mut MissingBatch),
+    ) {
+        let pause = get_period(self.base_round_trip);
+        self.update_batch(id, |batch| {
+            exclude_holder(batch);
+            batch.state = match batch.has_candidate(peers) {
+                true => State::Queued,
+                false => State::Waiting(context.schedule(Timer::Fetch, pause)),
+            };
+        });
+    }
+
+    /// Queues batch `id` at all of its holders, unless one that is not tried is live.
+    fn queue_batch(&mut self, peers: &Peers, id: BatchId) {
+        self.update_batch(id, |batch| {
+            if !batch.has_candidate(peers) {
+                batch.tried = NodeSet::default();
+            }
+            batch.state = State::Queued;
+        });
+    }
+
+    /// Sends the requests that the windows allow.
+    pub fn send_requests(&mut self, context: &mut Context, environment: &Environment) {
+        let peers = environment.peers;
+        self.update_windows(context, peers);
+        self.expire_requests(context, peers);
+        while let Some(&(end, id)) = self.waiting.first()
+            && context.poll_deadline(Timer::Fetch, end)
+        {
+            self.queue_batch(peers, id);
+        }
+        self.is_deferring = environment.are_workers_busy && environment.may_defer;
+        let has_queued_batch = self.iterate_first_ranks(peers).next().is_some();
+        self.is_link_full &= has_queued_batch;
+        if !has_queued_batch
+            || !(context.is_sending_vote()
+                || context.poll_deadline(Timer::Fetch, self.next_request))
+        {
             return;
         }
-        // Asking for a batch that is only queued would double the load on a link that is full.
-        let delay =
-            FETCH_DELAY + (peers.quorum_round_trip() + self.congestion.get_lateness(context)) * 2;
-        while let Some(&(time, id)) = self.expected.first()
-            && context.poll_deadline(Timer::Fetch, time + delay)
-        {
-            self.expected.pop_first();
-            self.expected_times.remove(&id);
-            if get_holders(&id).is_some() && *self.overdue_times.entry(id).or_insert(time) == time {
-                self.overdue.push_back((time, id));
-            }
-            self.request(id, time);
-        }
-        let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
-        for peer in context.peers().iter() {
-            self.end_requests(peer, |_, sent_at| {
-                !peers.live().contains(peer)
-                    || context.poll_deadline(Timer::Fetch, sent_at + timeout)
-            });
-        }
-
         let mut messages = BTreeMap::<NodeId, Vec<BatchId>>::new();
-        while let Some((&key, &fetch)) = self.queue.first_key_value()
-            && context.poll_deadline(Timer::Fetch, key.0)
-        {
-            let Some(holders) = get_holders(&fetch.id) else {
-                self.queue.remove(&key);
-                self.pending.remove(&fetch.id);
+        while let Some((peer, id)) = self.select_request(peers) {
+            let offer = self.batches[&id].offer;
+            let is_offered = offer.is_some_and(|(origin, _)| origin == peer);
+            if !(environment.would_store)(context, &id, peer, is_offered) {
+                // The peer repeats its acknowledgement, which makes it a holder again.
+                self.retry_batch(context, peers, id, |batch| batch.holders.remove(peer));
                 continue;
-            };
-            let candidates = holders.intersection(peers.live()).difference(fetch.tried);
-            let get_load = |peer: &NodeId| self.requests.get(peer).map_or(0, Vec::len);
-            // Starting at a different node on each receiver spreads requests for the same batch.
-            let get_rank = |peer: &NodeId| {
-                let group_size = messages.get(peer).map_or(0, Vec::len);
-                (
-                    get_load(peer) >= WINDOW,
-                    self.penalties.get(peer) > Some(&context.now.monotonic),
-                    group_size.is_multiple_of(GROUP_SIZE),
-                    get_load(peer),
-                    peer.0.wrapping_sub(context.node.0),
-                )
-            };
-            let peer = candidates
-                .iter()
-                .min_by_key(get_rank)
-                .filter(|peer| get_load(peer) < WINDOW);
-            if peer.is_none() && candidates.len() >= context.committee().weak_quorum() {
-                // An honest peer's window is full, and its reply causes the next poll.
-                break;
             }
-            self.queue.remove(&key);
-            if let Some(peer) = peer {
-                context.schedule(Timer::Fetch, timeout);
-                self.requests
-                    .entry(peer)
-                    .or_default()
-                    .push((fetch, context.now.monotonic));
-                messages.entry(peer).or_default().push(fetch.id);
-            } else {
-                let tried = if candidates.is_empty() {
-                    NodeSet::default()
-                } else {
-                    fetch.tried
-                };
-                self.enqueue(
-                    PendingFetch { tried, ..fetch },
-                    context.schedule(Timer::Fetch, RETRY_DELAY),
-                );
-            }
+            self.update_batch(id, |batch| batch.state = State::Requested(peer));
+            let size = offer.map_or(self.mean_size, |(_, size)| size).max(1 << 10);
+            let (source, sent_at) = (self.sources.entry(peer).or_default(), context.now.monotonic);
+            source.requests.push_back(Request { id, size, sent_at });
+            source.in_flight_size += size;
+            messages.entry(peer).or_default().push(id);
+            context.schedule(Timer::Fetch, get_transfer_timeout(peers));
+            self.next_request = sent_at + REQUEST_INTERVAL;
         }
+        self.is_link_full =
+            self.is_window_full() && self.iterate_first_ranks(peers).next().is_some();
+        // Hints add 21% to the bytes, and save 30% of verification (`journal/decompression-hints.md`).
+        let with_hints = environment.are_workers_busy || !self.is_link_full;
         for (peer, ids) in messages {
-            context.send(peer, Message::Fetch(ids));
+            for ids in ids.chunks(MAX_REQUEST_IDS).map(<[_]>::to_vec) {
+                context.send(peer, Message::Fetch { ids, with_hints });
+            }
         }
+    }
+
+    fn update_windows(&mut self, context: &Context, peers: &Peers) {
+        let (now, round_trip) = (context.now.monotonic, peers.quorum_round_trip());
+        // A longer round trip is this node's own queue, unless the window is too small to cause one.
+        let is_minimal = self.window.size() <= context.peers().len() * self.mean_size;
+        if is_minimal || round_trip < self.base_round_trip {
+            self.base_round_trip = round_trip;
+        }
+        (self.window).advance_time(now, get_period(self.base_round_trip));
+        for (peer, source) in &mut self.sources {
+            if !source.queue.is_empty() || !source.requests.is_empty() {
+                let period = get_period(peers.get_round_trip(*peer).unwrap_or_default());
+                source.window.advance_time(now, period);
+            }
+        }
+    }
+
+    /// Ends the requests that have timed out, and moves on from the peers that have fallen silent.
+    fn expire_requests(&mut self, context: &mut Context, peers: &Peers) {
+        let (timeout, mut expired, mut stranded) = (get_transfer_timeout(peers), vec![], vec![]);
+        for (peer, source) in &mut self.sources {
+            let is_live = peers.live().contains(*peer);
+            let requests = source.requests.iter().take_while(|request| {
+                !is_live || context.poll_deadline(Timer::Fetch, request.sent_at + timeout)
+            });
+            expired.extend(requests.map(|request| (*peer, request.id)));
+            if self.live.contains(*peer) && !is_live {
+                stranded.extend(source.queue.iter().map(|rank| rank.id));
+            }
+        }
+        self.live = peers.live();
+        stranded.retain(|id| !self.batches[id].has_candidate(peers));
+        (stranded.into_iter()).for_each(|id| self.queue_batch(peers, id));
+        for (peer, id) in expired {
+            self.end_request(context, peers, peer, &id);
+        }
+    }
+
+    /// Iterates over the live peers with a queued batch that does not wait for the workers.
+    fn iterate_first_ranks(&self, peers: &Peers) -> impl Iterator<Item = (NodeId, &Source, Rank)> {
+        let live = peers.live();
+        self.sources.iter().filter_map(move |(peer, source)| {
+            let rank = *source.queue.first().filter(|_| live.contains(*peer))?;
+            (!(rank.is_deferrable && self.is_deferring)).then_some((*peer, source, rank))
+        })
+    }
+
+    /// A holder takes no more of the node's window than it has lately delivered, so requests that are
+    /// never answered take none.
+    fn is_window_full(&self) -> bool {
+        let get_size = |source: &Source| source.in_flight_size.min(source.window.size());
+        self.sources.values().map(get_size).sum::<usize>() >= self.window.size()
+    }
+
+    fn select_request(&self, peers: &Peers) -> Option<(NodeId, BatchId)> {
+        let is_window_full = self.is_window_full();
+        let has_room = |source: &Source| {
+            source.requests.is_empty()
+                || source.in_flight_size < source.window.size() && !is_window_full
+        };
+        let candidates =
+            (self.iterate_first_ranks(peers)).filter(|(_, source, _)| has_room(source));
+        // The digest breaks ties, so that the holders of many batches share the requests.
+        let (peer, _, rank) = candidates.min_by_key(|(peer, source, rank)| {
+            let tiebreak = rank.id.digest.0[usize::from(peer.0) % 32];
+            (*rank, source.in_flight_size, tiebreak)
+        })?;
+        Some((peer, rank.id))
+    }
+}
+
+impl MissingBatch {
+    fn has_candidate(&self, peers: &Peers) -> bool {
+        let untried = self.holders.difference(self.tried);
+        !untried.intersection(peers.live()).is_empty()
     }
 }

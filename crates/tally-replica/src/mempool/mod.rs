@@ -14,44 +14,50 @@
 //! | Module | What it knows or decides |
 //! |---|---|
 //! | `store` | Which batches are on this node's disk |
-//! | `broadcast` | When this node's own batches are sent |
+//! | `push` | Which peers get a new batch of this node at once |
 //! | `acknowledger` | When this node's acknowledgements are sent and repeated |
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
 //! | `relay` | When other nodes' acknowledgements are passed on |
-//! | `fetch`, `congestion` | When a missing batch is requested, and from whom |
+//! | `fetch`, `window` | When a missing batch is requested, and from whom; the credit for pushes |
+//! | `announcements` | Which missing batches stay in time across a restart |
 //! | `quota` | How much one peer can make this node store |
 
 mod acknowledger;
+mod announcements;
 mod availability;
-mod broadcast;
 mod certificate;
-mod congestion;
 mod fetch;
+#[cfg(test)]
+mod flow_tests;
+mod push;
 mod quota;
 mod relay;
 mod store;
 #[cfg(test)]
 mod tests;
+mod window;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tally_protocol::{ItemKind, NodeId, NodeSet, Record, RecordBody, Signed};
 
 use self::acknowledger::Acknowledger;
+use self::announcements::AnnouncementLog;
 use self::availability::Availability;
-use self::broadcast::Broadcaster;
 use self::certificate::SharedAcknowledgement;
 use self::fetch::Fetcher;
+use self::push::Pusher;
 use self::quota::{Account, Quotas};
 pub(crate) use self::relay::Relay;
 use self::store::Store;
-use crate::close::{CloseView, Cutoff};
+use crate::clock::find_nth_highest;
+use crate::close::CloseView;
 use crate::context::Context;
 use crate::peers::Peers;
-use crate::timer::Timer;
-use crate::{Acknowledgement, Batch, BatchId, Block, Message};
+use crate::{Acknowledgement, Batch, BatchId, Block, Message, Offer};
 
 /// A leader adds no further batch to a block with twice the items of the last one, within these
 /// limits. Receipts come when a whole block is executed, so the first ones after a stall come soon,
@@ -59,24 +65,23 @@ use crate::{Acknowledgement, Batch, BatchId, Block, Message};
 const MIN_FULL_BLOCK_ITEMS: usize = 4_096;
 const MAX_FULL_BLOCK_ITEMS: usize = 16_384;
 
-/// The links are full if batches wait this long on them.
-const SATURATED_LINK_DELAY: Duration = Duration::from_millis(30);
-/// The workers are full if more items than this wait for each.
-const SATURATED_WORKER_ITEMS: usize = 512;
-
 #[derive(Default)]
 pub(crate) struct Mempool {
     store: Store,
     pub availability: Availability,
     /// The batches that this node needs whatever their acknowledgements, and does not have.
     required: HashSet<BatchId>,
+    /// The batches that are fetched only because a client has asked.
+    expedited: HashSet<BatchId>,
     last_timely_sync: Duration,
+    /// The same for the batches of each origin.
+    last_deliveries: BTreeMap<NodeId, Duration>,
     /// The kind of the last timely batch of submissions for which there was no capacity.
     dropped_kind: Option<ItemKind>,
     last_block_item_count: usize,
-    ordered_totals: (u64, usize),
     acknowledger: Acknowledger,
-    broadcaster: Broadcaster,
+    announcement_log: AnnouncementLog,
+    pusher: Pusher,
     quotas: Quotas,
     fetcher: Fetcher,
 }
@@ -90,10 +95,18 @@ impl Mempool {
         }
     }
 
-    /// Acknowledges again those of the `stored` batches that the stored log has not ordered.
-    pub fn acknowledge_unordered(&mut self, stored: &[BatchId]) {
+    /// Acknowledges again those of the `stored` batches that the stored log has not ordered, and
+    /// expects those that the `announcements` of earlier runs name.
+    pub fn restore_unordered(&mut self, stored: &[BatchId], announcements: &[Bytes]) {
         for id in stored.iter().filter(|id| !self.availability.is_settled(id)) {
             self.acknowledger.add_synced(*id, Duration::ZERO);
+        }
+        let is_missing = |id: &_| !self.store.contains(id) && !self.availability.is_settled(id);
+        for (origin, id) in self
+            .announcement_log
+            .load_records(announcements, is_missing)
+        {
+            self.availability.restore_timely(origin, id);
         }
     }
 
@@ -114,53 +127,48 @@ impl Mempool {
         self.last_timely_sync
     }
 
+    /// The latest time since which a weak quorum of origins, and so an honest one, has delivered a
+    /// batch that was in time.
+    pub fn last_quorum_delivery(&self, context: &Context) -> Option<Duration> {
+        let times = self.last_deliveries.values().copied();
+        find_nth_highest(times, context.committee().weak_quorum())
+    }
+
     /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet.
     pub fn has_unordered(&self, kind: ItemKind) -> bool {
         self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
     }
 
-    /// Returns whether a timely batch of submissions is still in transit: from one of the `live` peers
+    /// Returns whether a timely batch of submissions is still in transit: from one of the `holding` peers
     /// to this node, or from this node to the `steady` peers that it needs for a weak certificate.
     pub fn is_awaiting_batch(
         &self,
         context: &Context,
         view: &CloseView,
-        live: NodeSet,
+        holding: NodeSet,
         steady: NodeSet,
     ) -> bool {
         let weak_quorum = context.committee().weak_quorum();
         (self.availability.iterate_timely(view)).any(|(id, holders)| {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
-                false => !holders.intersection(live).is_empty(),
+                // Only an id from before a restart has no holder. Its origin may be restarting too.
+                false => holders.is_empty() || !holders.intersection(holding).is_empty(),
             }
         })
     }
 
-    /// When this node last sent an own batch that congestion had delayed.
-    pub fn last_delayed_send(&self) -> Option<Duration> {
-        self.broadcaster.last_delayed_send()
+    /// Returns the bytes that each peer may push: see [`crate::Heartbeat::credit`].
+    pub fn get_credit(&self, context: &Context, peers: &Peers) -> u32 {
+        match self.has_disk_capacity(context) {
+            true => self.fetcher.get_credit(peers),
+            false => 0,
+        }
     }
 
-    /// Returns whether the links are full near a deadline, so that verification has to wait.
-    pub fn is_congested(&self) -> bool {
-        self.broadcaster.is_congested()
-    }
-
-    /// Returns whether this node is faster without hints, which add 21% to the bytes and save 30% of
-    /// verification (`journal/decompression-hints.md`). A congestion causes a backlog by itself.
-    pub fn declines_hints(&self, context: &Context, backlog: usize) -> bool {
-        let has_backlog = backlog > SATURATED_WORKER_ITEMS * context.worker_count();
-        self.is_congested()
-            || !has_backlog && self.fetcher.congestion.get_lateness(context) >= SATURATED_LINK_DELAY
-    }
-
-    /// Returns whether this node can take more submissions from clients.
-    pub fn has_capacity(&self, context: &Context) -> bool {
+    /// Returns whether the disk keeps up with the writes.
+    pub fn has_disk_capacity(&self, context: &Context) -> bool {
         self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2
-            && self
-                .quotas
-                .has_capacity(context.limits(), Account::SentItems(context.node))
     }
 
     /// Stores a batch of this node, and returns it if it is new. Its acknowledgement announces it.
@@ -171,44 +179,17 @@ impl Mempool {
         Some(batch)
     }
 
-    /// Stores an own batch of submissions, and queues it for [`Self::send_batches`].
-    pub fn publish_batch(&mut self, context: &mut Context, batch: Batch) {
+    /// Stores an own batch of submissions, and pushes or offers it. `delay` is [`Offer::delay_ms`].
+    pub fn publish_batch(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        batch: Batch,
+        delay: Duration,
+    ) {
         if let Some(batch) = self.store_own(context, batch) {
-            self.broadcaster.queue_batch(batch);
+            self.pusher.push_batch(context, peers, batch, delay);
         }
-    }
-
-    /// Stores an own batch of submissions, and returns it if it is new. This run neither announces nor
-    /// verifies it before [`Self::release_batch`], unless another node publishes the same batch.
-    pub fn hold_batch(&mut self, context: &mut Context, batch: Batch) -> Option<Arc<Batch>> {
-        let batch = self.store_own(context, batch)?;
-        let id = batch.id();
-        if !self.availability.is_settled(&id) && self.availability.get_acknowledgers(&id).is_empty()
-        {
-            self.store.hold_batch(id);
-        }
-        Some(batch)
-    }
-
-    /// Publishes a `batch` of [`Self::hold_batch`].
-    pub fn release_batch(&mut self, batch: Arc<Batch>) {
-        self.store.release_batch(&batch.id());
-        if !self.availability.is_settled(&batch.id()) {
-            self.broadcaster.queue_batch(batch);
-        }
-    }
-
-    /// Sends the own and adopted batches that are due.
-    pub fn send_batches(&mut self, context: &mut Context, peers: &Peers, cutoff: Cutoff) {
-        if self.store.has_released_batches() {
-            context.schedule(Timer::Batch, Duration::ZERO);
-        }
-        let links = broadcast::Links {
-            peers,
-            inbound_delay: self.fetcher.congestion.get_lateness(context),
-        };
-        self.broadcaster
-            .advance(context, &self.store, &self.availability, &links, cutoff);
     }
 
     /// Signs and publishes a record of this node.
@@ -226,12 +207,13 @@ impl Mempool {
         &mut self,
         context: &mut Context,
         view: &CloseView,
+        peers: &Peers,
         sender: NodeId,
         batch: Arc<Batch>,
     ) {
         let id = batch.id();
-        let account = Account::select(&batch, sender, self.fetcher.is_awaited(sender, &id));
-        self.fetcher.handle_arrival(context, sender, &id);
+        let is_relayed = self.fetcher.handle_arrival(context, peers, sender, &batch);
+        let account = Account::select(&batch, sender, is_relayed);
         let limits = context.limits();
         if self.store.contains(&id) {
             return;
@@ -239,6 +221,7 @@ impl Mempool {
         let is_timely = self.availability.is_timely(view, &id);
         let is_admissible = self.store.unsynced_bytes() < limits.max_unsynced_bytes
             && (self.is_required_or_certified(context, &id)
+                || self.availability.is_ordered(&id)
                 || is_timely && self.quotas.has_capacity(limits, account));
         if is_timely && !is_admissible {
             self.dropped_kind = id.kind.or(self.dropped_kind);
@@ -258,15 +241,19 @@ impl Mempool {
             self.availability.insert(id);
         }
         self.required.remove(&id);
+        self.fetcher.remove_batch(&id);
         self.store.write_batch(context, batch);
     }
 
     /// Returns the next batch whose write has been synced.
-    pub fn take_synced(&mut self, context: &Context, view: &CloseView) -> Option<Arc<Batch>> {
+    pub fn take_synced(&mut self, context: &mut Context, view: &CloseView) -> Option<Arc<Batch>> {
         let synced = self.store.take_synced(context)?;
         let id = synced.id();
         if id.kind.is_some() && self.availability.is_timely(view, &id) {
             self.last_timely_sync = context.now.monotonic;
+            if let Some(origin) = self.availability.get_origin(&id) {
+                self.last_deliveries.insert(origin, context.now.monotonic);
+            }
         }
         if !self.availability.is_settled(&id) {
             self.acknowledger.add_synced(id, context.now.monotonic);
@@ -297,11 +284,11 @@ impl Mempool {
             return;
         }
 
+        self.pusher.handle_acknowledgement(signer, batches);
         for id in batches {
             if self.availability.is_settled(id) {
                 continue;
             }
-            self.store.release_batch(id);
             if !self.store.contains(id) {
                 self.expect_batch(context, view, signer, *id);
             }
@@ -312,17 +299,20 @@ impl Mempool {
     /// Notes that `holder` has acknowledged batch `id`, which is not stored here.
     fn expect_batch(&mut self, context: &Context, view: &CloseView, holder: NodeId, id: BatchId) {
         let holders = self.availability.get_acknowledgers(&id);
+        if holders.is_empty() && id.kind.is_some() {
+            self.announcement_log.add_announcement(context, holder, id);
+        }
         if !holders.contains(holder) {
-            if let Some(displaced) = self.quotas.add_unknown_batch(holder, id) {
+            let is_unknown = |id: &BatchId| {
+                !(self.store.contains(id)
+                    || self.availability.is_settled(id)
+                    || self.availability.has_weak_certificate(context, id))
+            };
+            for displaced in self.quotas.add_unknown_batch(holder, id, is_unknown) {
                 self.forget_acknowledgement(context, view, holder, &displaced);
             }
-            // A congested origin names a batch long before it sends it. The second holder shows
-            // that it is only now on its way.
-            if holders.len() == 1 && !self.required.contains(&id) {
-                self.fetcher.cancel_request(&id);
-            }
         }
-        self.fetcher.request_if_overdue(id, context.now.monotonic);
+        self.fetcher.add_holder(context, id, holder);
     }
 
     /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or weakly certified.
@@ -338,7 +328,7 @@ impl Mempool {
             && self.availability.forget_acknowledgement(view, node, id)
         {
             self.quotas.release(id);
-            self.fetcher.cancel(id);
+            self.fetcher.remove_batch(id);
         }
     }
 
@@ -356,34 +346,60 @@ impl Mempool {
         }
     }
 
-    pub fn handle_fetch(&mut self, context: &mut Context, peer: NodeId, ids: &[BatchId]) {
-        let ids = ids.iter().take(fetch::WINDOW).copied();
-        // `Missing` makes the peer ask again soon, where no answer would cost it a timeout.
-        let is_missing = |id: &BatchId| {
-            self.broadcaster.is_just_sent(context, id)
-                || !self.store.send_batch(context, peer.into(), id)
+    pub fn handle_offer(&mut self, context: &Context, origin: NodeId, offer: &Offer) {
+        self.fetcher.handle_offer(context, origin, offer);
+    }
+
+    pub fn handle_fetch(
+        &mut self,
+        context: &mut Context,
+        peer: NodeId,
+        ids: &[BatchId],
+        with_hints: bool,
+    ) {
+        let ids = ids.iter().take(fetch::MAX_REQUEST_IDS).copied();
+        let is_missing = |id: &BatchId| match self.pusher.take_cached(peer, id) {
+            Some(batch) => {
+                context.send(peer, Message::Batch(batch.select_encoding(with_hints)));
+                false
+            }
+            None => !self.store.send_batch(context, peer, id, with_hints),
         };
-        let requested = ids.filter(|id| !self.broadcaster.is_waiting(id));
-        let missing: Vec<_> = requested.filter(is_missing).collect();
+        let missing: Vec<_> = ids.filter(is_missing).collect();
         if !missing.is_empty() {
             context.send(peer, Message::Missing(missing));
         }
     }
 
-    pub fn handle_missing(&mut self, context: &Context, peer: NodeId, ids: &[BatchId]) {
-        ids.iter()
-            .take(fetch::WINDOW)
-            .for_each(|id| self.fetcher.handle_missing(context, peer, id));
+    pub fn handle_missing(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        peer: NodeId,
+        ids: &[BatchId],
+    ) {
+        for id in ids.iter().take(fetch::MAX_REQUEST_IDS) {
+            self.fetcher.end_request(context, peers, peer, id);
+        }
     }
 
-    /// Takes responsibility for another node's batch. Returns `false` if it is unordered and this
-    /// node no longer has it.
-    pub fn adopt(&mut self, id: BatchId) -> bool {
-        let is_held = self.store.contains(&id);
-        if is_held && !self.availability.is_settled(&id) {
-            self.broadcaster.adopted.insert(id);
+    /// Fetches batch `id` ahead of the backlog, because a client waits for it. Returns whether it is
+    /// on its way to this node's disk.
+    pub fn expedite_batch(&mut self, context: &Context, id: BatchId) -> bool {
+        if self.fetcher.is_deferred(&id) {
+            self.expedited.insert(id);
         }
-        is_held || self.availability.is_settled(&id)
+        match self.availability.is_ordered(&id) {
+            true => self.require(context, id),
+            false => self.fetcher.prioritize_batch(context, id),
+        }
+        self.fetcher.is_missing(&id) || self.contains(&id) && !self.is_synced(context, &id)
+    }
+
+    /// Returns whether the synced batch `id` is ahead of its turn. Verifying it before it is ordered
+    /// would delay the batches that the other nodes work on.
+    pub fn take_expedited(&mut self, id: &BatchId) -> bool {
+        self.expedited.remove(id) && !self.availability.is_settled(id)
     }
 
     /// Returns the content of the next block: records, then the batches that were certified first.
@@ -415,37 +431,13 @@ impl Mempool {
     pub fn mark_ordered(&mut self, block: &Block) -> Vec<BatchId> {
         let mut ids = block.batches.clone();
         ids.retain(|id| {
-            self.store.release_batch(id);
             self.quotas.release(id);
-            self.broadcaster.adopted.remove(id);
             self.acknowledger.remove(id);
             self.availability.mark_ordered(*id)
         });
         self.last_block_item_count =
             (ids.iter().map(|id| self.store.estimate_item_count(id))).sum();
-        self.ordered_totals = (
-            block.height,
-            self.ordered_totals.1 + self.last_block_item_count,
-        );
         ids
-    }
-
-    /// Returns the height of the log, and an estimate of the number of its items.
-    pub fn get_ordered_totals(&self) -> (u64, usize) {
-        self.ordered_totals
-    }
-
-    /// Estimates the number of items of each published, unordered batch that was not announced before
-    /// the monotonic time `since`.
-    pub fn iterate_unordered_sizes(&self, since: Duration) -> impl Iterator<Item = usize> {
-        // A batch that trails its announcement is on a full link, and so is probably large.
-        const IN_TRANSIT_ITEM_COUNT: usize = 128;
-        let estimate_size = |id| match self.store.contains(id) {
-            true => self.store.estimate_item_count(id),
-            false => IN_TRANSIT_ITEM_COUNT,
-        };
-        let ids = self.availability.iterate_recent(since);
-        (ids.filter(|id| !self.store.is_held(id))).map(estimate_size)
     }
 
     /// Returns whether batch `id` is stored, or being stored.
@@ -462,7 +454,7 @@ impl Mempool {
     pub fn require(&mut self, context: &Context, id: BatchId) {
         if !self.store.contains(&id) {
             self.required.insert(id);
-            self.fetcher.request(id, context.now.monotonic);
+            self.fetcher.require_batch(context, id);
         }
     }
 
@@ -497,26 +489,43 @@ impl Mempool {
         let is_log_busy = self.availability.has_orderable();
         let ids = self.acknowledger.take_new(context, is_log_busy);
         self.acknowledge(context, context.peers(), &ids);
+        for (recipients, offer) in ids.iter().filter_map(|id| self.pusher.take_offer(id)) {
+            context.send(recipients, Message::Offer(offer));
+        }
     }
 
-    /// Sends the requests that are due, unless the disk is behind.
-    pub fn fetch_missing(&mut self, context: &mut Context, view: &CloseView, peers: &Peers) {
-        if self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2 {
-            let mut fetcher = std::mem::take(&mut self.fetcher);
-            let all_peers = context.peers();
-            let weak_quorum = context.committee().weak_quorum();
-            fetcher.advance(context, peers, |id| {
-                if self.required.contains(id) {
-                    return Some(all_peers);
-                }
-                let holders = self.availability.get_acknowledgers(id);
-                let is_needed = !self.store.contains(id)
-                    && !holders.is_empty()
-                    && (self.availability.is_timely(view, id) || holders.len() >= weak_quorum);
-                is_needed.then_some(holders)
-            });
-            self.fetcher = fetcher;
+    /// Sends the requests that are due, unless the disk is behind. While `are_workers_busy`, new batches
+    /// wait at their origins, where a small submission can still overtake them.
+    pub fn fetch_missing(
+        &mut self,
+        context: &mut Context,
+        view: &CloseView,
+        peers: &Peers,
+        are_workers_busy: bool,
+    ) {
+        if view.is_cut_off {
+            self.announcement_log.void_ids(context);
         }
+        let is_awaited = |id: &_| !self.store.contains(id) && self.availability.is_timely(view, id);
+        self.announcement_log.write_ids(context, is_awaited);
+        if !self.has_disk_capacity(context) {
+            return;
+        }
+        let would_store = |context: &Context, id: &BatchId, peer, is_offered: bool| {
+            let account = Account::select_for_items(peer, !is_offered);
+            self.required.contains(id)
+                || self.availability.has_weak_certificate(context, id)
+                || self.availability.is_timely(view, id)
+                    && (id.kind.is_none() || self.quotas.has_capacity(context.limits(), account))
+        };
+        let environment = fetch::Environment {
+            peers,
+            are_workers_busy,
+            // After the deadline nothing can overtake, and the close waits for replication.
+            may_defer: view.admission.is_some(),
+            would_store: &would_store,
+        };
+        self.fetcher.send_requests(context, &environment);
     }
 
     fn acknowledge(&mut self, context: &mut Context, to: NodeSet, ids: &[BatchId]) {

@@ -1,13 +1,14 @@
 //! Bounds on what one node can make another store or remember before 7 nodes acknowledge it.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap};
 
 use tally_protocol::NodeId;
 
 use crate::{Batch, BatchId, Limits};
 
-/// The number of one peer's acknowledgements that are kept for batches that are not stored here.
-const MAX_UNKNOWN_BATCHES: usize = 8192;
+/// The number of one peer's acknowledgements that are always kept for batches that are neither stored
+/// here nor weakly certified. An origin makes about 20 batches a second, so this is minutes of backlog.
+pub(super) const MAX_UNKNOWN_BATCHES: usize = 8192;
 /// Records are ordered before bids, so each signer has a fixed number in a round. An honest node
 /// needs at most 391 for shares, 640 for proposals and about 130 others.
 const MAX_RECORDS_PER_SIGNER: u64 = 4096;
@@ -18,9 +19,9 @@ const MIN_ENTRY_SIZE: usize = 1024;
 /// pass on may use up the quota for the honest node's own bids or records.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Account {
-    /// The submissions that this node sent unasked.
+    /// The submissions that this node pushed or offered.
     SentItems(NodeId),
-    /// The submissions that were fetched from this node, which may have them from anyone.
+    /// The submissions that were otherwise fetched from this node, which may have them from anyone.
     FetchedItems(NodeId),
     /// The records that this node signed, whoever sent them.
     Records(NodeId),
@@ -30,8 +31,14 @@ impl Account {
     pub fn select(batch: &Batch, sender: NodeId, is_fetched: bool) -> Self {
         match batch.record() {
             Some(record) => Self::Records(record.signer),
-            None if is_fetched => Self::FetchedItems(sender),
-            None => Self::SentItems(sender),
+            None => Self::select_for_items(sender, is_fetched),
+        }
+    }
+
+    pub fn select_for_items(sender: NodeId, is_fetched: bool) -> Self {
+        match is_fetched {
+            true => Self::FetchedItems(sender),
+            false => Self::SentItems(sender),
         }
     }
 }
@@ -53,7 +60,7 @@ struct Usage {
 pub(super) struct Quotas {
     usages: BTreeMap<Account, Usage>,
     charges: HashMap<BatchId, Charge>,
-    unknown_batches: BTreeMap<NodeId, VecDeque<BatchId>>,
+    unknown_batches: BTreeMap<NodeId, Vec<BatchId>>,
 }
 
 impl Quotas {
@@ -77,15 +84,22 @@ impl Quotas {
         self.charges.insert(batch.id(), Charge { account, amount });
     }
 
-    /// Notes that `node` acknowledged a batch that is not stored here, and returns the one that this
-    /// displaces. The oldest gives way, because an honest node may hold many batches that no other
-    /// will store, and its later acknowledgements must still count.
-    pub fn add_unknown_batch(&mut self, node: NodeId, id: BatchId) -> Option<BatchId> {
+    /// Notes that `node` acknowledged a batch that is not stored here, and returns those that this
+    /// displaces among the ones that satisfy `is_unknown`. The oldest are displaced, because an honest
+    /// node may hold many batches that no other will store, and its later acknowledgements must count.
+    pub fn add_unknown_batch(
+        &mut self,
+        node: NodeId,
+        id: BatchId,
+        is_unknown: impl Fn(&BatchId) -> bool,
+    ) -> Vec<BatchId> {
         let ids = self.unknown_batches.entry(node).or_default();
-        let is_full = ids.len() == MAX_UNKNOWN_BATCHES;
-        let displaced = ids.pop_front_if(|_| is_full);
-        ids.push_back(id);
-        displaced
+        ids.push(id);
+        if ids.len() < 2 * MAX_UNKNOWN_BATCHES {
+            return Vec::new();
+        }
+        ids.retain(is_unknown);
+        Vec::from_iter(ids.drain(..ids.len().saturating_sub(MAX_UNKNOWN_BATCHES)))
     }
 
     /// Stops counting batch `id` as uncertified.

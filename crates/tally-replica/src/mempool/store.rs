@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use tally_protocol::NodeSet;
+use tally_protocol::NodeId;
 
 use crate::context::{Context, WriteTicket};
 use crate::{Action, Batch, BatchId, Message, Write};
@@ -20,9 +20,6 @@ pub(super) struct Store {
     batches: HashMap<BatchId, Stored>,
     unsynced: VecDeque<(WriteTicket, Arc<Batch>)>,
     unsynced_bytes: usize,
-    /// The batches that [`Self::take_synced`] does not return yet, with their content once synced.
-    held: HashMap<BatchId, Option<Arc<Batch>>>,
-    released: VecDeque<Arc<Batch>>,
 }
 
 impl Store {
@@ -63,36 +60,11 @@ impl Store {
         self.unsynced.push_back((ticket, batch));
     }
 
-    pub fn hold_batch(&mut self, id: BatchId) {
-        self.held.insert(id, None);
-    }
-
-    pub fn is_held(&self, id: &BatchId) -> bool {
-        self.held.contains_key(id)
-    }
-
-    /// Ends any hold of batch `id`.
-    pub fn release_batch(&mut self, id: &BatchId) {
-        self.released.extend(self.held.remove(id).flatten());
-    }
-
-    /// Returns whether released batches wait for [`Self::take_synced`].
-    pub fn has_released_batches(&self) -> bool {
-        !self.released.is_empty()
-    }
-
-    /// Returns the next batch whose write has been synced, and that is not held.
+    /// Returns the next batch whose write has been synced.
     pub fn take_synced(&mut self, context: &Context) -> Option<Arc<Batch>> {
-        while let Some((_, batch)) =
-            (self.unsynced).pop_front_if(|(ticket, _)| context.is_synced(*ticket))
-        {
-            self.unsynced_bytes -= batch.bytes().len();
-            match self.held.get_mut(&batch.id()) {
-                Some(content) => *content = Some(batch),
-                None => return Some(batch),
-            }
-        }
-        self.released.pop_front()
+        let (_, batch) = (self.unsynced).pop_front_if(|(ticket, _)| context.is_synced(*ticket))?;
+        self.unsynced_bytes -= batch.bytes().len();
+        Some(batch)
     }
 
     /// Forgets batch `id` if its write was synced, and returns whether it was.
@@ -100,16 +72,26 @@ impl Store {
         self.is_synced(context, id) && self.batches.remove(id).is_some()
     }
 
-    /// Sends batch `id` to the nodes in `to`, and returns whether this node has it.
-    pub fn send_batch(&self, context: &mut Context, to: NodeSet, id: &BatchId) -> bool {
+    /// Sends batch `id` to `peer`, and returns whether this node has it.
+    pub fn send_batch(
+        &self,
+        context: &mut Context,
+        peer: NodeId,
+        id: &BatchId,
+        with_hints: bool,
+    ) -> bool {
         let Some(stored) = self.batches.get(id) else {
             return false;
         };
         let mut unsynced = self.unsynced.iter().map(|(_, batch)| batch);
         if context.is_synced(stored.ticket) {
-            context.push_action(Action::SendStored(to, *id));
+            context.push_action(Action::SendStored {
+                peer,
+                id: *id,
+                with_hints,
+            });
         } else if let Some(batch) = unsynced.find(|batch| batch.id() == *id) {
-            context.send(to, Message::Batch(batch.clone()));
+            context.send(peer, Message::Batch(batch.select_encoding(with_hints)));
         }
         true
     }

@@ -181,28 +181,3 @@ fn blocks_of_a_backlog_double_from_4_096_to_16_384_items() {
         assert_eq!(mempool.mark_ordered(&block), ids[range]);
     }
 }
-
-#[test]
-fn batches_that_arrive_after_their_fetch_delay_count_as_late() {
-    let mut node = Harness::new(Limits::default(), StoredState::default());
-    let batches = Vec::from_iter((2..=8).map(|peer| (peer, node.create_batch(peer, 8))));
-    for (_, batch) in &batches {
-        node.acknowledge(9..=9, batch.id());
-    }
-    node.advance_time(400);
-    // The fetched copies overtake the origins' copies.
-    for (_, batch) in &batches {
-        node.receive(9, Message::Batch(batch.clone()));
-    }
-    node.advance_time(500);
-    for (origin, batch) in batches {
-        node.receive(origin, Message::Batch(batch));
-    }
-    let Replica {
-        mempool, context, ..
-    } = &node.replica;
-    assert_eq!(
-        mempool.fetcher.congestion.get_lateness(context),
-        Duration::from_millis(900)
-    );
-}

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use tally_protocol::encoding::{encode_versioned, hash};
 use tally_protocol::{Digest, ItemKind, NodeId, NodeSet, Signature};
-use tally_replica::{Acknowledgement, Batch, Envelope, Limits, Message, StoredState, Write};
+use tally_replica::{Acknowledgement, Batch, Envelope, Limits, Message, Offer, StoredState, Write};
 
 use crate::harness::{Harness, ROUND};
 
@@ -21,7 +21,15 @@ fn messages_and_stored_records_keep_their_encoding() {
                 batches: vec![batch.id()],
             },
         ))),
-        Message::Fetch(vec![batch.id()]),
+        Message::Fetch {
+            ids: vec![batch.id()],
+            with_hints: true,
+        },
+        Message::Offer(Offer {
+            id: batch.id(),
+            size: 5,
+            delay_ms: 6,
+        }),
         Message::Missing(vec![batch.id()]),
         Message::GetCommit(1),
         Message::Commit(node.create_commit(&[(4, NodeSet::default())], 2..=15)),
@@ -81,7 +89,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "88bb07aaadf10eb71e05d395932b04c0bda307a4a7118469c9d72dfc0cc136c2",
+            "050928ea10c957816081bf0071a32e1afb20f8bc2ed842c7181ed0da9de8bdba",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );

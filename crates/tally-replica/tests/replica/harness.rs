@@ -36,7 +36,9 @@ pub struct Harness {
     pub is_disk_running: bool,
     pub writes: Vec<Write>,
     pub sent: Vec<Message>,
-    pub sent_stored: Vec<(NodeSet, BatchId)>,
+    /// The same messages with their recipients.
+    pub addressed: Vec<(NodeSet, Message)>,
+    pub sent_stored: Vec<(NodeId, BatchId, bool)>,
     /// The jobs that the replica has started. Only a test finishes them.
     pub jobs: Vec<Job>,
     pub responses: Vec<Result<Answers, ApiError>>,
@@ -77,6 +79,7 @@ impl Harness {
             is_disk_running: true,
             writes: Vec::new(),
             sent: Vec::new(),
+            addressed: Vec::new(),
             sent_stored: Vec::new(),
             jobs: Vec::new(),
             responses: Vec::new(),
@@ -99,8 +102,15 @@ impl Harness {
             let write_count = self.writes.len();
             for action in self.replica.poll_actions(self.now) {
                 match action {
-                    Action::Send(_, envelope) => self.sent.push(envelope.message),
-                    Action::SendStored(to, id) => self.sent_stored.push((to, id)),
+                    Action::Send(to, envelope) => {
+                        self.addressed.push((to, envelope.message.clone()));
+                        self.sent.push(envelope.message);
+                    }
+                    Action::SendStored {
+                        peer,
+                        id,
+                        with_hints,
+                    } => self.sent_stored.push((peer, id, with_hints)),
                     Action::Write(write) => self.writes.push(write),
                     Action::Run(job) => self.jobs.push(job),
                     Action::Respond(_, response) => self.responses.push(response),
@@ -202,13 +212,13 @@ impl Harness {
         }
     }
 
-    /// Has `peer` acknowledge 8,192 batches that no other node has acknowledged.
+    /// Has `peer` acknowledge 16,384 batches that no other node has acknowledged.
     pub fn acknowledge_unknown_batches(&mut self, peer: u8) {
         let create_id = |number| BatchId {
             kind: Some(ItemKind::Bid),
             digest: create_digest(u32::from(peer) << 16 | number),
         };
-        let ids: Vec<_> = (0..8_192).map(create_id).collect();
+        let ids: Vec<_> = (0..16_384).map(create_id).collect();
         for batches in ids.chunks(Acknowledgement::MAX_BATCHES) {
             let statement = Acknowledgement {
                 round: ROUND,
@@ -347,13 +357,14 @@ impl Harness {
         blocks
     }
 
-    /// Returns the node after a restart with its commits and votes intact.
+    /// Returns the node after a restart with its logs intact.
     pub fn restart(&self) -> Self {
         let mut stored = StoredState::default();
         for write in &self.writes {
             match write {
                 Write::Commit(bytes) => stored.commits.push(bytes.clone()),
                 Write::Votes(bytes) => stored.votes.push(bytes.clone()),
+                Write::Announcements(bytes) => stored.announcements.push(bytes.clone()),
                 _ => {}
             }
         }

@@ -146,12 +146,7 @@ impl Checker<'_> {
                 message: format!("node {node} answers {id:?} twice"),
             });
         };
-        let (round, item_ids) = match &open.request {
-            Request::Submit(submission) => {
-                (submission.header().round, &submission.header().item_ids)
-            }
-            Request::Query { round, ids, .. } => (*round, ids),
-        };
+        let (round, _, item_ids) = open.request.get_subject();
         let answers = match response {
             Ok(answers) => answers,
             Err(error) => {

@@ -345,7 +345,7 @@ impl Checker<'_> {
         let clients = clients
             .iter()
             .filter(|client| client.submission.header().round == round);
-        for item in clients.flat_map(|client| client.delivery.items()) {
+        for item in clients.flat_map(|client| client.delivery.get_items(0)) {
             match item.verdict {
                 Verdict::Accepted(_) => _ = accepted.insert(item.id),
                 Verdict::Refused { .. } => _ = refused.insert(item.id),

@@ -234,7 +234,7 @@ impl Checker<'_> {
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
         {
-            for item in client.delivery.items() {
+            for item in client.delivery.get_items(0) {
                 let send = self.create_send(index, client, item, end_time);
                 // A late claim is refused once its set is closed, which a malicious node can delay.
                 let start_ms = match claim_deadline.is_some_and(|time| client.started_at >= time) {

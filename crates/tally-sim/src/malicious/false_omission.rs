@@ -52,6 +52,7 @@ impl Behaviour for FalseOmission {
                 round: header.round,
                 scope,
             })),
+            storage: None,
         })
     }
 }

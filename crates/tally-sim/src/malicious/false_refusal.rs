@@ -17,7 +17,7 @@ impl Behaviour for FalseRefusal {
                 let header = submission.header();
                 (header.round, header.kind, &header.item_ids)
             }
-            Request::Query { round, kind, ids } => (*round, *kind, ids),
+            Request::Query { round, query } => (*round, query.kind, &query.ids),
         };
         let (reason, scope) = match request {
             Request::Submit(submission) if context.random.random() => (
@@ -37,6 +37,7 @@ impl Behaviour for FalseRefusal {
         Some(Answers {
             items,
             refusal: Some(context.sign(Refusal { round, scope })),
+            storage: None,
         })
     }
 }

@@ -18,7 +18,7 @@ pub(super) struct WithheldBatch {
 impl Behaviour for WithheldBatch {
     fn accept_message(&mut self, context: &mut Context, sender: NodeId, message: &Message) -> bool {
         match message {
-            Message::Fetch(_) => {
+            Message::Fetch { .. } => {
                 context.count_action();
                 return false;
             }

@@ -10,9 +10,15 @@ use crate::{end_at, run_to_result};
 /// A link with this buffer is one FIFO queue: no upload or acknowledgement overtakes a batch.
 const UNBOUNDED_BUFFER_MS: u64 = 60_000;
 
+/// Returns the time from the close to the first seal.
+fn get_drain_time(report: &Report) -> Duration {
+    let get_time = |milestone| report.get_time(milestone).expect("the round has a result");
+    get_time(Milestone::Seal) - get_time(Milestone::Close)
+}
+
 /// Runs a large round in which each node verifies about 90 bids a second, a tenth of the burst.
 /// Over 4,000 bids must be admitted in time, and all of them must count. A third must have waited
-/// at their entry nodes, and a link must have been more than a grace period behind.
+/// at their entry nodes, for more than two grace periods after the close, and yet no link may have been a grace period behind.
 #[track_caller]
 fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Report {
     scenario.enlarge_first_round();
@@ -38,7 +44,12 @@ fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms
         "{report:?}"
     );
     let grace = Duration::from_millis(scenario.grace_ms.into());
-    assert!(report.max_link_backlog > grace, "{report:?}");
+    assert!(get_drain_time(&report) > 2 * grace, "{report:?}");
+    assert!(
+        report.max_link_backlog < grace,
+        "{:?}",
+        report.max_link_backlog
+    );
     report
 }
 
@@ -60,7 +71,7 @@ fn ids_do_not_queue_behind_batches_with_clock_skew() {
 fn batches_that_trail_their_ids_by_several_grace_periods_are_counted() {
     let report = run_overloaded_round(Scenario::new(1, 4, 3), 250_000, 300);
     assert!(
-        report.max_link_backlog > Duration::from_secs(6),
+        get_drain_time(&report) > Duration::from_secs(8),
         "{report:?}"
     );
     assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
@@ -70,7 +81,7 @@ fn batches_that_trail_their_ids_by_several_grace_periods_are_counted() {
 /// Only its entry node and one peer get it, and the set closes if either of them seals without it.
 #[test]
 fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
-    let mut delayed_bid_count = 0;
+    let (mut bid_count, mut delayed_round_count) = (0, 0);
     for seed in 0..50 {
         let mut scenario = Scenario::new(seed, 4, 3);
         scenario.delay_ms = 1_000..=1_020;
@@ -96,16 +107,20 @@ fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
             );
         let report = run_to_result(&scenario);
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
-        delayed_bid_count += report.delayed_bid_count;
+        bid_count += report.admitted_bid_count;
+        delayed_round_count += usize::from(get_drain_time(&report) > Duration::from_secs(1));
     }
-    assert!(delayed_bid_count > 50);
+    assert!(
+        bid_count > 500 && delayed_round_count > 10,
+        "{delayed_round_count}"
+    );
 }
 
-/// An isolated entry node takes the missing acknowledgements for congestion, and sends a delayed batch
-/// into the partition. That ends before the proviso of P7 starts, so the peers must be able to fetch it.
+/// An isolated entry node pushes a batch into the partition, and then has no credit for the
+/// later ones. That ends before the proviso of P7 starts, so the peers must be able to fetch it.
 #[test]
 fn delayed_batch_that_a_partition_dropped_is_fetched() {
-    let mut delayed_bid_count = 0;
+    let (mut bid_count, mut delayed_round_count) = (0, 0);
     for (seed, grace_ms) in (0..60).flat_map(|seed| [(seed, 1_000), (seed, 2_000)]) {
         let mut scenario = Scenario::new(seed, 4, 3);
         scenario.grace_ms = grace_ms;
@@ -123,9 +138,13 @@ fn delayed_batch_that_a_partition_dropped_is_fetched() {
         );
         let report = run_to_result(&scenario);
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
-        delayed_bid_count += report.delayed_bid_count;
+        bid_count += report.admitted_bid_count;
+        delayed_round_count += usize::from(get_drain_time(&report) > Duration::from_secs(1));
     }
-    assert!(delayed_bid_count > 50);
+    assert!(
+        bid_count > 500 && delayed_round_count > 10,
+        "{delayed_round_count}"
+    );
 }
 
 /// Each side freezes thousands of batches that the other lacks. Relaying all their acknowledgements

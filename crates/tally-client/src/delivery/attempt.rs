@@ -1,0 +1,87 @@
+//! One pending request of a delivery, and when it counts as stalled.
+
+use std::time::Duration;
+
+use tally_protocol::NodeId;
+use tally_protocol::api::HEARTBEAT_INTERVAL;
+
+use super::transfer::Context;
+use crate::RequestId;
+
+/// What a busy node or a lost packet may add to the time of a reply.
+const REPLY_MARGIN: Duration = Duration::from_millis(60);
+/// The same for a node that has shown since the request that it runs. It is more likely busy than stopped.
+const HEARD_MARGIN: Duration = Duration::from_millis(400);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// The node sends heartbeats meanwhile. It has `allowance` to acknowledge the bytes, counted from
+    /// its last acknowledgement of any upload, and then `wait` to answer.
+    Upload { allowance: Duration, wait: Duration },
+    /// The first query at a node, which acknowledges it at once.
+    FirstQuery,
+    /// A long poll at a node that has answered before.
+    Poll,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Attempt {
+    pub id: RequestId,
+    pub node: NodeId,
+    pub purpose: Purpose,
+    pub sent_at: Duration,
+    /// The round trips that the first byte takes.
+    pub round_trip_count: u32,
+    pub acknowledged_at: Option<Duration>,
+}
+
+impl Attempt {
+    pub fn is_upload(&self) -> bool {
+        matches!(self.purpose, Purpose::Upload { .. })
+    }
+
+    /// Returns when the request stalls unless its node is heard, or `None` if it can wait for long.
+    pub fn get_stall_time(&self, context: &Context) -> Option<Duration> {
+        let health = &*context.health;
+        let (record, round_trip) = (
+            health.get_record(self.node),
+            health.get_round_trip(self.node),
+        );
+        let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
+        let Purpose::Upload { allowance, wait } = self.purpose else {
+            let is_awaited = self.purpose == Purpose::FirstQuery && self.acknowledged_at.is_none();
+            return is_awaited.then_some(first_byte_time + REPLY_MARGIN + health.upload_delay);
+        };
+        let heard_at = record.heard_at.unwrap_or_default();
+        let answer_time = match self.acknowledged_at {
+            Some(time) => time + wait,
+            None => first_byte_time.max(record.acknowledged_at) + allowance,
+        };
+        // Heartbeats raise `upload_delay`, so it must not postpone `answer_time`.
+        let heartbeat_time =
+            first_byte_time.max(heard_at + HEARTBEAT_INTERVAL) + health.upload_delay;
+        let time = answer_time.min(heartbeat_time) + round_trip + REPLY_MARGIN;
+        if !self.is_unheard(context) {
+            // The margin shrinks with the time left, and is gone when only one more attempt fits.
+            let time_left = (context.state.deadline).and_then(|end| end.checked_sub(time));
+            let spare_time = time_left.map(|left| left.saturating_sub(HEARD_MARGIN) / 2);
+            return Some(time + HEARD_MARGIN.min(spare_time.unwrap_or(HEARD_MARGIN)));
+        }
+        // An upload to another node must leave in time, although this one may only be unconfirmed.
+        let last_chance = (context.get_time_left())
+            .filter(|_| heard_at + HEARTBEAT_INTERVAL <= self.sent_at)
+            .map(|time_left| {
+                (context.now + time_left).saturating_sub(round_trip / 2 + REPLY_MARGIN)
+            });
+        Some(time.min(last_chance.unwrap_or(time)))
+    }
+
+    /// Returns whether no byte has come from the node since the request.
+    pub fn is_unheard(&self, context: &Context) -> bool {
+        context.health.get_record(self.node).heard_at <= Some(self.sent_at)
+    }
+
+    pub fn is_stalled(&self, context: &Context) -> bool {
+        (self.get_stall_time(context)).is_some_and(|time| context.now >= time)
+    }
+}

@@ -1,0 +1,546 @@
+//! The state machine of one submission. Trouble makes it ask, and only an answer makes it upload.
+//!
+//! 1. Upload to one node. It answers with the verdicts, or after [`FIRST_WAIT`] says that it has
+//!    stored the submission, and in which batch. Wait there with a long poll.
+//! 2. If no node can have the submission, because each one has failed or declined, upload to the next.
+//! 3. If a node falls silent or the verdict is late, *ask* the next node for the submission. That node
+//!    fetches the batch at once, so no entry node can censor by withholding it.
+//! 4. Upload again only to a node that answers `missing`.
+//! 5. While the verdict is late, ask further nodes at growing intervals, each in place of the last.
+
+use std::time::Duration;
+
+use tally_protocol::api::{ApiError, ErrorCode, OutcomesRequest, Storage, StorageState};
+use tally_protocol::{Answers, Digest, ItemId, NodeId, NodeSet, Submission};
+
+use super::attempt::{Attempt, Purpose};
+use super::items::{ItemTracker, Refused};
+use super::late::LateCheck;
+use super::transfer::{Context, Pending};
+use super::{Report, Upload};
+use crate::health::{Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL};
+use crate::{Call, RequestId, Response, WARM_NODE_COUNT};
+
+/// How long a node holds an upload before it reports on the storage. Most verdicts take less.
+const FIRST_WAIT: Duration = Duration::from_millis(700);
+/// How long a node that is asked has to fetch the batch. It is long, since `missing` causes an upload.
+const FETCH_WAIT: Duration = Duration::from_secs(4);
+/// The time until the next node is asked. Each costs a handshake and a batch out of order.
+const FIRST_ASK_INTERVAL: Duration = Duration::from_secs(3);
+const ASK_INTERVAL_FACTOR: u32 = 3;
+/// The most nodes that are asked at once in place of stalled ones.
+const MAX_PARALLEL_ASKS: usize = 4;
+const POLL_WAIT: Duration = Duration::from_secs(20);
+/// The shortest time between two polls, in case a node answers without waiting.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a node that has declined gets no upload. Nodes send the same value as `Retry-After`.
+const DECLINE_DELAY: Duration = Duration::from_secs(1);
+/// This close to the deadline, an upload replaces a stalled one without asking first.
+const URGENT_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Debug)]
+pub(super) struct Delivery {
+    index: usize,
+    submission: Submission,
+    pub tracker: ItemTracker,
+    pub late_check: LateCheck,
+    pub attempts: Vec<Attempt>,
+    /// The node that gets the next upload.
+    pub target: Option<NodeId>,
+    /// The first node that has said that it holds the submission, and has not lost it since.
+    holder: Option<NodeId>,
+    batch: Option<Digest>,
+    /// Whether a node has said that a weak quorum holds it.
+    is_replicated: bool,
+    /// Whether a node that is not known to have lost or refused it may have received it.
+    may_be_held: bool,
+    /// The nodes that get a long poll.
+    polled: NodeSet,
+    /// The nodes that were left because they lag. Beyond a weak quorum, no node is likely to be better.
+    lagging_count: usize,
+    /// The nodes that were asked, and those that got an upload, since every node was last tried.
+    tried: NodeSet,
+    uploaded: NodeSet,
+    /// The nodes that answered with a final error.
+    rejecting: NodeSet,
+    is_over_quota: bool,
+    budget: Budget,
+    next_poll_at: Duration,
+    /// The nodes that have said that they hold it.
+    reporting: NodeSet,
+    asked_at: Duration,
+    next_ask_at: Duration,
+    ask_interval: Duration,
+    uploads: Vec<Upload>,
+    last_error: Option<String>,
+}
+
+impl Delivery {
+    pub fn new(index: usize, submission: Submission) -> Self {
+        Self {
+            index,
+            tracker: ItemTracker::new(&submission),
+            submission,
+            late_check: LateCheck::default(),
+            attempts: Vec::new(),
+            target: None,
+            holder: None,
+            batch: None,
+            is_replicated: false,
+            may_be_held: false,
+            polled: NodeSet::default(),
+            lagging_count: 0,
+            tried: NodeSet::default(),
+            uploaded: NodeSet::default(),
+            rejecting: NodeSet::default(),
+            is_over_quota: false,
+            budget: Budget::default(),
+            next_poll_at: Duration::ZERO,
+            reporting: NodeSet::default(),
+            asked_at: Duration::ZERO,
+            next_ask_at: Duration::ZERO,
+            ask_interval: FIRST_ASK_INTERVAL,
+            uploads: Vec::new(),
+            last_error: None,
+        }
+    }
+
+    pub fn submission(&self) -> &Submission {
+        &self.submission
+    }
+
+    /// Returns whether any node has got a request.
+    pub fn has_started(&self) -> bool {
+        !self.tried.is_empty() || !self.uploads.is_empty()
+    }
+
+    pub fn into_report(self) -> Report {
+        Report {
+            items: self.tracker.into_items(),
+            uploads: self.uploads,
+            last_error: self.last_error,
+        }
+    }
+
+    /// Sends the requests that are due, and returns whether the delivery continues. Unless `may_ask`,
+    /// a late verdict alone does not make it ask another node.
+    pub fn send_requests(&mut self, context: &mut Context, may_ask: bool) -> bool {
+        // A final error is unsigned, so it ends the delivery but proves no verdict.
+        if self.rejecting.len() >= context.health.committee.weak_quorum() {
+            return false;
+        }
+        if self.tracker.is_complete() {
+            return self.check_late_items(context);
+        }
+        let (mut waiting, mut stalled) = (self.polled, NodeSet::default());
+        for attempt in &self.attempts {
+            let stall_time = attempt.get_stall_time(context);
+            if stall_time.is_some_and(|time| context.poll_deadline(time)) {
+                context.health.mark_silent(context.now, attempt.node);
+                stalled.insert(attempt.node);
+            } else if attempt.is_upload() {
+                return true;
+            } else {
+                waiting.insert(attempt.node);
+            }
+        }
+        let is_urgent = context
+            .get_time_left()
+            .is_some_and(|time| time < URGENT_PERIOD);
+        let is_lost = !self.may_be_held
+            || is_urgent
+                && waiting.is_empty()
+                && self
+                    .attempts
+                    .iter()
+                    .all(|attempt| attempt.is_unheard(context))
+                && self.uploaded.len() < WARM_NODE_COUNT;
+        if self.target.is_some() || is_lost && !context.state.is_closing {
+            if let Some(node) = self
+                .target
+                .take()
+                .or_else(|| self.select_node(context, true))
+            {
+                self.start_upload(context, node);
+                // Just before the deadline, every open connection gets a copy.
+                let next = context.health.choose_node(context.now, self.tried);
+                if self
+                    .attempts
+                    .iter()
+                    .all(|attempt| attempt.is_stalled(context))
+                    && next.is_some_and(|node| context.health.is_connected(context.now, node))
+                    && self.uploaded.len() < WARM_NODE_COUNT
+                {
+                    return self.send_requests(context, may_ask);
+                }
+            }
+            return true;
+        }
+        self.send_polls(context);
+        self.ask_nodes(
+            context,
+            waiting.len(),
+            2 * (stalled.len() + self.lagging_count),
+            may_ask,
+        );
+        true
+    }
+
+    fn send_polls(&mut self, context: &mut Context) {
+        let idle = self.polled.difference(self.get_queried_nodes());
+        if !idle.is_empty() && context.poll_deadline(self.next_poll_at) {
+            self.next_poll_at = context.now + POLL_INTERVAL;
+            for node in idle.iter() {
+                let ids = self.tracker.get_unknown_ids();
+                self.start_query(context, node, Purpose::Poll, ids, POLL_WAIT);
+            }
+        }
+    }
+
+    /// Asks further nodes. `waiting_count` nodes that work have a request. Without one, the chance of a
+    /// further failure decides how many are asked at once, `spare_count`.
+    fn ask_nodes(
+        &mut self,
+        context: &mut Context,
+        waiting_count: usize,
+        spare_count: usize,
+        may_ask: bool,
+    ) {
+        // A refusal without a receipt needs a weak quorum. Doubling finds one soon if the refusal is
+        // true, and costs little if it is not.
+        let signed_count = self.tracker.get_refusing_nodes().len();
+        let missing_count = (context.health.committee.weak_quorum()).saturating_sub(signed_count);
+        let expected_count = match context.state.is_closing {
+            true => (2 * signed_count).clamp(1, missing_count + 1),
+            false => 1,
+        };
+        let is_due = may_ask && context.poll_deadline(self.get_ask_time(context));
+        let count = match waiting_count {
+            0 => expected_count.max(spare_count).min(MAX_PARALLEL_ASKS),
+            _ => (expected_count.saturating_sub(waiting_count)).max(usize::from(is_due)),
+        };
+        for _ in 0..count {
+            let Some(node) = self.select_node(context, false) else {
+                return;
+            };
+            if waiting_count >= expected_count {
+                self.end_polls(context);
+                self.next_ask_at = context.now + context.health.add_jitter(self.ask_interval);
+                self.ask_interval =
+                    LONG_ATTEMPT_INTERVAL.min(self.ask_interval * ASK_INTERVAL_FACTOR);
+            } else {
+                self.next_ask_at = self.next_ask_at.max(context.now + FIRST_ASK_INTERVAL);
+            }
+            self.asked_at = context.now;
+            context.poll_deadline(self.get_ask_time(context));
+            let (ids, wait) = (
+                self.tracker.get_unknown_ids(),
+                context.limit_wait(FETCH_WAIT),
+            );
+            self.start_query(context, node, Purpose::FirstQuery, ids, wait);
+        }
+    }
+
+    /// Returns when a late verdict makes it ask the next node. Until a weak quorum has reported the
+    /// submission, all of those may be censors, so the deadline shortens the interval.
+    fn get_ask_time(&self, context: &Context) -> Duration {
+        let interval = self.next_ask_at.saturating_sub(self.asked_at);
+        match self.reporting.len() < context.health.committee.weak_quorum() {
+            true => self.asked_at + context.limit_wait_since(self.asked_at, interval),
+            false => self.next_ask_at,
+        }
+    }
+
+    /// Stops waiting at every node but the holder, unless nodes are about to sign refusals.
+    fn end_polls(&mut self, context: &mut Context) {
+        if !context.state.is_closing {
+            let holder = self.holder;
+            self.polled = self.polled.intersection(holder.into_iter().collect());
+            self.cancel_attempts(context, |attempt| {
+                attempt.purpose == Purpose::Poll && Some(attempt.node) != holder
+            });
+        }
+    }
+
+    pub fn cancel_attempts(
+        &mut self,
+        context: &mut Context,
+        is_obsolete: impl Fn(&Attempt) -> bool,
+    ) {
+        for attempt in self.attempts.extract_if(.., |attempt| is_obsolete(attempt)) {
+            context.state.uplink.remove_flight(attempt.id);
+            context.state.requests.cancel_request(attempt.id);
+        }
+    }
+
+    pub fn get_queried_nodes(&self) -> NodeSet {
+        let queries = self.attempts.iter().filter(|attempt| !attempt.is_upload());
+        queries.map(|attempt| attempt.node).collect()
+    }
+
+    /// Returns the next node for an upload or a query, once its `Retry-After` and the budget allow it.
+    fn select_node(&mut self, context: &mut Context, is_upload: bool) -> Option<NodeId> {
+        let refusing = self.tracker.get_refusing_nodes();
+        let get_excluded = |delivery: &Self| match is_upload {
+            true => delivery.uploaded,
+            false => (delivery.tried.union(delivery.polled)).union(delivery.get_queried_nodes()),
+        };
+        if get_excluded(self).union(refusing) == context.health.committee.nodes() {
+            (self.tried, self.uploaded) = (self.rejecting, self.rejecting);
+        }
+        let node = (context.health).choose_node(context.now, get_excluded(self).union(refusing))?;
+        if !context.poll_deadline(context.health.get_record(node).retry_at) {
+            return None;
+        }
+        let max_interval = match self.is_over_quota {
+            true => LONG_ATTEMPT_INTERVAL,
+            false => context
+                .limit_wait(SHORT_ATTEMPT_INTERVAL)
+                .max(MIN_ATTEMPT_INTERVAL),
+        };
+        match (context.health).reserve_delivery_node(
+            context.now,
+            node,
+            max_interval,
+            &mut self.budget,
+        ) {
+            Ok(()) => Some(node),
+            Err(time) => {
+                context.poll_deadline(time);
+                None
+            }
+        }
+    }
+
+    fn start_upload(&mut self, context: &mut Context, node: NodeId) {
+        self.cancel_attempts(context, |attempt| attempt.node == node);
+        (self.attempts.iter()).for_each(|attempt| context.state.uplink.remove_flight(attempt.id));
+        self.polled.remove(node);
+        self.uploaded.insert(node);
+        self.may_be_held = true;
+        self.late_check.add_upload(node);
+        self.uploads.push(Upload {
+            node,
+            sent_after: context.get_age(),
+            acknowledged_after: None,
+            answered_after: None,
+        });
+        context.request_heartbeats(node);
+        let (submission, wait) = (self.submission.clone(), context.limit_wait(FIRST_WAIT));
+        let size = submission.bytes().len();
+        let id = context.send_request(
+            node,
+            Call::Submit { submission, wait },
+            Pending::Delivery(self.index),
+        );
+        let allowance = context.state.uplink.add_flight(context.now, id, node, size);
+        let allowance = allowance.max(2 * context.health.upload_delay) + FIRST_WAIT;
+        self.add_attempt(context, id, node, Purpose::Upload { allowance, wait });
+    }
+
+    pub fn start_query(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        purpose: Purpose,
+        ids: Vec<ItemId>,
+        wait: Duration,
+    ) {
+        let header = self.submission.header();
+        let call = Call::Outcomes {
+            round: header.round,
+            query: OutcomesRequest {
+                kind: header.kind,
+                ids,
+                submission: Some(self.submission.id()),
+                batch: self.batch,
+            },
+            wait,
+            is_first: purpose == Purpose::FirstQuery,
+        };
+        let id = context.send_request(node, call, Pending::Delivery(self.index));
+        self.add_attempt(context, id, node, purpose);
+    }
+
+    fn add_attempt(
+        &mut self,
+        context: &mut Context,
+        id: RequestId,
+        node: NodeId,
+        purpose: Purpose,
+    ) {
+        let attempt = Attempt {
+            id,
+            node,
+            purpose,
+            sent_at: context.now,
+            round_trip_count: context.health.count_round_trips(context.now, node),
+            acknowledged_at: None,
+        };
+        if let Some(time) = attempt.get_stall_time(context) {
+            context.poll_deadline(time);
+        }
+        self.tried.insert(node);
+        self.attempts.push(attempt);
+    }
+
+    /// Records that the response to request `id` has started, and returns whether that is the first
+    /// acknowledgement of an upload.
+    pub fn handle_acknowledgement(&mut self, context: &mut Context, id: RequestId) -> bool {
+        let is_new = |attempt: &&mut Attempt| attempt.id == id && attempt.acknowledged_at.is_none();
+        let Some(attempt) = self.attempts.iter_mut().find(is_new) else {
+            return false;
+        };
+        attempt.acknowledged_at = Some(context.now);
+        if !attempt.is_upload() {
+            return false;
+        }
+        (context.state.uplink).handle_acknowledgement(context.now, context.health, id);
+        let is_first = self
+            .uploads
+            .iter()
+            .all(|upload| upload.acknowledged_after.is_none());
+        if let Some(upload) = self
+            .uploads
+            .iter_mut()
+            .rfind(|upload| upload.node == attempt.node)
+        {
+            upload.acknowledged_after = Some(context.get_age());
+        }
+        is_first
+    }
+
+    pub fn handle_response(&mut self, context: &mut Context, id: RequestId, response: Response) {
+        let Some(attempt) = self
+            .attempts
+            .extract_if(.., |attempt| attempt.id == id)
+            .next()
+        else {
+            return;
+        };
+        let node = attempt.node;
+        context.state.uplink.remove_flight(id);
+        if attempt.is_upload()
+            && !matches!(response, Response::Failed(_))
+            && let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node)
+        {
+            upload.answered_after = Some(context.get_age());
+        }
+        self.late_check
+            .handle_response(context.now, &attempt, &response);
+        self.polled.remove(node);
+        let is_declined = matches!(response, Response::Error(_));
+        let error = match response {
+            Response::Answers(answers) => match self.handle_answers(context, &attempt, answers) {
+                Ok(()) => return,
+                Err(error) => {
+                    context.health.penalize_node(context.now, node);
+                    error.to_string()
+                }
+            },
+            Response::Error(error) => self.handle_error(context, node, error),
+            response => response.into_failure().to_string(),
+        };
+        self.last_error = Some(format!("node {node}: {error}"));
+        self.holder.take_if(|holder| *holder == node);
+        let is_unreceived = is_declined || attempt.is_upload() && attempt.acknowledged_at.is_none();
+        if is_unreceived && self.holder.is_none() && !context.state.is_closing {
+            self.may_be_held = false;
+        }
+    }
+
+    /// Returns the message of `error`.
+    fn handle_error(&mut self, context: &mut Context, node: NodeId, error: ApiError) -> String {
+        self.is_over_quota = error.code == ErrorCode::QuotaExceeded;
+        context.state.is_closing = error.code == ErrorCode::Closing;
+        if context.state.is_closing {
+            self.polled.insert(node);
+        } else {
+            context
+                .health
+                .demote_node(node, context.now + DECLINE_DELAY);
+        }
+        if !error.code.is_retryable() {
+            self.rejecting.insert(node);
+        }
+        error.message
+    }
+
+    fn handle_answers(
+        &mut self,
+        context: &mut Context,
+        attempt: &Attempt,
+        answers: Answers,
+    ) -> Result<(), crate::EvidenceError> {
+        let node = attempt.node;
+        let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
+        let (committee, age) = (&context.health.committee, context.get_age());
+        let refused = (self.tracker).add_answers(
+            committee,
+            &self.submission,
+            node,
+            entry_nodes,
+            answers,
+            age,
+        )?;
+        match refused {
+            _ if self.tracker.is_complete() => {}
+            Refused::Items => {
+                self.may_be_held = self.holder.is_some();
+                context.state.is_closing = true;
+            }
+            // Another node signs this refusal only if it gets the bytes.
+            Refused::Submission => (self.may_be_held, context.state.is_closing) = (false, false),
+            Refused::Nothing => {
+                self.handle_storage(context, node, storage);
+                if storage.is_some_and(|storage| storage.is_lagging)
+                    && attempt.purpose != Purpose::Poll
+                    && self.lagging_count < context.health.committee.weak_quorum()
+                {
+                    self.lagging_count += 1;
+                    self.polled.remove(node);
+                    context
+                        .health
+                        .demote_node(node, context.now + DECLINE_DELAY);
+                }
+                return Ok(());
+            }
+        }
+        context.health.record_success();
+        Ok(())
+    }
+
+    /// Handles the report of a `node` that lacks a verdict.
+    fn handle_storage(&mut self, context: &mut Context, node: NodeId, storage: Option<Storage>) {
+        let Some(storage) = storage.filter(|storage| storage.state == StorageState::Missing) else {
+            self.polled.insert(node);
+            if let Some(storage) = storage {
+                context.health.record_success();
+                self.holder.get_or_insert(node);
+                self.reporting.insert(node);
+                self.batch = storage.batch.or(self.batch);
+                self.is_replicated |= storage.state == StorageState::Replicated;
+            }
+            return;
+        };
+        self.holder.take_if(|holder| *holder == node);
+        context.state.is_closing &= !storage.is_admitting;
+        let is_moving = |attempt: &Attempt| attempt.is_upload() && !attempt.is_stalled(context);
+        if !storage.is_admitting {
+            self.polled.insert(node);
+        } else if self.uploaded.contains(node) {
+            context.health.penalize_node(context.now, node);
+        } else if self.target.is_some() || self.attempts.iter().any(is_moving) {
+            self.tried.remove(node);
+        } else if storage.has_quorum
+            || !(self.is_replicated || storage.is_lagging && self.holder.is_some())
+        {
+            // Otherwise the node may be on the other side of a split, and a copy would add nothing.
+            if let Some(holder) = self.holder.take() {
+                context.health.penalize_node(context.now, holder);
+            }
+            context.health.prefer_node(node);
+            self.target = Some(node);
+        }
+    }
+}

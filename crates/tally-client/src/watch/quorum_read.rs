@@ -1,0 +1,152 @@
+//! Asks a weak quorum for what no certificate shows: that a status is current, and the time.
+
+use std::time::Duration;
+
+use tally_protocol::{NodeId, NodeSet};
+
+use super::{Purpose, Watch};
+use crate::health::{HealthTable, LONG_ATTEMPT_INTERVAL};
+use crate::{Call, RoundStatus};
+
+/// The longest delay of a quorum read that is not the first. It doubles after one without news.
+const READ_DELAY: Duration = Duration::from_secs(3);
+/// How long a quorum read waits for a node before it asks another, and for a quorum once a weak one has
+/// answered. It doubles each time that a quorum read grows beyond a weak quorum.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+
+#[derive(Debug)]
+pub(super) struct QuorumRead {
+    started_at: Duration,
+    asked: NodeSet,
+    /// The number of nodes that are to have answered or be pending.
+    width: usize,
+    widens_at: Duration,
+    hedge_delay: Duration,
+}
+
+impl QuorumRead {
+    pub fn new(now: Duration, width: usize) -> Self {
+        Self {
+            started_at: now,
+            asked: NodeSet::default(),
+            width,
+            widens_at: now + HEDGE_DELAY,
+            hedge_delay: HEDGE_DELAY,
+        }
+    }
+}
+
+impl Watch {
+    /// Schedules a quorum read, the later the more of them have brought no news.
+    pub(super) fn schedule_quorum_read(&mut self, now: Duration, health: &mut HealthTable) {
+        let delay = match self.accepted {
+            None if !self.has_read_failed => Duration::ZERO,
+            _ => health.add_jitter(READ_DELAY * (1 << self.fruitless_read_count.min(5))),
+        };
+        self.next_read_at.get_or_insert(now + delay);
+    }
+
+    /// Advances the quorum read, and returns when to do so next.
+    pub(super) fn poll_quorum_read(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+    ) -> Option<Duration> {
+        let (weak_quorum, threshold) = (self.committee.weak_quorum(), self.committee.threshold());
+        if self.next_read_at.is_some_and(|time| now >= time) {
+            let read = self
+                .quorum_read
+                .get_or_insert(QuorumRead::new(now, weak_quorum));
+            if read.width < weak_quorum {
+                (read.width, read.widens_at) = (weak_quorum, now + read.hedge_delay);
+            }
+        }
+        let Some(read) = &mut self.quorum_read else {
+            return self.next_read_at;
+        };
+        let reports: Vec<_> = self
+            .table
+            .list_statuses(read.started_at)
+            .map(|(_, status)| RoundStatus::from(status))
+            .collect();
+        let summary = self.table.summarize(&self.committee, read.started_at);
+        let matching_count = reports
+            .iter()
+            .filter(|report| Some(**report) == summary)
+            .count();
+        let is_overdue = now >= read.widens_at;
+        let is_decided = matching_count >= weak_quorum
+            || reports.len() >= threshold
+            || (summary.is_some() && is_overdue && read.width >= threshold);
+        if !is_decided {
+            if is_overdue || reports.len() >= read.width {
+                if is_overdue && read.width >= weak_quorum {
+                    read.hedge_delay = LONG_ATTEMPT_INTERVAL.min(2 * read.hedge_delay);
+                }
+                // While answers arrive, the missing ones are more likely slow than lost.
+                let added_count = match weak_quorum.saturating_sub(reports.len()) {
+                    missing_count @ 1.. if !reports.is_empty() => missing_count,
+                    _ => read.width,
+                };
+                read.width = (read.width + added_count).min(self.committee.node_count());
+                read.widens_at = now + read.hedge_delay;
+            }
+            let is_read = |(_, purpose): &&(NodeId, Purpose)| *purpose == Purpose::QuorumRead;
+            let pending_count = self.requests.pending.values().filter(is_read).count();
+            for _ in pending_count + reports.len()..read.width {
+                if let Some(node) = health.choose_node(now, read.asked)
+                    && health.reserve_node(now, node, None).is_ok()
+                {
+                    read.asked.insert(node);
+                    self.requests.send_request(
+                        now,
+                        node,
+                        Call::Status,
+                        (node, Purpose::QuorumRead),
+                    );
+                }
+            }
+            if self.requests.pending.values().any(|value| is_read(&value)) {
+                return Some(read.widens_at);
+            }
+        }
+        let started_at = read.started_at;
+        self.finish_quorum_read(now, health, started_at, summary);
+        self.next_read_at
+    }
+
+    fn finish_quorum_read(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        started_at: Duration,
+        summary: Option<RoundStatus>,
+    ) {
+        self.requests
+            .cancel_requests(|(_, purpose)| *purpose == Purpose::QuorumRead);
+        (self.quorum_read, self.next_read_at) = (None, None);
+        self.has_read_failed = summary.is_none();
+        let Some(summary) = summary else {
+            return self.schedule_quorum_read(now, health);
+        };
+        self.table.remove_older_statuses(started_at);
+        self.clock_offset_ms = self
+            .table
+            .get_clock_offset_ms()
+            .unwrap_or(self.clock_offset_ms);
+        self.fruitless_read_count += 1;
+        self.is_confirmed = true;
+        self.accept_status(now, health, summary);
+        let is_contradicted = |(_, known): &mut (NodeId, Option<RoundStatus>)| {
+            known.is_some_and(|known| {
+                (known.round, known.phase, known.close_time)
+                    != (summary.round, summary.phase, summary.close_time)
+            })
+        };
+        if let Some((node, _)) = self.home.take_if(is_contradicted) {
+            health.penalize_node(now, node);
+            self.requests
+                .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
+        }
+    }
+}

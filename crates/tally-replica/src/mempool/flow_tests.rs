@@ -1,0 +1,260 @@
+//! Which batches a node pushes, and which it requests from whom.
+
+use tally_protocol::{Item, LaneIndex, SigningKey, Submission, Timestamp};
+
+use super::*;
+use crate::harness::{Harness, ROUND};
+use crate::ledger::Stage;
+use crate::{Deadline, Heartbeat, Limits, StoredState};
+
+const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
+
+/// Returns a node during bidding, which hears all of its peers.
+fn start_node() -> Harness {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    node.replica.ledger.stage = Stage::Open(Deadline {
+        kind: ItemKind::Bid,
+        time: CLOSE_TIME,
+    });
+    run_for(&mut node, 50);
+    node
+}
+
+fn run_for(node: &mut Harness, duration_ms: u64) {
+    for _ in 0..duration_ms / 50 {
+        (2..=21).for_each(|peer| node.receive(peer, Message::Missing(Vec::new())));
+        node.advance_time(50);
+    }
+}
+
+/// Returns a batch of about 100 kB that differs for each `number`.
+fn create_batch(node: &Harness, number: u32, item_count: usize) -> Arc<Batch> {
+    let (lane, bytes) = (LaneIndex(number), vec![0; 100_000 / item_count].into());
+    let (key, items) = (
+        SigningKey::from_seed(&[99; 32]),
+        vec![Item { lane, bytes }; item_count],
+    );
+    let submission = Submission::sign(&node.committee, &key, ItemKind::Bid, ROUND, &items);
+    Arc::new(Batch::from_submissions(
+        ItemKind::Bid,
+        vec![submission.unwrap()],
+    ))
+}
+
+fn offer_batch(node: &mut Harness, origin: u8, number: u32, delay_ms: u16) -> Arc<Batch> {
+    let batch = create_batch(node, number, 1);
+    let (id, size) = (batch.id(), batch.bytes().len() as u32);
+    node.acknowledge(origin..=origin, id);
+    node.receive(origin, Message::Offer(Offer { id, size, delay_ms }));
+    batch
+}
+
+/// Returns the requests since the last call, each with its peer.
+fn take_requests(node: &mut Harness) -> Vec<(u8, BatchId)> {
+    node.advance_time(50);
+    let list_requests = |(to, message): (NodeSet, _)| match message {
+        Message::Fetch { ids, .. } => Vec::from_iter(to.iter().map(|peer| peer.0).cycle().zip(ids)),
+        _ => Vec::new(),
+    };
+    node.addressed.drain(..).flat_map(list_requests).collect()
+}
+
+fn get_credit(node: &Harness) -> u32 {
+    node.replica
+        .mempool
+        .get_credit(&node.replica.context, &node.replica.peers)
+}
+
+#[test]
+fn batches_are_pushed_within_the_credit_and_otherwise_offered_after_their_sync() {
+    let mut node = start_node();
+    let heartbeat = Heartbeat {
+        credit: 150_000,
+        ..Heartbeat::default()
+    };
+    node.receive(2, Message::Heartbeat(heartbeat));
+    let publish_batch = |node: &mut Harness, number| {
+        let batch = Arc::into_inner(create_batch(node, number, 1)).unwrap();
+        let (id, replica) = (batch.id(), &mut node.replica);
+        (replica.mempool).publish_batch(
+            &mut replica.context,
+            &replica.peers,
+            batch,
+            Duration::ZERO,
+        );
+        node.advance_time(15);
+        let get_sizes = |(to, message): (NodeSet, _)| match message {
+            Message::Batch(_) => [to.len(), 0],
+            Message::Offer(_) => [0, to.len()],
+            _ => [0, 0],
+        };
+        let sizes = node.addressed.drain(..).map(get_sizes);
+        (
+            id,
+            sizes.fold([0, 0], |sum, size| [sum[0] + size[0], sum[1] + size[1]]),
+        )
+    };
+    let (first_id, counts) = publish_batch(&mut node, 0);
+    assert_eq!(counts, [1, 19]);
+    assert_eq!(publish_batch(&mut node, 1).1, [1, 19]);
+    assert_eq!(publish_batch(&mut node, 2).1, [0, 20]);
+    node.acknowledge(2..=2, first_id);
+    node.is_disk_running = false;
+    assert_eq!(publish_batch(&mut node, 3).1, [1, 0]);
+}
+
+#[test]
+fn backlog_is_requested_once_and_in_the_order_of_its_delays() {
+    let mut node = start_node();
+    let delays_ms = [0, 900, 800, 10, 700];
+    let batches = Vec::from_iter(
+        (0..)
+            .zip(delays_ms)
+            .map(|(number, delay_ms)| offer_batch(&mut node, 2, number, delay_ms)),
+    );
+    run_for(&mut node, 1_000);
+    assert_eq!(
+        (take_requests(&mut node), get_credit(&node)),
+        (vec![(2, batches[0].id())], 0)
+    );
+    let mut requests = Vec::new();
+    for index in [0, 3, 4, 2, 1] {
+        node.receive(2, Message::Batch(batches[index].clone()));
+        requests.extend(take_requests(&mut node));
+    }
+    run_for(&mut node, 5_000);
+    requests.extend(take_requests(&mut node));
+    assert_eq!(requests, [3, 4, 2, 1].map(|index| (2, batches[index].id())));
+    assert!(get_credit(&node) > 0);
+}
+
+#[test]
+fn seven_peers_that_never_deliver_do_not_delay_another() {
+    let mut node = start_node();
+    for number in 0..70 {
+        offer_batch(&mut node, 2 + number as u8 % 7, number, 0);
+    }
+    assert_eq!(take_requests(&mut node).len(), 7);
+    let batch = offer_batch(&mut node, 9, 70, 0);
+    assert_eq!(take_requests(&mut node), [(9, batch.id())]);
+}
+
+#[test]
+fn unanswered_requests_take_no_part_of_the_window() {
+    let mut node = start_node();
+    (0..60).for_each(|number| _ = offer_batch(&mut node, 2 + number as u8 % 6, number, 0));
+    take_requests(&mut node);
+    let batches = Vec::from_iter((60..80).map(|number| offer_batch(&mut node, 9, number, 0)));
+    let mut counts = Vec::new();
+    for _ in 0..4 {
+        let requests = take_requests(&mut node);
+        counts.push(requests.len());
+        for batch in (batches.iter()).filter(|batch| requests.contains(&(9, batch.id()))) {
+            node.receive(9, Message::Batch(batch.clone()));
+        }
+    }
+    assert_eq!(counts, [1, 1, 2, 4]);
+}
+
+#[test]
+fn hints_are_declined_only_on_a_full_link() {
+    for (batch_count, expected) in [(1, true), (2, false)] {
+        let mut node = start_node();
+        let ids =
+            Vec::from_iter((0..batch_count).map(|number| create_batch(&node, number, 1).id()));
+        let replica = &mut node.replica;
+        for id in ids {
+            (replica.mempool.fetcher).add_holder(&replica.context, id, NodeId(2));
+        }
+        run_for(&mut node, 2_100);
+        let get_flag = |(_, message): (NodeSet, _)| match message {
+            Message::Fetch { with_hints, .. } => Some(with_hints),
+            _ => None,
+        };
+        assert_eq!(node.addressed.drain(..).find_map(get_flag), Some(expected));
+    }
+}
+
+#[test]
+fn batch_that_may_have_been_pushed_is_requested_late_and_from_one_holder_at_a_time() {
+    let mut node = start_node();
+    let id = create_batch(&node, 0, 1).id();
+    node.acknowledge(2..=3, id);
+    run_for(&mut node, 200);
+    assert_eq!(take_requests(&mut node), []);
+    run_for(&mut node, 1_850);
+    let [(first_peer, _)] = take_requests(&mut node)[..] else {
+        panic!("expected one request");
+    };
+    run_for(&mut node, 200);
+    assert_eq!(take_requests(&mut node), [(5 - first_peer, id)]);
+    node.receive(5 - first_peer, Message::Missing(vec![id]));
+    assert_eq!(take_requests(&mut node), []);
+    run_for(&mut node, 200);
+    assert_eq!(take_requests(&mut node).len(), 1);
+}
+
+#[test]
+fn required_batch_is_requested_from_other_peers_once_its_holder_is_silent() {
+    let mut node = start_node();
+    offer_batch(&mut node, 2, 0, 0);
+    let id = offer_batch(&mut node, 2, 1, 0).id();
+    node.replica.mempool.require(&node.replica.context, id);
+    node.poll();
+    take_requests(&mut node);
+    (node.replica).handle_event(node.now, crate::Event::Disconnected(NodeId(2)));
+    node.poll();
+    assert!(matches!(take_requests(&mut node)[..], [(3.., requested)] if requested == id));
+}
+
+#[test]
+fn busy_workers_defer_new_batches_until_a_client_asks_or_the_deadline_passes() {
+    let mut node = start_node();
+    for number in 0..5 {
+        node.receive(2, Message::Batch(create_batch(&node, number, 256)));
+    }
+    let ids = [3, 4].map(|origin| offer_batch(&mut node, origin, origin.into(), 0).id());
+    run_for(&mut node, 5_000);
+    assert_eq!(
+        (take_requests(&mut node), get_credit(&node)),
+        (Vec::new(), 0)
+    );
+    assert!(
+        node.replica
+            .mempool
+            .expedite_batch(&node.replica.context, ids[1])
+    );
+    node.poll();
+    assert_eq!(take_requests(&mut node), [(4, ids[1])]);
+    let backlog = node.replica.execution.backlog();
+    node.receive(4, Message::Batch(create_batch(&node, 4, 1)));
+    assert_eq!(node.replica.execution.backlog(), backlog);
+    node.now.wall = CLOSE_TIME;
+    node.poll();
+    assert_eq!(take_requests(&mut node), [(3, ids[0])]);
+}
+
+#[test]
+fn backlog_stays_announced_while_many_later_batches_pass() {
+    let mut node = start_node();
+    let id = offer_batch(&mut node, 2, 0, 0).id();
+    for chunk_index in 0..70 {
+        let digests =
+            (0..256).map(|index| crate::harness::create_digest(256 * chunk_index + index));
+        let batches = Vec::from_iter(digests.map(|digest| BatchId { digest, ..id }));
+        for peer in 2..=8 {
+            let statement = Acknowledgement {
+                round: ROUND,
+                batches: batches.clone(),
+            };
+            node.receive(
+                peer,
+                Message::Acknowledge(Arc::new(node.sign(peer, statement))),
+            );
+        }
+    }
+    assert_eq!(
+        node.replica.mempool.availability.get_acknowledgers(&id),
+        NodeId(2).into()
+    );
+}

@@ -1,0 +1,32 @@
+# A client that gets quieter in trouble
+
+## Problem
+
+Version 0.2.0 [collapsed under any overload](overload-baseline.md), and its own client was the cause: 4 to 5 times the payload, and
+43 to 52 connections a page. A client learned that a bid was safe only from a receipt, so every delay looked like a loss. It used statuses as its
+failure detector, and four rules, two budgets and five corrections decided its uploads.
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a node say "stored"? | A stream of JSON lines on the upload's response; a second request; the upload's own reply after a short `wait_ms` | The reply. A stream needs a parser in every driver, and fails behind a buffering proxy. Answering at once costs every submission a second request. Nothing depends on "stored" until the verdict is late, so the upload waits 0.7 s, and the usual case stays one request. |
+| What detects a paused node? | Status probes; a ping behind the upload; the node's heartbeat stream | Heartbeats. A ping queues behind the client's own upload, so it cannot tell a slow uplink from a paused node. |
+| What follows silence? | An upload to the next node; a probe and then an upload; a query for the submission | The query. It is the probe, the check on a censor, and the way to a verdict if the batch had already left. If all nodes are slow, its handshake is slower than the first node's answer, so nothing is uploaded. |
+| What may a second node answer under overload? | "Announced, wait" from the id alone; `missing` unless it holds the bytes | The latter, after it has fetched the batch out of order. With the former, announcing and withholding would censor. |
+| A split | Upload to the other side; trust the entry node | `missing` from a node without a quorum is ignored once a node has said `replicated`. Otherwise both sides would store every bid of the split. |
+| The budget | Tokens for each operation; tokens by time; exponential backoff over attempts | Backoff with 8 free attempts, shared by all operations. An upload is only repeated at another node, so counting nodes counts uploads. |
+| Extensions and holds | 14 logged approvals as the certificate; 7 signed statuses | Statuses. Approvals can be ordered after the last seal, and a hold has none. One certificate for every phase also replaced the rules for which unsigned reports the clock predicts. |
+
+## What went wrong on the way
+
+- **I dropped the hedge at the deadline, and the reports of lag.** In the committee model, 7 paused nodes then cost 19 of 95 bids
+  of the last 0.5 s, 7 isolated nodes gave a p99 of 9.3 s, and 7 lagging ones 3.4 s. Both came back in a smaller form: the deadline caps
+  an upload's timeout, and a lagging node says so in its reply.
+- **The hedge then hurt its own uplink.** It copied every upload of the last 90 ms, also to a node that had just answered. The brief's load had 763
+  late rows where 0.2.0 had 328. It now applies only to a node that has not been heard.
+- **Asking is not free.** With intervals of 0.7, 2 and 6 s and 1 s to fetch, 10,000 bids/s on 2 vCPUs gave 5.3 connections a page and 1.45 times the
+  payload, and 20,000 gave 13 and 2.0. Busy nodes answered `missing`, and each node that was asked fetched a batch out of order. The intervals are now
+  0.7, 6 and 18 s, a node has 4 s, and a node that has been heard gets 0.4 s more before it counts as silent.
+- **A fleet could skip the queue** by asking about all of its submissions. Only the oldest eight ask, until the last 3 s.
+- A refusal of a bad signature needs uploads to a weak quorum. My first version could not upload to a node that it was already polling. The simulator found that.
