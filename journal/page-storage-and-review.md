@@ -50,6 +50,27 @@ page's committee, which a successor's page would not have found; names now have 
 "Not posted" was shown for any failed download. It now needs a weak quorum that answers `not_available`. The same test
 ends the requests for the terms of a round that was cancelled before its keys.
 
+## An open page
+
+Every healthy round ended with "0 of 7" live nodes. Each node starts the next round with no peers, and the long poll
+returns at exactly that moment, so the page kept that snapshot until its next poll, up to 20 s later.
+
+| Option | Verdict |
+|---|---|
+| Nodes carry their peers over to the next round | Rejected. A node that restarts gives the same snapshot, and the flag that it is catching up is true. |
+| Ignore a round's first status | Rejected for the same reason |
+| Show a decline only after 5 s, and poll every 1 to 2 s meanwhile | Chosen. A real outage is shown 5 s later, and costs each page about three polls. |
+
+To learn of the awards, a carrier's page asked all 21 nodes at doubling intervals of up to 15 minutes, and a visitor's never
+asked again. The status that a page polls anyway now says which rounds have awards. That is only a hint to download.
+
+A browser test showed that an open page learnt of a withdrawn lane only at the close. The list needs 7 nodes, and a page
+polls one. Believing that one would let a node keep its carriers off any lane, so an unconfirmed withdrawal starts a quorum read,
+spread like a reconnection. Putting the lanes in the status certificate would save those connections, and was not built.
+
+A cancellation's signed ending has no close. The page shows the last one that it saw, and otherwise calls the
+manifest's close "original".
+
 ## Search
 
 `lodz` missed Łódź, because ł has no Unicode decomposition. A table of such letters is never complete, and a

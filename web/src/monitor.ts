@@ -29,7 +29,7 @@ const MAX_PRELOADED_CURVE_COUNT = 100;
 const ENDING_RETRY_INTERVAL_MS = 60_000;
 
 /** The phase of the selected round, which may also be an earlier or a future one. */
-export type RoundPhase = Phase | "completed";
+export type RoundPhase = Phase | "ended" | "completed";
 
 export class Monitor extends Observable {
   readonly committee: CommitteeView;
@@ -45,6 +45,12 @@ export class Monitor extends Observable {
   readonly #roundsWithoutTerms = new Set<number>();
   /** The round that is shown if no node has ever answered. */
   #offlineRound: number | undefined;
+  /** The ended rounds whose ending no node has served. */
+  readonly #missingEndings = new Set<number>();
+  /** The rounds whose awards were requested after a node had reported them. */
+  readonly #requestedAwards = new Set<number>();
+  /** The last close that the nodes reported for each round. */
+  readonly #closeTimes = new Map<number | undefined, number | undefined>();
   #closeTimer: number | undefined;
   readonly #watch: Watch;
   readonly #watchWakeup = new Wakeup();
@@ -82,9 +88,7 @@ export class Monitor extends Observable {
 
   /** The close of the selected round, including extensions. */
   get closeTime(): number | undefined {
-    const { progress } = this.overview;
-    const current = progress?.round === this.selectedRound ? progress?.closeTime : undefined;
-    return this.ending?.closeTime ?? current;
+    return this.ending?.closeTime ?? this.#closeTimes.get(this.selectedRound);
   }
 
   get phase(): RoundPhase | undefined {
@@ -94,7 +98,18 @@ export class Monitor extends Observable {
     if (!progress || round === undefined) return undefined;
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";
-    return cancelledRounds.includes(round) ? "cancelled" : "completed";
+    if (cancelledRounds.includes(round)) return "cancelled";
+    return this.#missingEndings.has(round) ? "completed" : "ended";
+  }
+
+  /** Whether a node says that the exchange has posted the awards of the selected round. */
+  get hasAwards(): boolean {
+    return this.overview.awardedRounds.some((round) => round === this.selectedRound);
+  }
+
+  isCancelled(round: number): boolean {
+    const isCertified = this.#endings.get(round)?.cancellationText !== undefined;
+    return isCertified || this.overview.cancelledRounds.includes(round);
   }
 
   /** Whether bidding is open, or may be because no node has answered and no result is stored. */
@@ -146,6 +161,8 @@ export class Monitor extends Observable {
   #update(): void {
     this.overview = this.#watch.getOverview(performance.now());
     if (this.overview.availability === "unreachable") this.#offlineRound = this.store.rounds[0];
+    const { progress } = this.overview;
+    if (progress?.closeTime) this.#closeTimes.set(progress.round, progress.closeTime);
     // Bidding ends by the clock, also if no node says so.
     clearTimeout(this.#closeTimer);
     const deadline = this.getDeadline();
@@ -165,7 +182,16 @@ export class Monitor extends Observable {
       this.#endings.set(id, await downloadEnding(this.network, this.store, id));
       this.#update();
     } catch {
-      setTimeout(() => this.#requestedEndings.delete(id), ENDING_RETRY_INTERVAL_MS);
+      // The first failure may only mean that the nodes are still storing the ending.
+      const intervalMs = this.#missingEndings.has(id)
+        ? ENDING_RETRY_INTERVAL_MS
+        : RETRY_INTERVAL_MS;
+      setTimeout(() => {
+        this.#requestedEndings.delete(id);
+        this.#update();
+      }, intervalMs);
+      this.#missingEndings.add(id);
+      this.#update();
     }
   }
 
@@ -198,7 +224,7 @@ export class Monitor extends Observable {
     if (ending) this.#endings.set(id, ending);
     if (id !== this.selectedRound) return;
     const { phase } = this;
-    if (phase === "awaiting_manifest" || phase === "key_generation") return;
+    if (phase === "awaiting_manifest" || phase === "key_generation" || phase === "ended") return;
     if (phase ? this.#roundsWithoutTerms.has(id) : !this.store.rounds.includes(id)) return;
     let round = this.#rounds.get(id);
     if (!round) {
@@ -218,8 +244,13 @@ export class Monitor extends Observable {
     if (phase ? !isPublished : !(await round.hasStoredResult())) return;
     const { hasPublicClaims } = round.terms;
     if (!hasPublicClaims) await round.loadDocument("overview");
-    if (!hasPublicClaims && round.lanes.length > MAX_PRELOADED_CURVE_COUNT) return;
-    await round.loadDocument("result");
-    if (phase === "completed" && !round.documents.totals) await round.loadAwardCounts();
+    if (hasPublicClaims || round.lanes.length <= MAX_PRELOADED_CURVE_COUNT)
+      await round.loadDocument("result");
+    // In a large round, the user asks for the first counts.
+    else if (!round.documents.totals) return;
+    const isPosted = this.hasAwards && id === this.selectedRound && !this.#requestedAwards.has(id);
+    if (phase !== "completed" || (round.documents.totals && !isPosted)) return;
+    await round.loadAwardCounts();
+    if (isPosted) this.#requestedAwards.add(id);
   }
 }

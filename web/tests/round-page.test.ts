@@ -218,7 +218,10 @@ test("a cancelled round shows the exchange's reason, also while the next one is 
   await waitForText(page, "The exchange's reason: <b>Wrong</b> grid");
   await committee.run("exchange create --lanes lanes.csv --close +1h");
   const later = await openPage(browser, `${committee.pageUrl}#round/2`);
-  await waitForText(later, new RegExp(`was to close on ${DATE} The exchange's reason: <b>Wrong`));
+  await waitForText(
+    later,
+    new RegExp(`original close was on ${DATE} The exchange's reason: <b>Wrong`),
+  );
   await waitForText(later, "The round was cancelled, and nothing was decrypted.");
   assert.deepEqual(await findLayoutFaults(later, "cancelled"), []);
   await later.context().close();

@@ -18,6 +18,7 @@ import {
   openPage,
   searchLanes,
   uploadFile,
+  waitForBid,
   waitForText,
 } from "./browser";
 import { Committee } from "./committee";
@@ -107,6 +108,15 @@ test("a downloaded sheet names its round, and another round's needs confirming",
   assert.deepEqual(await findLayoutFaults(page, "other-round"), []);
   await clickButton(page, "Use its prices in this round");
   await waitForText(page, "Read 1 price from old.csv");
+});
+
+test("a withdrawn lane is marked in the review and among the bids", async () => {
+  await committee.run("exchange withdraw-lane 007 --round 1 --reason", "wrong grid");
+  await waitForText(page, "The exchange has withdrawn these lanes");
+  await clickButton(page, "Review bids");
+  await waitForText(getRow(page.getByRole("dialog"), "007"), "Lane withdrawn");
+  await clickButton(page, "Encrypt, send later");
+  await waitForBid(page, "007", "Lane withdrawn");
 });
 
 test("the review shows each lane's details and marks hidden rows", async () => {

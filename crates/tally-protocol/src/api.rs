@@ -151,6 +151,9 @@ define_json! {
         pub round: RoundId,
         /// Whether it was cancelled.
         pub is_cancelled: bool,
+        /// Whether the exchange has posted its awards, as far as this node knows.
+        #[serde(default)]
+        pub has_awards: bool,
     }
 
     /// A kind of condition that needs an operator.

@@ -40,6 +40,7 @@ impl Replica {
         let ended_rounds = checkpoints.iter().map(|checkpoint| EndedRound {
             round: checkpoint.statement.round,
             is_cancelled: checkpoint.statement.conclusion.get_cancellation().is_some(),
+            has_awards: false,
         });
         NodeStatus {
             node: context.node,

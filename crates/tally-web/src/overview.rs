@@ -1,8 +1,8 @@
 //! What a [`Watch`] knows, for display.
 
 use tally_client::Availability;
-use tally_protocol::NodeSet;
 use tally_protocol::api::Phase;
+use tally_protocol::{NodeSet, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
@@ -44,7 +44,8 @@ define_views! {
         clock_offset_ms: f64,
         ready_nodes: Vec<u8>,
         recovering_nodes: Vec<u8>,
-        cancelled_rounds: Vec<u64>,
+        cancelled_rounds: Vec<f64>,
+        awarded_rounds: Vec<f64>,
     }
 }
 
@@ -56,6 +57,7 @@ impl Watch {
         let activity = self.machine.get_activity();
         let outlook = self.machine.get_outlook(convert_time(now_ms));
         let list_ids = |nodes: NodeSet| nodes.iter().map(|node| node.0).collect();
+        let list_rounds = |rounds: &[RoundId]| rounds.iter().map(|round| round.0 as f64).collect();
         let overview = Overview {
             availability: outlook.availability,
             progress: outlook.status.map(|status| Progress {
@@ -74,11 +76,8 @@ impl Watch {
             clock_offset_ms: self.machine.get_clock_offset_ms() as f64,
             ready_nodes: list_ids(outlook.ready_nodes),
             recovering_nodes: list_ids(outlook.recovering_nodes),
-            cancelled_rounds: activity
-                .cancelled_rounds
-                .iter()
-                .map(|round| round.0)
-                .collect(),
+            cancelled_rounds: list_rounds(&activity.cancelled_rounds),
+            awarded_rounds: list_rounds(&activity.awarded_rounds),
         };
         Ok(overview.into_ts()?)
     }

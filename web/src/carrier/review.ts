@@ -53,7 +53,7 @@ export function openReviewDialog(
         className: "number",
         render: (row) => formatBidPrice(row.offer.enteredPrice, row.lane),
       },
-      { title: "Your bid", className: "number", render: renderOffer },
+      { title: "Your bid", className: "number double", render: renderOffer },
     ],
   });
   table.setRows(rows);

@@ -66,6 +66,7 @@ export class Session extends Observable {
   error: string | undefined;
   /** The outcome of loading saved bids, until the next task. */
   mergeReport: MergeView | undefined;
+  #isAwardReported = false;
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
   #book: Book;
@@ -123,6 +124,10 @@ export class Session extends Observable {
     if (monitor.round !== round || round.terms.hasPublicClaims || this.isCancelled) return;
     if (round.results) void this.#runStep("recovery", () => this.#recoverItems(true));
     else if (monitor.phase) void this.#runStep("early recovery", () => this.#recoverItems(false));
+    if (monitor.hasAwards && !this.#isAwardReported) {
+      this.#isAwardReported = true;
+      this.checkAwardsNow();
+    }
     if (monitor.phase ? monitor.phase === "completed" : round.results)
       void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
   }
@@ -237,12 +242,7 @@ export class Session extends Observable {
         identity,
       );
       this.refresh();
-      if (awards.isAwaitingNotice)
-        await round.loadResource(
-          `${prefix}/notice`,
-          (bytes) => awards.addNotice(round.core, bytes),
-          identity,
-        );
+      if (awards.isAwaitingNotice) await this.#waitForNotice(`${prefix}/notice`);
       this.refresh();
       // The round's own copy is dropped if a proof in it is false, but a dispute needs that copy.
       if (this.outcomes.some((outcome) => outcome.needsOpenings))
@@ -253,6 +253,26 @@ export class Session extends Observable {
       throw error;
     } finally {
       this.refresh();
+    }
+  }
+
+  /** A request for a missing notice goes to every node, so it waits for a node's report. */
+  async #waitForNotice(resource: string): Promise<void> {
+    const { awards, identity, round } = this;
+    for (;;) {
+      try {
+        await round.loadResource(
+          resource,
+          (bytes) => awards.addNotice(round.core, bytes),
+          identity,
+        );
+        return;
+      } catch (error) {
+        if (!(error instanceof UnpublishedDocumentError) || this.#isAwardReported) throw error;
+        this.awardsError = undefined;
+        this.refresh();
+        await this.#awardsWakeup.wait(MAX_RETRY_INTERVAL_MS);
+      }
     }
   }
 

@@ -41,6 +41,7 @@ const PHASES: Record<
     description: "Claims have closed. The nodes are certifying them.",
     stalledDescription: "The result is published.",
   },
+  ended: { stageIndex: -1, description: "The round has ended." },
   completed: { stageIndex: STAGES.length, description: "The round is complete." },
   cancelled: { stageIndex: -1, description: "The round was cancelled, and has no result." },
 };
@@ -114,16 +115,17 @@ function listWarnings(monitor: Monitor): string[] {
 /** Returns the round's date and the reason for its cancellation, unless the countdown has the date. */
 function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] {
   const planned = round?.terms.closeTime;
+  // Without `closeTime`, it is not known whether the round was extended.
+  const original = planned !== undefined && `The original close was on ${formatTime(planned)}. `;
   if (phase === "cancelled") {
     const reason = ending?.cancellationReason;
     return [
-      planned !== undefined && `Bidding was to close on ${formatTime(planned)}. `,
+      closeTime === undefined ? original : `Bidding was to close on ${formatTime(closeTime)}. `,
       ...(reason ? ["The exchange's reason: ", createUserText(reason)] : []),
     ];
   }
   if (phase === "bidding") return [];
-  if (closeTime === undefined)
-    return [planned !== undefined && `Bidding was to close on ${formatTime(planned)}.`];
+  if (closeTime === undefined || phase === "ended") return [original];
   return [
     `Bidding ${phase === "key_generation" ? "closes" : "closed"} on ${formatTime(closeTime)}.`,
     planned !== undefined && closeTime > planned && ` It was extended from ${formatTime(planned)}.`,

@@ -12,10 +12,10 @@ export function createPreviousRoundLink(
   const element = createElement("p", { className: "previous" });
   const guard = createChangeGuard();
   monitor.subscribe(() => {
-    const { selectedRound = 0, overview } = monitor;
+    const { selectedRound = 0 } = monitor;
     const previous = monitor
       .listRounds()
-      .find((round) => round < selectedRound && !overview.cancelledRounds.includes(round));
+      .find((round) => round < selectedRound && !monitor.isCancelled(round));
     guard([previous], () =>
       setChildren(
         element,

@@ -77,7 +77,7 @@ function listFigures({
     ? `${overview.readyNodes.length} of ${committee.nodes.length}`
     : "Unknown";
   const figures: [string, string][] = [[`Live nodes (${committee.threshold} needed)`, liveCount]];
-  if (!round || !progress.hasCounts) return figures;
+  if (!round || !progress.hasCounts || phase === "cancelled") return figures;
   figures.push(
     ["Bids accepted", formatCount(progress.acceptedBidCount)],
     ["Refused, not counting late bids", formatCount(progress.refusedCount)],

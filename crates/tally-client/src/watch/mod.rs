@@ -4,6 +4,7 @@
 //! node could withhold a change, so another is asked when one is overdue, and every few minutes
 //! otherwise. A certificate can be old, so a first status other than open bidding takes a `quorum_read`.
 
+mod census;
 mod outlook;
 mod quorum_read;
 mod table;
@@ -16,6 +17,7 @@ use tally_protocol::{
     Committee, ItemKind, NodeId, NodeSet, StatusCertificate, Timestamp, VerifiedRound,
 };
 
+use self::census::{CONFIRMATION_POLL_WAIT, Census};
 pub use self::outlook::{Availability, Outlook};
 use self::quorum_read::QuorumRead;
 pub use self::table::Activity;
@@ -61,6 +63,7 @@ pub struct Watch {
     committee: Committee,
     requests: RequestTable<(NodeId, Purpose)>,
     table: StatusTable,
+    census: Census,
     accepted: Option<RoundStatus>,
     accepted_at: Duration,
     is_confirmed: bool,
@@ -94,6 +97,7 @@ impl Watch {
             committee: committee.clone(),
             requests: RequestTable::new(),
             table: StatusTable::default(),
+            census: Census::default(),
             accepted: None,
             accepted_at: now,
             is_confirmed: false,
@@ -258,6 +262,36 @@ impl Watch {
         }
     }
 
+    fn handle_answer(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        (node, purpose): (NodeId, Purpose),
+        response: Response,
+    ) {
+        let failure = match response.into_status(&self.committee) {
+            Ok(status) if crate::is_status_usable(&status) => {
+                return self.handle_status(now, health, node, status);
+            }
+            // A node that is catching up reports a round or phase that has passed. After a restart of
+            // all nodes or at the start of a round, no other node is any better.
+            Ok(_) => {
+                let error = ApiError::new(ErrorCode::Recovering, "it is catching up after a start");
+                self.failures.insert(node, Failure::Api(error));
+                return;
+            }
+            Err(failure) => failure,
+        };
+        self.failures.insert(node, failure);
+        if purpose == Purpose::Poll {
+            health.demote_node(node, now);
+            // Only the loss of a node that has answered is common to a whole crowd.
+            if self.home.take().is_some_and(|(_, known)| known.is_some()) {
+                self.next_poll_at = self.next_poll_at.max(self.draw_reconnect_time(now, health));
+            }
+        }
+    }
+
     fn handle_status(
         &mut self,
         now: Duration,
@@ -278,6 +312,7 @@ impl Watch {
                 && report.claim_deadline.is_some()
                 && (report.round, report.phase) == (accepted.round, accepted.phase)
         });
+        let withdrawn_count = status.withdrawn_lanes.len();
         self.table.add_status(now, node, offset_ms, status);
         self.failures.remove(&node);
         // Once the clock is confirmed, an earlier reading only shows that the reply was delayed.
@@ -296,6 +331,18 @@ impl Watch {
             self.requests
                 .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
             self.home = Some((node, None));
+        }
+        // No certificate covers withdrawals. Every page hears of one, so their reads are spread.
+        if self
+            .accepted
+            .is_some_and(|accepted| accepted.round == report.round)
+            && self.next_read_at.is_none()
+            && withdrawn_count > self.get_activity().withdrawn_lanes.len()
+        {
+            self.schedule_quorum_read(now, health);
+            self.next_read_at = self
+                .next_read_at
+                .max(Some(self.draw_reconnect_time(now, health)));
         }
         if let Some((home, known)) = &mut self.home
             && *home == node
@@ -362,7 +409,10 @@ impl Watch {
                 since: certified
                     .map(RoundStatus::get_certified_tag)
                     .unwrap_or_default(),
-                wait: health.add_jitter(POLL_WAIT),
+                wait: health.add_jitter(match self.census.is_confirming() {
+                    true => CONFIRMATION_POLL_WAIT,
+                    false => POLL_WAIT,
+                }),
             },
             false => Call::Status,
         };
@@ -426,27 +476,8 @@ impl Operation for Watch {
             return;
         };
         let health = &mut *health.lock();
-        let failure = match response.into_status(&self.committee) {
-            Ok(status) if crate::is_status_usable(&status) => {
-                return self.handle_status(now, health, node, status);
-            }
-            // A node that is catching up reports a round or phase that has passed. After a restart of
-            // all nodes or at the start of a round, no other node is any better.
-            Ok(_) => {
-                let error = ApiError::new(ErrorCode::Recovering, "it is catching up after a start");
-                self.failures.insert(node, Failure::Api(error));
-                return;
-            }
-            Err(failure) => failure,
-        };
-        self.failures.insert(node, failure);
-        if purpose == Purpose::Poll {
-            health.demote_node(node, now);
-            // Only the loss of a node that has answered is common to a whole crowd.
-            if self.home.take().is_some_and(|(_, known)| known.is_some()) {
-                self.next_poll_at = self.next_poll_at.max(self.draw_reconnect_time(now, health));
-            }
-        }
+        self.handle_answer(now, health, (node, purpose), response);
+        (self.census).add_report(now, self.find_live_nodes(now), self.committee.threshold());
     }
 
     fn next_wakeup(&self) -> Option<Duration> {

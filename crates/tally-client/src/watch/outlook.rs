@@ -6,6 +6,7 @@ use serde::Serialize;
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{NodeId, NodeSet, Timestamp};
 
+use super::census::LiveNodes;
 use super::table::get_median;
 use super::{POLL_WAIT, Watch};
 use crate::{Failure, RoundStatus};
@@ -63,11 +64,9 @@ fn is_reported_recovering(status: &NodeStatus, node: NodeId) -> bool {
 impl Watch {
     /// Returns what is known at `now`.
     pub fn get_outlook(&self, now: Duration) -> Outlook {
-        let statuses = self.table.list_statuses(now.saturating_sub(MAX_STATUS_AGE));
-        let answers = statuses.filter(|(node, _)| !self.failures.contains_key(node));
-        let answers = Vec::from_iter(answers.map(|(_, status)| status));
-        let (live_nodes, recovering_nodes) = self.find_live_nodes(!answers.is_empty());
-        let ready_nodes = live_nodes.difference(recovering_nodes);
+        let answers = self.list_answers(now);
+        let live_nodes = self.census.select_nodes(self.find_live_nodes(now));
+        let (ready_nodes, recovering_nodes) = (live_nodes.ready, live_nodes.recovering);
         let is_silent = answers.is_empty() && self.accepted.is_some();
         let availability = match (self.is_unavailable(), live_nodes.is_empty()) {
             (false, _) if self.accepted.is_none() => Availability::Connecting,
@@ -101,16 +100,23 @@ impl Watch {
         }
     }
 
-    /// Returns the live nodes, and those of them that are catching up.
-    fn find_live_nodes(&self, has_answers: bool) -> (NodeSet, NodeSet) {
+    fn list_answers(&self, now: Duration) -> Vec<&NodeStatus> {
+        let statuses = self.table.list_statuses(now.saturating_sub(MAX_STATUS_AGE));
+        let answers = statuses.filter(|(node, _)| !self.failures.contains_key(node));
+        answers.map(|(_, status)| status).collect()
+    }
+
+    pub(super) fn find_live_nodes(&self, now: Duration) -> LiveNodes {
         let is_recovering = |failure: &Failure| matches!(failure, Failure::Api(error) if error.code == ErrorCode::Recovering);
-        if !has_answers {
+        if self.list_answers(now).is_empty() {
             let failures = self
                 .failures
                 .iter()
                 .filter(|(_, failure)| is_recovering(failure));
-            let nodes = failures.map(|(node, _)| *node).collect();
-            return (nodes, nodes);
+            return LiveNodes {
+                ready: NodeSet::default(),
+                recovering: failures.map(|(node, _)| *node).collect(),
+            };
         }
         let live_nodes = self
             .table
@@ -118,7 +124,10 @@ impl Watch {
         let recovering = self
             .table
             .find_reported_nodes(&self.committee, is_reported_recovering);
-        (live_nodes.union(recovering), recovering)
+        LiveNodes {
+            ready: live_nodes.difference(recovering),
+            recovering,
+        }
     }
 
     /// Ends bidding at the close, unless the nodes report an extension that is not yet confirmed.

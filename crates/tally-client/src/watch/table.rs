@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::api::NodeStatus;
+use tally_protocol::api::{EndedRound, NodeStatus};
 use tally_protocol::{Committee, LaneIndex, NodeId, NodeSet, RoundId};
 
 use crate::{RoundStatus, list_withdrawn_lanes, summarize_statuses};
@@ -34,6 +34,8 @@ pub struct Activity {
     pub delay_reason: Option<String>,
     /// The earlier rounds that a weak quorum reports as cancelled.
     pub cancelled_rounds: Vec<RoundId>,
+    /// The earlier rounds whose awards any node reports as posted. That is a hint to download them.
+    pub awarded_rounds: Vec<RoundId>,
     /// The lanes of the current round that a weak quorum reports as withdrawn.
     pub withdrawn_lanes: Vec<LaneIndex>,
 }
@@ -142,7 +144,9 @@ impl StatusTable {
             delay_reason: get_median(reasons)
                 .filter(|_| is_delayed)
                 .map(|reason| reason.chars().take(300).collect()),
-            cancelled_rounds: self.list_cancelled_rounds(committee),
+            cancelled_rounds: self
+                .list_ended_rounds(|ended| ended.is_cancelled, committee.weak_quorum()),
+            awarded_rounds: self.list_ended_rounds(|ended| ended.has_awards, 1),
             withdrawn_lanes: self.list_withdrawn_lanes(committee, current),
         }
     }
@@ -157,18 +161,19 @@ impl StatusTable {
         }
     }
 
-    fn list_cancelled_rounds(&self, committee: &Committee) -> Vec<RoundId> {
+    /// Returns the ended rounds for which `is_selected` holds at `min_node_count` nodes.
+    fn list_ended_rounds(
+        &self,
+        is_selected: fn(&&EndedRound) -> bool,
+        min_node_count: usize,
+    ) -> Vec<RoundId> {
         let mut reporters = BTreeMap::<_, NodeSet>::new();
         for (node, status) in self.list_statuses(Duration::ZERO) {
-            for ended in status
-                .ended_rounds
-                .iter()
-                .filter(|ended| ended.is_cancelled)
-            {
+            for ended in status.ended_rounds.iter().filter(is_selected) {
                 reporters.entry(ended.round).or_default().insert(node);
             }
         }
-        reporters.retain(|_, nodes| nodes.len() >= committee.weak_quorum());
+        reporters.retain(|_, nodes| nodes.len() >= min_node_count);
         reporters.into_keys().collect()
     }
 }

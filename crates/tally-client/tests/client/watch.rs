@@ -350,6 +350,7 @@ fn polled_node_cannot_forge_a_deadline_a_cancellation_the_time_or_a_message() {
             status.delay_reason = Some("Send your prices by mail.".to_owned());
             status.ended_rounds = vec![
                 EndedRound {
+                    has_awards: false,
                     round: ROUND,
                     is_cancelled: true
                 };
@@ -514,5 +515,50 @@ fn outlook_tells_an_outage_from_a_bad_connection() {
             Some(Phase::Decrypting)
         );
         assert_eq!(harness.operation.status(), None);
+    }
+}
+
+/// Makes `status` report no live peer.
+fn isolate_node(status: &mut NodeStatus) {
+    status.peers.clear();
+}
+
+#[test]
+fn nodes_that_briefly_report_no_peers_are_no_outage() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.open_round(CLOSE - ms(100), |_, _| {});
+    while harness.now < CLOSE + ms(2_900) {
+        harness.watch_until(harness.now + STEP, NodeSet::default(), |now, status| {
+            if (CLOSE..CLOSE + ms(1_000)).contains(&now) {
+                isolate_node(status);
+            }
+        });
+        let outlook = harness.operation.get_outlook(harness.now);
+        assert_eq!(
+            (outlook.availability, outlook.ready_nodes.len()),
+            (Availability::Available, 21)
+        );
+    }
+    harness.watch_until(CLOSE + ms(11_000), NodeSet::default(), |_, status| {
+        isolate_node(status)
+    });
+    assert_eq!(
+        harness.operation.get_outlook(harness.now).availability,
+        Availability::Delayed
+    );
+}
+
+#[test]
+fn withdrawal_is_shown_once_a_weak_quorum_reports_it() {
+    for is_forged in [false, true] {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        let polled_node = harness.first_node;
+        harness.open_round(ms(30_000), |now, status| {
+            if now > ms(1_000) && (!is_forged || status.node == polled_node) {
+                status.withdrawn_lanes = vec![1];
+            }
+        });
+        let lanes = harness.operation.get_activity().withdrawn_lanes;
+        assert_eq!(lanes.len(), usize::from(!is_forged));
     }
 }

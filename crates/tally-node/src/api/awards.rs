@@ -232,11 +232,13 @@ pub(super) async fn post_openings(
     ApiPath(round): ApiPath<RoundId>,
     body: Body,
 ) -> HttpResult<()> {
-    api.handle_post(connection, round, body, |committee, awards, bytes| {
-        let openings: ExchangeSigned<LaneOpenings> =
-            decode_versioned(bytes).map_err(HttpError::malformed)?;
-        awards.authenticate(committee, &openings, openings.statement.checkpoint)?;
-        Ok(awards.store.publish_openings(bytes)?.map(|()| false))
-    })
-    .await
+    let post = api
+        .clone()
+        .handle_post(connection, round, body, |committee, awards, bytes| {
+            let openings: ExchangeSigned<LaneOpenings> =
+                decode_versioned(bytes).map_err(HttpError::malformed)?;
+            awards.authenticate(committee, &openings, openings.statement.checkpoint)?;
+            Ok(awards.store.publish_openings(bytes)?.map(|()| false))
+        });
+    post.await.inspect(|()| api.inventory.record_awards(round))
 }

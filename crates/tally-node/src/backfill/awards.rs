@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use rand_core::Rng;
+use tally_protocol::api::EndedRound;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
     CarrierIndex, Certificate, Checkpoint, Digest, ExchangeSigned, LaneOpenings, NodeId, NodeSet,
@@ -26,11 +27,26 @@ pub(super) struct AwardStates {
     published: BTreeSet<RoundId>,
     /// Those of them whose awards every peer lacks too.
     lost: BTreeSet<RoundId>,
+    /// The rounds whose awards this node has had at any time.
+    received: BTreeSet<RoundId>,
     /// Whether a quorum has reported its awards, and this node has tried to get them.
     pub is_surveyed: bool,
 }
 
 impl Inventory {
+    /// Records that this node has got the awards of `round`.
+    pub fn record_awards(&self, round: RoundId) {
+        self.awards.lock().received.insert(round);
+    }
+
+    /// Sets [`EndedRound::has_awards`], without reading the disk.
+    pub fn mark_awarded_rounds(&self, rounds: &mut [EndedRound]) {
+        let states = self.awards.lock();
+        for ended in rounds {
+            ended.has_awards = states.received.contains(&ended.round);
+        }
+    }
+
     /// Returns the rounds whose awards were published, and are not on this node.
     pub fn list_missing_awards(&self) -> Vec<RoundId> {
         let published = &mut self.awards.lock().published;
@@ -53,7 +69,10 @@ impl Inventory {
     pub(super) fn inspect_awards(&self) {
         for round in self.list_rounds() {
             match self.storage.reconcile_award_marker(round) {
-                Ok(true) => _ = self.awards.lock().published.insert(round),
+                Ok(true) => {
+                    self.awards.lock().published.insert(round);
+                    self.record_awards(round);
+                }
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(%round, error = format!("{error:#}"), "cannot mark a round as awarded")
