@@ -81,14 +81,8 @@ impl Checker<'_> {
                 Fault::UnreliableLinks { nodes, .. } if nodes.contains(node) => {
                     state.lossy_peers = peers
                 }
-                // A limited link delays the id of a batch by at most its buffer. The batch is in
-                // time if its id is.
-                Fault::SlowBulkLinks(nodes, delay_ms)
-                | Fault::LimitedBandwidth {
-                    nodes,
-                    buffer_ms: delay_ms,
-                    ..
-                } if nodes.contains(node) => {
+                // A limited link adds no delay: the queue in its buffer is the nodes' own.
+                Fault::SlowBulkLinks(nodes, delay_ms) if nodes.contains(node) => {
                     added_delay_ms += delay_ms;
                 }
                 Fault::SlowDisk(nodes, ..) if nodes.contains(node) => {
