@@ -30,7 +30,7 @@ read, so a request that cannot get even its 8 KiB closes the connection.
 
 ## Measurements
 
-`benchmarks/hog` has the method, and [the performance page](../docs/performance.md#one-greedy-address) the figures.
+`benchmarks/api_flood` has the method, and [the performance page](../docs/performance.md#one-greedy-address) the figures.
 
 - The first `handshakes` run never finished. The hog closed each connection normally, and the likely cause is that
   its sockets in `TIME_WAIT` used up the ephemeral ports of the one machine that the honest clients share with it:

@@ -1,4 +1,4 @@
-//! Surveys a committee through its public APIs, and judges whether it can finish a round.
+//! Queries every node through its public API, and judges whether the committee can finish a round.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -154,11 +154,11 @@ pub struct NodeReport {
 
 /// The answers of all nodes. They are unsigned, so this is a diagnosis and no evidence.
 #[derive(Debug, Serialize)]
-pub struct Survey {
+pub struct NodeReports {
     pub nodes: Vec<NodeReport>,
 }
 
-impl Survey {
+impl NodeReports {
     pub async fn collect(committee: &Committee) -> anyhow::Result<Self> {
         let client = &Client::new(committee.clone())?;
         let members = committee.nodes().iter().zip(&committee.file().members);

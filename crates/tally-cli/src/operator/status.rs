@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tally_protocol::api::{ErrorCode, NodeStatus};
 
-use super::checks::{Check, NodeReport, Survey, format_checks, get_exit_status};
+use super::checks::{Check, NodeReport, NodeReports, format_checks, get_exit_status};
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::block_on;
@@ -30,32 +30,35 @@ pub struct Arguments {
 struct Report {
     checks: Vec<Check>,
     #[serde(flatten)]
-    survey: Survey,
+    node_reports: NodeReports,
 }
 
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let committee = arguments.committee.load()?;
-    let survey = block_on(Survey::collect(&committee))?;
+    let node_reports = block_on(NodeReports::collect(&committee))?;
     let report = Report {
-        checks: survey.run_checks(&committee),
-        survey,
+        checks: node_reports.run_checks(&committee),
+        node_reports,
     };
-    let Report { checks, survey } = &report;
+    let Report {
+        checks,
+        node_reports,
+    } = &report;
     output.print_result(&report, || {
         let header = [
             "node", "name", "version", "round", "height", "peers", "shares", "clock", "state",
         ];
-        let nodes = format_table(header, survey.nodes.iter().map(format_row));
-        let round = survey
+        let nodes = format_table(header, node_reports.nodes.iter().map(format_row));
+        let round = node_reports
             .get_median_status()
             .map(format_round)
             .unwrap_or_default();
         format!("{round}{nodes}\n{}", format_checks(checks))
     });
     let is_outdated =
-        (survey.nodes.iter()).any(|node| node.error_code == Some(ErrorCode::OtherCommittee));
-    Ok(match survey.get_median_status() {
+        (node_reports.nodes.iter()).any(|node| node.error_code == Some(ErrorCode::OtherCommittee));
+    Ok(match node_reports.get_median_status() {
         Some(_) => get_exit_status(checks, arguments.strict),
         None if is_outdated => ExitStatus::Failed,
         None => ExitStatus::Unavailable,

@@ -30,7 +30,7 @@ pub(super) struct AwardStates {
     /// The rounds whose awards this node has had at any time.
     received: BTreeSet<RoundId>,
     /// Whether a quorum has reported its awards, and this node has tried to get them.
-    pub is_surveyed: bool,
+    pub has_quorum_read: bool,
 }
 
 impl Inventory {
@@ -58,7 +58,7 @@ impl Inventory {
     pub(super) fn find_pending_awards(&self) -> Option<RoundId> {
         let missing = self.list_missing_awards();
         let states = self.awards.lock();
-        if states.is_surveyed {
+        if states.has_quorum_read {
             (missing.into_iter()).rfind(|round| !states.lost.contains(round))
         } else {
             (self.list_rounds()).find(|round| !self.storage.has_awards(*round))
@@ -90,7 +90,7 @@ impl Client {
         let rounds = rounds.filter(|round| !inventory.storage.has_awards(*round));
         let mut offers: BTreeMap<_, _> = rounds.map(|round| (round, NodeSet::default())).collect();
         let Some(&latest) = offers.keys().next_back() else {
-            inventory.awards.lock().is_surveyed = true;
+            inventory.awards.lock().has_quorum_read = true;
             return;
         };
         let mut reporters = NodeSet::default();
@@ -133,7 +133,7 @@ impl Client {
                 failed.insert(peer);
             }
         }
-        inventory.awards.lock().is_surveyed |=
+        inventory.awards.lock().has_quorum_read |=
             reporters.len() + 1 >= inventory.committee.threshold();
     }
 

@@ -29,12 +29,14 @@ impl Client {
             }
             if storage.get_chain().get_earliest_round() < earliest {
                 tracing::info!("learned of an earlier committee from peers");
-                inventory.awards.lock().is_surveyed = false;
+                inventory.awards.lock().has_quorum_read = false;
             }
             if reports.len() + 1 < inventory.committee.threshold() {
                 return;
             }
         }
-        inventory.is_chain_surveyed.store(true, Ordering::Relaxed);
+        inventory
+            .has_chain_quorum_read
+            .store(true, Ordering::Relaxed);
     }
 }

@@ -108,7 +108,7 @@ impl Client {
                 }
                 self.backfill_awards();
                 next_pass = Instant::now() + retry_delay;
-                if inventory.is_surveyed() {
+                if inventory.has_quorum_read() {
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
             }

@@ -45,7 +45,7 @@ pub(crate) struct Inventory {
     states: Mutex<BTreeMap<RoundId, ArchiveState>>,
     awards: Mutex<AwardStates>,
     /// Whether a quorum has reported the committees before the earliest one that this node knows.
-    is_chain_surveyed: AtomicBool,
+    has_chain_quorum_read: AtomicBool,
     /// The current round's close, until it has a result.
     pub pending_close: Mutex<Option<Timestamp>>,
 }
@@ -58,7 +58,7 @@ impl Inventory {
             retention_period,
             states: Mutex::default(),
             awards: Mutex::default(),
-            is_chain_surveyed: AtomicBool::new(false),
+            has_chain_quorum_read: AtomicBool::new(false),
             pending_close: Mutex::default(),
         }
     }
@@ -92,7 +92,7 @@ impl Inventory {
     pub fn find_pending(&self) -> Option<String> {
         let is_pending =
             |round: &RoundId| matches!(self.get_state(*round), None | Some(ArchiveState::Missing));
-        if !self.is_chain_surveyed.load(Ordering::Relaxed) {
+        if !self.has_chain_quorum_read.load(Ordering::Relaxed) {
             Some("the earlier committees".to_owned())
         } else if let Some(round) = self.list_rounds().find(is_pending) {
             Some(format!("the archive of round {round}"))
@@ -103,8 +103,8 @@ impl Inventory {
     }
 
     /// Returns whether this node has heard from a quorum what there is to restore.
-    fn is_surveyed(&self) -> bool {
-        self.is_chain_surveyed.load(Ordering::Relaxed) && self.awards.lock().is_surveyed
+    fn has_quorum_read(&self) -> bool {
+        self.has_chain_quorum_read.load(Ordering::Relaxed) && self.awards.lock().has_quorum_read
     }
 }
 

@@ -65,7 +65,7 @@ impl Scenario {
         if node_count <= 7 && generator.random.random_bool(0.04) {
             generator.add_overload();
         } else if node_count <= 7 && generator.random.random_bool(0.03) {
-            generator.add_fleets();
+            generator.add_bulk_uploads();
         }
         generator.scenario
     }
@@ -334,7 +334,7 @@ impl Generator {
 
     /// Gives the first round more lanes than one record of shares covers, and a few carriers that bid
     /// on all of them. Half of these rounds have limited links.
-    fn add_fleets(&mut self) {
+    fn add_bulk_uploads(&mut self) {
         let max_submission_size = self.choose(&[80, usize::MAX]);
         self.scenario.rounds[0] = RoundPlan {
             burst_period_ms: self.choose(&[300, 4_000]),

@@ -344,8 +344,8 @@ mod tests {
 
     #[test]
     fn small_p99_omits_large_submissions_and_invalid_rows() {
-        let text = "-3000,fleet,B,1,valid\n".to_owned()
-            + &"-3000,fleet,B,1,invalid_proof\n".repeat(50)
+        let text = "-3000,uploader,B,1,valid\n".to_owned()
+            + &"-3000,uploader,B,1,invalid_proof\n".repeat(50)
             + "-2000,c,B,1,invalid_proof\n-1000,c,B,1,valid\n";
         let workload = crate::workload::tests::read_bids(&text).unwrap();
         let create_outcome = |row: &BidRow| create_answered_outcome(row, -row.send_at_ms as f64);

@@ -13,7 +13,7 @@ use super::admin_client::AdminClient;
 use super::capacity::check_capacity;
 use crate::exit::ExitStatus;
 use crate::operator::checks::{
-    Check, Severity, Survey, format_checks, get_exit_status, list_alarms,
+    Check, NodeReports, Severity, format_checks, get_exit_status, list_alarms,
 };
 use crate::operator::format_size;
 use crate::output::Output;
@@ -45,13 +45,13 @@ pub async fn run(
 ) -> anyhow::Result<ExitStatus> {
     let (config, committee) = (&setup.config, &setup.committee);
     let get_status = async { AdminClient::new(setup)?.get_status().await };
-    let (status, survey, peer_ports) = tokio::join!(
+    let (status, node_reports, peer_ports) = tokio::join!(
         get_status,
-        Survey::collect(committee),
+        NodeReports::collect(committee),
         check_peer_ports(setup)
     );
-    let survey = survey?;
-    let round = match survey
+    let node_reports = node_reports?;
+    let round = match node_reports
         .get_median_status()
         .filter(|status| status.phase >= Phase::Bidding)
     {
@@ -74,7 +74,7 @@ pub async fn run(
             get_space(&config.data_directory)?,
             RECOMMENDED_DATA_BYTES,
         ),
-        survey.check_local_clock(),
+        node_reports.check_local_clock(),
         peer_ports,
         check_capacity(setup, round.as_deref())?,
     ];
@@ -82,12 +82,15 @@ pub async fn run(
     checks.extend(
         certificate_alarm.map(|alarm| Check::from_alarm("certificate file", &alarm, [setup.node])),
     );
-    let mut committee_checks = survey.run_checks(committee);
+    let mut committee_checks = node_reports.run_checks(committee);
     match status {
         Ok(status) => {
             checks.extend(check_running_node(&status, setup));
-            // The survey has this node's alarms, unless they keep its API from answering.
-            if survey.statuses().all(|other| other.node != setup.node) {
+            // The reports have this node's alarms, unless they keep its API from answering.
+            if node_reports
+                .statuses()
+                .all(|other| other.node != setup.node)
+            {
                 checks.extend(list_alarms([&status.node]));
             }
         }

@@ -1,4 +1,4 @@
-//! Additional carriers whose traffic competes with the ordinary bids: floods and fleet uploads.
+//! Additional carriers whose traffic competes with the ordinary bids: floods and bulk uploads.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ pub enum FloodKind {
     Duplicate,
 }
 
-/// The floods and fleet uploads of a generated workload.
+/// The floods and bulk uploads of a generated workload.
 #[derive(Clone, Debug, clap::Args)]
 pub struct BurstOptions {
     /// The flood carriers also send at this multiple of the ordinary rate.
@@ -31,22 +31,22 @@ pub struct BurstOptions {
     pub flood_kind: FloodKind,
     /// Additional carriers that each upload many lanes at once, in each wave.
     #[arg(long = "fleets", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=100))]
-    pub fleet_count: u32,
-    /// The most lanes of a fleet; each has at least half as many, if the round does.
+    pub bulk_upload_count: u32,
+    /// The most lanes of a bulk upload; each has at least half as many, if the round does.
     #[arg(long = "fleet-lanes", default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(1..))]
-    pub fleet_lane_count: u32,
+    pub bulk_upload_lane_count: u32,
     /// The number of waves, which start at random times of the schedule.
     #[arg(long = "fleet-waves", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=20))]
-    pub fleet_wave_count: u32,
-    /// The time within which the fleets of a wave upload.
-    #[arg(long, default_value_t = 1_000)]
-    pub fleet_window_ms: u32,
+    pub bulk_upload_wave_count: u32,
+    /// The time within which the bulk uploads of a wave start.
+    #[arg(long = "fleet-window-ms", default_value_t = 1_000)]
+    pub bulk_upload_window_ms: u32,
 }
 
 impl BurstOptions {
-    /// The number of fleets of all waves.
-    pub(super) fn total_fleet_count(&self) -> u32 {
-        self.fleet_count * self.fleet_wave_count
+    /// The number of bulk uploads of all waves.
+    pub(super) fn total_bulk_upload_count(&self) -> u32 {
+        self.bulk_upload_count * self.bulk_upload_wave_count
     }
 }
 
@@ -72,17 +72,18 @@ impl Generator<'_> {
         }
     }
 
-    /// Adds the rows of the fleets, the first of which has index `first_carrier`.
-    pub(super) fn add_fleet_rows(&mut self, first_carrier: u32) {
+    /// Adds the rows of the bulk uploads, whose first carrier has index `first_carrier`.
+    pub(super) fn add_bulk_upload_rows(&mut self, first_carrier: u32) {
         let (options, mut carriers) = (&self.options.bursts, (first_carrier..).map(CarrierIndex));
-        for _ in 0..options.fleet_wave_count {
+        for _ in 0..options.bulk_upload_wave_count {
             let start = self.schedule.sample_time(&mut self.rng);
             let end = self
                 .schedule
                 .end_ms
-                .min(start + i64::from(options.fleet_window_ms));
-            for carrier in carriers.by_ref().take(options.fleet_count as usize) {
-                let sizes = options.fleet_lane_count.div_ceil(2)..=options.fleet_lane_count;
+                .min(start + i64::from(options.bulk_upload_window_ms));
+            for carrier in carriers.by_ref().take(options.bulk_upload_count as usize) {
+                let sizes =
+                    options.bulk_upload_lane_count.div_ceil(2)..=options.bulk_upload_lane_count;
                 let size = self.rng.random_range(sizes).min(self.options.lane_count);
                 let (time, mut lanes) = (self.rng.random_range(start..=end), BTreeSet::new());
                 self.sample_distinct_lanes(&mut lanes, size as usize);

@@ -96,7 +96,7 @@ pub struct GenerateOptions {
     /// Additional bids in the 2 s after the close, as a fraction.
     #[arg(long, default_value_t = 0.0, value_parser = parse_fraction)]
     pub late_fraction: f64,
-    /// Floods and fleet uploads.
+    /// Floods and bulk uploads.
     #[command(flatten)]
     pub bursts: BurstOptions,
     /// Randomly drawn faults.
@@ -129,10 +129,10 @@ fn parse_exponent(text: &str) -> Result<f64, String> {
 /// Generates the workload that `options` describe.
 pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, WorkloadError> {
     let (bid_count, lane_count) = (u64::from(options.bid_count), u64::from(options.lane_count));
-    let fleet_count = options.bursts.total_fleet_count();
+    let bulk_upload_count = options.bursts.total_bulk_upload_count();
     let carrier_count = options.carrier_count.unwrap_or_else(|| {
         let count = options.bid_count.div_ceil(options.lane_count.min(20));
-        count.min(Manifest::MAX_CARRIERS as u32 - options.flood_carrier_count - fleet_count)
+        count.min(Manifest::MAX_CARRIERS as u32 - options.flood_carrier_count - bulk_upload_count)
     });
     let lowest = (lane_count * u64::from(options.min_lane_bids)).max(carrier_count.into());
     let highest = lane_count * u64::from(carrier_count);
@@ -159,7 +159,7 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     generator.add_invalid_rows(carrier_count);
     generator.add_repeated_and_late_rows();
     generator.add_flood_rows(carrier_count);
-    generator.add_fleet_rows(carrier_count + options.flood_carrier_count);
+    generator.add_bulk_upload_rows(carrier_count + options.flood_carrier_count);
 
     let Generator {
         lanes,
@@ -170,9 +170,9 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
     rows.sort_by_key(|row| (row.send_at_ms, row.carrier));
     let carriers = (1..=carrier_count).map(|number| format!("C{number:06}"));
     let flooders = (1..=options.flood_carrier_count).map(|number| format!("F{number:06}"));
-    let fleets = (1..=fleet_count).map(|number| format!("FLEET{number:04}"));
+    let uploaders = (1..=bulk_upload_count).map(|number| format!("FLEET{number:04}"));
     let faults = generate_faults(&options.faults, rows[0].send_at_ms, &mut rng)?;
-    let carrier_ids = carriers.chain(flooders).chain(fleets).collect();
+    let carrier_ids = carriers.chain(flooders).chain(uploaders).collect();
     Ok(Workload {
         faults,
         ..Workload::new(lanes, carrier_ids, rows)?
@@ -526,7 +526,7 @@ mod tests {
     }
 
     #[test]
-    fn floods_and_fleets_come_from_additional_carriers() {
+    fn floods_and_bulk_uploads_come_from_additional_carriers() {
         for (name, kind) in [
             ("invalid", BidKind::InvalidProof),
             ("forged", BidKind::ForgedProof),
@@ -547,12 +547,12 @@ mod tests {
             let pairs: HashSet<_> = flood.iter().map(|row| (row.carrier, row.lane)).collect();
             assert_eq!((flood.len(), pairs.len()), (2_000, 100));
             assert!(flood.iter().all(|row| row.kind == kind));
-            let fleet = select_rows("FLEET0006");
-            assert!((1_500..=3_000).contains(&fleet.len()));
+            let upload = select_rows("FLEET0006");
+            assert!((1_500..=3_000).contains(&upload.len()));
             assert!(
-                fleet
+                upload
                     .iter()
-                    .all(|row| row.send_at_ms == fleet[0].send_at_ms)
+                    .all(|row| row.send_at_ms == upload[0].send_at_ms)
             );
         }
         assert!(generate_from("--bids 1000 --flood-carriers 0 --flood-factor 2").is_err());

@@ -1,6 +1,6 @@
-//! Takes as much of a local test committee's APIs as one address can. `benchmarks/hog` runs it.
+//! Takes as much of a local test committee's APIs as one address can. `benchmarks/api_flood` runs it.
 //!
-//! Usage: `hog COMMITTEE_FILE SOURCE_ADDRESS PATTERN ROUND SECONDS`
+//! Usage: `api_flood COMMITTEE_FILE SOURCE_ADDRESS PATTERN ROUND SECONDS`
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -135,7 +135,7 @@ async fn repeat_handshakes(member: Member, source: IpAddr) -> Result<()> {
 async fn main() -> Result<()> {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let [path, source, pattern, round, seconds] = &arguments[..] else {
-        bail!("usage: hog COMMITTEE_FILE SOURCE_ADDRESS PATTERN ROUND SECONDS");
+        bail!("usage: api_flood COMMITTEE_FILE SOURCE_ADDRESS PATTERN ROUND SECONDS");
     };
     let committee =
         Committee::from_toml(&std::fs::read_to_string(path).context("COMMITTEE_FILE")?)?;
