@@ -88,7 +88,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (mut walks, mut trail_count) = (Walks::new(Walks::DEFAULT_COUNT), 0);
     while search.count_unsolved() > 0 {
         search.direct_walks(&mut walks);
-        walks.advance(&mut rng);
+        walks.run_steps(&mut rng);
         trail_count += search.collect_trails(&mut walks).len();
     }
     let shared_time = start.elapsed() - local_time;

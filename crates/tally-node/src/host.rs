@@ -147,7 +147,7 @@ impl Host {
                     return result.map(|()| None);
                 }
             }
-            succession.advance(&mut current.replica, &self.config, &self.storage)?;
+            succession.follow_log(&mut current.replica, &self.config, &self.storage)?;
             let is_stalled = !self.metrics.http.service.is_serving(Instant::now());
             if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
                 (current.replica).handle_event(start, Event::ApiStalled(is_stalled));

@@ -14,7 +14,7 @@ pub(crate) struct SuccessionProgress {
 
 impl SuccessionProgress {
     /// It reads and writes the key directory on the replica's thread, whose round takes no bids.
-    pub fn advance(
+    pub fn follow_log(
         &mut self,
         replica: &mut Replica,
         config: &Config,

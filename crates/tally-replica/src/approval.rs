@@ -41,7 +41,7 @@ impl Approval {
         self.reviews.insert(digest, Review::Checked(defect));
     }
 
-    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger, close: &Close) {
+    pub fn answer_proposals(&mut self, context: &mut Context, ledger: &Ledger, close: &Close) {
         // An answer is final, so it must rest neither on one clock nor on an old close_time.
         if !close.is_synchronized() {
             return;

@@ -86,7 +86,7 @@ impl Checkpointer {
         }
     }
 
-    pub fn advance(
+    pub fn prepare_checkpoint(
         &mut self,
         context: &mut Context,
         ledger: &Ledger,

@@ -230,7 +230,11 @@ mod tests {
 
         /// Delivers the heartbeats of `peers` after all earlier ones have expired. Returns the
         /// errors of the time and of the quorum's time.
-        fn advance(&mut self, own_error_ms: i64, peers: &[PeerGroup]) -> (i64, Option<i64>) {
+        fn deliver_heartbeats(
+            &mut self,
+            own_error_ms: i64,
+            peers: &[PeerGroup],
+        ) -> (i64, Option<i64>) {
             self.elapsed_ms += 100_000;
             let (committee, now) = (&self.committee, create_now(self.elapsed_ms, own_error_ms));
             let peers = peers
@@ -257,50 +261,64 @@ mod tests {
     }
 
     fn get_errors(own_error_ms: i64, peers: &[PeerGroup]) -> (i64, Option<i64>) {
-        Fixture::new(own_error_ms).advance(own_error_ms, peers)
+        Fixture::new(own_error_ms).deliver_heartbeats(own_error_ms, peers)
     }
 
     #[test]
     fn step_back_does_not_move_the_time_of_a_node_without_peers() {
-        assert_eq!(Fixture::new(0).advance(-HOUR_MS, &[]).0, 0);
+        assert_eq!(Fixture::new(0).deliver_heartbeats(-HOUR_MS, &[]).0, 0);
     }
 
     #[test]
     fn step_forward_has_no_effect_once_it_is_over() {
         let mut fixture = Fixture::new(0);
-        assert_eq!(fixture.advance(HOUR_MS, &[(5, HOUR_MS, 0)]).0, HOUR_MS);
-        assert_eq!(fixture.advance(0, &[]).0, 0);
+        assert_eq!(
+            fixture.deliver_heartbeats(HOUR_MS, &[(5, HOUR_MS, 0)]).0,
+            HOUR_MS
+        );
+        assert_eq!(fixture.deliver_heartbeats(0, &[]).0, 0);
     }
 
     #[test]
     fn seven_readings_correct_the_floor_of_a_node_that_started_with_a_wrong_clock() {
         for error_ms in [HOUR_MS, -HOUR_MS] {
             let mut fixture = Fixture::new(error_ms);
-            fixture.advance(0, &[(6, 0, 0)]);
-            assert_eq!(fixture.advance(-HOUR_MS, &[]).0, 0);
+            fixture.deliver_heartbeats(0, &[(6, 0, 0)]);
+            assert_eq!(fixture.deliver_heartbeats(-HOUR_MS, &[]).0, 0);
         }
     }
 
     #[test]
     fn seven_fast_clocks_leave_no_trace_in_the_floor() {
         let mut fixture = Fixture::new(0);
-        assert_eq!(fixture.advance(0, &[(7, 1_000, 0)]).0, 1_000);
-        assert_eq!(fixture.advance(0, &[(9, 1_000, 0), (11, 0, 0)]).0, 0);
+        assert_eq!(fixture.deliver_heartbeats(0, &[(7, 1_000, 0)]).0, 1_000);
+        assert_eq!(
+            fixture
+                .deliver_heartbeats(0, &[(9, 1_000, 0), (11, 0, 0)])
+                .0,
+            0
+        );
     }
 
     #[test]
     fn own_step_forward_leaves_no_trace_among_skewed_clocks() {
         let (mut fixture, peers) = (Fixture::new(0), [(13, 400, 0), (7, 0, 0)]);
-        assert_eq!(fixture.advance(1_500, &peers).0, 400);
-        assert_eq!(fixture.advance(0, &peers).0, 0);
+        assert_eq!(fixture.deliver_heartbeats(1_500, &peers).0, 400);
+        assert_eq!(fixture.deliver_heartbeats(0, &peers).0, 0);
     }
 
     #[test]
     fn only_a_quorum_lowers_a_floor_that_a_quorum_has_corroborated() {
         let mut fixture = Fixture::new(0);
-        fixture.advance(0, &[(6, -HOUR_MS, 0), (7, 0, 0)]);
-        assert_eq!(fixture.advance(-HOUR_MS, &[(12, -HOUR_MS, 0)]).0, 0);
-        assert_eq!(fixture.advance(-HOUR_MS, &[(13, -HOUR_MS, 0)]).0, -HOUR_MS);
+        fixture.deliver_heartbeats(0, &[(6, -HOUR_MS, 0), (7, 0, 0)]);
+        assert_eq!(
+            fixture.deliver_heartbeats(-HOUR_MS, &[(12, -HOUR_MS, 0)]).0,
+            0
+        );
+        assert_eq!(
+            fixture.deliver_heartbeats(-HOUR_MS, &[(13, -HOUR_MS, 0)]).0,
+            -HOUR_MS
+        );
     }
 
     #[test]

@@ -390,7 +390,7 @@ impl Replica {
             self.advance_log(reconnected);
             self.serve_clients(Ingress::publish_batches);
             self.advance_round();
-            self.serve_clients(Ingress::advance);
+            self.serve_clients(Ingress::process_requests);
             self.execution.receipts.start_read(&mut self.context);
             if self.is_ready {
                 let status = self.get_round_status();
@@ -464,11 +464,11 @@ impl Replica {
             ..
         } = self;
         mempool.send_acknowledgements(context, peers, reconnected);
-        consensus.advance(context, mempool, peers, reconnected);
+        consensus.decide_blocks(context, mempool, peers, reconnected);
         for block in consensus.take_ordered_blocks() {
             ledger.add_block(context, mempool, block);
         }
-        while let Some(block) = ledger.advance(context) {
+        while let Some(block) = ledger.apply_entries(context) {
             self.ingress.uncounted.mark_counted(&block.batches);
             execution.add_block(context, mempool, block);
         }
@@ -488,7 +488,7 @@ impl Replica {
             is_serving: self.ingress.service.is_serving(context.now.monotonic),
             height: consensus.height(),
         };
-        self.close.advance(context, &environment);
+        self.close.update_state(context, &environment);
     }
 
     /// Execution, and this node's duties.
@@ -517,12 +517,12 @@ impl Replica {
             &ledger.key_generation.keys,
             ledger.is_cancelled(),
         ) {
-            execution.advance(context, mempool, peers, round, decryption.result.as_ref());
+            execution.process_blocks(context, mempool, peers, round, decryption.result.as_ref());
             if self.is_ready && decryption.result.is_none() {
                 decryption
                     .partial
-                    .advance(context, peers, ledger, keys, execution, secrets);
-                decryption.advance(
+                    .produce_shares(context, peers, ledger, keys, execution, secrets);
+                decryption.produce_result(
                     context,
                     round,
                     keys,
@@ -535,7 +535,7 @@ impl Replica {
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
-            self.approval.advance(context, ledger, &self.close);
+            self.approval.answer_proposals(context, ledger, &self.close);
             self.is_resuming &= !execution.is_caught_up(context);
             let keys = ledger.key_generation.keys.as_ref();
             let has_share = keys
@@ -545,18 +545,18 @@ impl Replica {
                 && !secrets.is_erased()
                 && !decryption.has_decrypted(context.node);
             self.share_monitor
-                .advance(context, peers, ledger, needs_shares, has_share);
+                .check_shares(context, peers, ledger, needs_shares, has_share);
             if !secrets.is_erased() {
-                self.participant.advance(context, peers, ledger, secrets);
+                self.participant.run_phase(context, peers, ledger, secrets);
                 if let Some(keys) = &ledger.key_generation.keys
                     && secrets.get_key_share(keys.statement.dealers).is_none()
                     && !self.participant.is_opening()
                 {
-                    self.repair.advance(context, peers, keys);
+                    self.repair.run_attempts(context, peers, keys);
                 }
             }
             self.checkpointer
-                .advance(context, ledger, execution, decryption);
+                .prepare_checkpoint(context, ledger, execution, decryption);
         }
         self.outbox.restore_records(context, mempool);
         for body in context.take_records() {

@@ -181,7 +181,7 @@ impl Close {
         }
     }
 
-    pub fn advance(&mut self, context: &mut Context, environment: &Environment) {
+    pub fn update_state(&mut self, context: &mut Context, environment: &Environment) {
         let Environment { ledger, peers, .. } = environment;
         self.update_set(environment);
         let committee = context.committee();
@@ -210,7 +210,7 @@ impl Close {
             tracing::warn!(round = %context.round, ?remaining, "an outage at the close holds the result");
             set.was_held = true;
         }
-        set.advance(context, environment);
+        set.apply_transitions(context, environment);
     }
 
     /// Returns the ledger's deadline or, while the ledger is on its way there, the latest one that an
@@ -329,7 +329,7 @@ impl OpenSet {
     }
 
     /// Takes every transition that applies, and arms the timer of the next one.
-    fn advance(&mut self, context: &mut Context, environment: &Environment) {
+    fn apply_transitions(&mut self, context: &mut Context, environment: &Environment) {
         let Environment {
             ledger,
             mempool,
@@ -388,7 +388,7 @@ impl OpenSet {
                     get_delay(observation.deadline + self.timing.grace),
                 )
             }
-            State::Frozen => (self.relay).advance(
+            State::Frozen => (self.relay).relay_acknowledgements(
                 context,
                 &mempool.availability,
                 peers.live(),

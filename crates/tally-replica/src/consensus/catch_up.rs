@@ -52,7 +52,7 @@ impl CatchUp {
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context, peers: &Peers, height: u64) {
+    pub fn request_commits(&mut self, context: &mut Context, peers: &Peers, height: u64) {
         let ahead = peers
             .select(|heartbeat| heartbeat.height > height)
             .intersection(peers.live());

@@ -214,7 +214,7 @@ impl Consensus {
         self.chain.append(context.committee(), commit);
     }
 
-    pub fn advance(
+    pub fn decide_blocks(
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
@@ -223,7 +223,7 @@ impl Consensus {
     ) {
         if self.is_recovering() {
             self.recovery
-                .advance(context, reconnected, self.chain.height());
+                .collect_reports(context, reconnected, self.chain.height());
         }
         while !self.is_recovering()
             && let Some(commit) = self.run_height(context, mempool, peers)
@@ -231,7 +231,8 @@ impl Consensus {
             self.commit(context, mempool, commit);
         }
         self.catch_up.send_replies(context, &self.chain);
-        self.catch_up.advance(context, peers, self.chain.height());
+        self.catch_up
+            .request_commits(context, peers, self.chain.height());
     }
 
     /// Feeds the engine whatever is ready, and returns the block if it decides one.

@@ -114,7 +114,7 @@ impl Recovery {
     }
 
     /// Asks for the missing reports, and completes once this node has caught up with them.
-    pub fn advance(&mut self, context: &mut Context, reconnected: NodeSet, height: u64) {
+    pub fn collect_reports(&mut self, context: &mut Context, reconnected: NodeSet, height: u64) {
         if self.reporters.len() < context.committee().threshold() {
             let mut to = reconnected;
             if context.poll_deadline(Timer::Recovery, self.next_request) {

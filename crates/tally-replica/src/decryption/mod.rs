@@ -163,7 +163,7 @@ impl Decryption {
         }
     }
 
-    pub fn advance(
+    pub fn produce_result(
         &mut self,
         context: &mut Context,
         round: &VerifiedRound,

@@ -137,7 +137,7 @@ impl PartialDecryption {
         }
     }
 
-    pub fn advance(
+    pub fn produce_shares(
         &mut self,
         context: &mut Context,
         peers: &Peers,
@@ -148,7 +148,8 @@ impl PartialDecryption {
     ) {
         self.update_draft(context, ledger, execution);
         let share = secrets.get_key_share(keys.statement.dealers).cloned();
-        let sealed_set = (share.as_ref()).and_then(|_| self.gate.advance(context, peers, ledger));
+        let sealed_set =
+            (share.as_ref()).and_then(|_| self.gate.poll_release(context, peers, ledger));
         let (Some(draft), None) = (&mut self.draft, self.mismatched_lane) else {
             return;
         };

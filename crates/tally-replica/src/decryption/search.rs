@@ -91,7 +91,7 @@ impl SharedSearch {
                 .unwrap_or_else(|| Walks::new(walk_count));
             state.direct_walks(&mut walks);
             context.run_job("search_totals", move |_, rng| {
-                walks.advance(rng);
+                walks.run_steps(rng);
                 Output::Walks(walks)
             });
             self.running_job_count += 1;

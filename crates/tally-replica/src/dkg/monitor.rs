@@ -36,7 +36,7 @@ impl ShareMonitor {
     }
 
     /// `needs_shares` is whether the keys are certified and still needed for a result.
-    pub fn advance(
+    pub fn check_shares(
         &mut self,
         context: &mut Context,
         peers: &Peers,

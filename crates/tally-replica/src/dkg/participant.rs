@@ -107,7 +107,7 @@ impl Participant {
         }
     }
 
-    pub fn advance(
+    pub fn run_phase(
         &mut self,
         context: &mut Context,
         peers: &Peers,

@@ -23,7 +23,7 @@ pub(crate) struct ReleaseGate {
 
 impl ReleaseGate {
     /// Runs while this node holds a key share, and returns the evidence that allows the release.
-    pub fn advance<'a>(
+    pub fn poll_release<'a>(
         &mut self,
         context: &mut Context,
         peers: &Peers,

@@ -142,7 +142,7 @@ impl Repair {
     }
 
     /// Runs attempts. The caller has found that this node lacks its share of `keys`.
-    pub fn advance(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
+    pub fn run_attempts(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
         let is_over = |attempt: &mut Attempt| {
             attempt.contributions.len() == attempt.request.helpers.len()
                 || context.poll_deadline(Timer::ShareRepair, attempt.deadline)

@@ -334,7 +334,7 @@ impl Execution {
         }
     }
 
-    pub fn advance(
+    pub fn process_blocks(
         &mut self,
         context: &mut Context,
         mempool: &mut Mempool,
@@ -377,8 +377,8 @@ impl Execution {
             .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
         self.exporter
             .start_jobs(context, &self.receipts, &self.outcomes.list);
-        self.receipts.advance(context);
-        self.snapshotter.advance(
+        self.receipts.exchange_signatures(context);
+        self.snapshotter.start_due_snapshot(
             context,
             &verifier.totals,
             &self.receipts,

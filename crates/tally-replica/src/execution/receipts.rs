@@ -255,7 +255,7 @@ impl Receipts {
     }
 
     /// Sends new signatures, and asks for those that have been missing for a whole interval.
-    pub(super) fn advance(&mut self, context: &mut Context) {
+    pub(super) fn exchange_signatures(&mut self, context: &mut Context) {
         for signatures in std::mem::take(&mut self.unsent).chunks(MAX_HEIGHTS_PER_MESSAGE) {
             context.broadcast(Message::OutcomeSignatures(signatures.to_vec()));
         }

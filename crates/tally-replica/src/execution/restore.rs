@@ -48,7 +48,7 @@ pub(super) struct Snapshotter {
 }
 
 impl Snapshotter {
-    pub fn advance(
+    pub fn start_due_snapshot(
         &mut self,
         context: &mut Context,
         totals: &Arc<Totals>,

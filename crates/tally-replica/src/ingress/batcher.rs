@@ -156,7 +156,7 @@ impl Batcher {
 
     /// Starts the screening jobs that are due, and publishes what cannot wait for one.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
-        self.omission_log.advance(environment.context);
+        self.omission_log.flush_omissions(environment.context);
         let now = environment.context.now.monotonic;
         let admission_end = now + environment.close.admission_time_left();
         for job in self.jobs.values_mut() {

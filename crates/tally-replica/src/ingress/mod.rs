@@ -377,9 +377,9 @@ impl Ingress {
         Ok(())
     }
 
-    pub fn advance(&mut self, environment: &mut Environment) {
+    pub fn process_requests(&mut self, environment: &mut Environment) {
         self.uncounted
-            .advance(environment.context, environment.ledger);
+            .read_closed_batches(environment.context, environment.ledger);
         let completeness = [
             is_complete(environment, &self.uncounted, ItemKind::Bid),
             is_complete(environment, &self.uncounted, ItemKind::Claim),

@@ -32,7 +32,7 @@ impl OmissionLog {
         self.unwritten_ids.push(id);
     }
 
-    pub fn advance(&mut self, context: &mut Context) {
+    pub fn flush_omissions(&mut self, context: &mut Context) {
         if !self.unwritten_ids.is_empty()
             && context.poll_deadline(Timer::OmissionWrite, self.next_write)
         {
@@ -77,7 +77,7 @@ impl UncountedItems {
         !self.is_reading && self.batches.first().is_none_or(|id| id.kind > Some(kind))
     }
 
-    pub fn advance(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn read_closed_batches(&mut self, context: &mut Context, ledger: &Ledger) {
         let is_closed = |id: &BatchId| id.kind.is_some_and(|kind| ledger.is_closed(kind));
         if self.is_reading || ledger.is_cancelled() || !self.batches.first().is_some_and(is_closed)
         {

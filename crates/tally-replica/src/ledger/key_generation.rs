@@ -159,7 +159,7 @@ impl KeyGeneration {
     }
 
     /// Moves to the latest phase that the records so far allow.
-    pub(super) fn advance(&mut self, committee: &Committee, round: RoundId, terms: &Terms) {
+    pub(super) fn update_phase(&mut self, committee: &Committee, round: RoundId, terms: &Terms) {
         let recipients = self.get_recipients();
         let is_complete = |phase, done: NodeSet, expected: NodeSet, count: usize| {
             let timeouts = self.timeouts.get(&phase).map_or(0, |nodes| nodes.len());

@@ -258,7 +258,7 @@ impl Ledger {
     }
 
     /// Applies entries until one is not ready, and returns the next block whose items count.
-    pub fn advance(&mut self, context: &mut Context) -> Option<OrderedBlock> {
+    pub fn apply_entries(&mut self, context: &mut Context) -> Option<OrderedBlock> {
         loop {
             let Some(entry) = self.queue.pop_front() else {
                 // At a start the queue held the whole log.
@@ -387,7 +387,7 @@ impl Ledger {
         }
         if let (Stage::Preparing, Some(terms)) = (self.stage, &self.terms) {
             self.key_generation
-                .advance(context.committee(), context.round, terms);
+                .update_phase(context.committee(), context.round, terms);
         }
         true
     }

@@ -38,7 +38,7 @@ pub(crate) struct Relay {
 
 impl Relay {
     /// Relays to those of the `live` peers that have made no progress on `frozen_ids` for an interval.
-    pub fn advance(
+    pub fn relay_acknowledgements(
         &mut self,
         context: &mut Context,
         availability: &Availability,

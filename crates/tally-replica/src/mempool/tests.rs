@@ -63,7 +63,7 @@ fn advance_relay(node: &mut Harness, relay: &mut Relay, frozen: &[BatchId]) {
     let Replica {
         context, mempool, ..
     } = &mut node.replica;
-    relay.advance(context, &mempool.availability, NodeId(8).into(), frozen);
+    relay.relay_acknowledgements(context, &mempool.availability, NodeId(8).into(), frozen);
     node.poll();
 }
 

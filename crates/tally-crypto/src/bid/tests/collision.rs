@@ -43,7 +43,7 @@ fn count_turns(
         for sender in 0..party_count {
             let (search, walks) = &mut parties[sender];
             search.direct_walks(walks);
-            walks.advance(&mut rng as &mut dyn Rng);
+            walks.run_steps(&mut rng as &mut dyn Rng);
             let mut trails = search.collect_trails(walks);
             if sender % 2 == 1 {
                 corrupt(&mut trails);

@@ -53,7 +53,7 @@ pub struct Solution {
     pub plaintext: u64,
 }
 
-/// One party's state of the search. The slow work is in [`Walks::advance`], on any thread.
+/// One party's state of the search. The slow work is in [`Walks::run_steps`], on any thread.
 pub struct CollisionSearch {
     element_count: usize,
     base_multiples: Arc<BaseMultiples>,
@@ -111,7 +111,7 @@ impl CollisionSearch {
             .collect()
     }
 
-    /// Directs `walks` at the unsolved elements, for their next [`Walks::advance`].
+    /// Directs `walks` at the unsolved elements, for their next [`Walks::run_steps`].
     pub fn direct_walks(&self, walks: &mut Walks) {
         let mut points = self.base_multiples.get_backend().create_identities(1);
         let mut max_bid_count = 0;

@@ -8,7 +8,7 @@ use tally_kernel::{Backend, PointBatch};
 use super::Trail;
 use super::level::{JUMP_COUNT, Level};
 
-/// The most steps of each walk in one call of [`Walks::advance`].
+/// The most steps of each walk in one call of [`Walks::run_steps`].
 const MAX_STEP_COUNT: u64 = 2048;
 /// The most steps between two replacements of the walks that have ended.
 const MAX_SEGMENT_LENGTH: u64 = 64;
@@ -79,7 +79,7 @@ impl Walks {
 
     /// Advances every walk by a bounded number of steps, and finishes at most about four trails for
     /// each. Different parties and threads must have different states of `rng`.
-    pub fn advance(&mut self, rng: &mut dyn Rng) {
+    pub fn run_steps(&mut self, rng: &mut dyn Rng) {
         let Some(level) = self.level.clone().filter(|_| !self.targets.is_empty()) else {
             return;
         };
