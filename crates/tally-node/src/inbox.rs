@@ -135,7 +135,7 @@ mod tests {
     use crate::test_support::create_batch;
 
     #[test]
-    fn waiting_request_holds_only_its_ids() {
+    fn waiting_request_reserves_only_its_ids() {
         let budget_size = 1 << 20;
         let budget = Connection::with_budget(budget_size);
         let mut responder = Responder {

@@ -38,7 +38,7 @@ pub(crate) struct Context {
     records: Vec<RecordBody>,
     write_counts: [WriteCounts; 2],
     /// Messages that wait for a sync of the key directory.
-    held_messages: VecDeque<(WriteTicket, NodeSet, Message)>,
+    deferred_messages: VecDeque<(WriteTicket, NodeSet, Message)>,
     has_sent_vote: bool,
     wakeup: Wakeup,
 }
@@ -61,7 +61,7 @@ impl Context {
             actions: Vec::new(),
             records: Vec::new(),
             write_counts: Default::default(),
-            held_messages: VecDeque::new(),
+            deferred_messages: VecDeque::new(),
             has_sent_vote: false,
             wakeup: Wakeup {
                 deadline: now.monotonic,
@@ -122,7 +122,7 @@ impl Context {
         );
         let ticket = self.get_last_ticket(Directory::Key);
         if can_carry_votes && !self.is_synced(ticket) {
-            self.held_messages.push_back((ticket, to, message));
+            self.deferred_messages.push_back((ticket, to, message));
         } else {
             self.push_action(Action::Send(
                 to,
@@ -170,10 +170,10 @@ impl Context {
         let synced = &mut self.write_counts[directory as usize].synced;
         *synced = write_count.max(*synced);
         while self
-            .held_messages
+            .deferred_messages
             .front()
             .is_some_and(|(ticket, ..)| self.is_synced(*ticket))
-            && let Some((_, to, message)) = self.held_messages.pop_front()
+            && let Some((_, to, message)) = self.deferred_messages.pop_front()
         {
             self.push_action(Action::Send(
                 to,

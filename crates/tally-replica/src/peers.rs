@@ -140,9 +140,9 @@ impl Peers {
             let heartbeat = Heartbeat {
                 sent_at: context.clock.get_monotonic_time(now),
                 echo: received.map(|(heartbeat, time)| {
-                    let held_us = (now.monotonic - *time).as_micros() as u64;
+                    let age_us = (now.monotonic - *time).as_micros() as u64;
                     MonotonicTime {
-                        elapsed_us: heartbeat.sent_at.elapsed_us.saturating_add(held_us),
+                        elapsed_us: heartbeat.sent_at.elapsed_us.saturating_add(age_us),
                         ..heartbeat.sent_at
                     }
                 }),

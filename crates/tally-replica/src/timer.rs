@@ -18,8 +18,12 @@ pub(crate) enum Timer {
     /// A client's `max_wait` ends.
     ClientRequest,
 
-    /// Synced batches are acknowledged, or acknowledged again.
+    /// Synced batches are acknowledged.
     Acknowledgement,
+    /// The batches of the latest proposal are acknowledged again.
+    ProposalAcknowledgement,
+    /// A sweep, which repeats earlier acknowledgements, takes its next step.
+    AcknowledgementSweep,
     /// The ids of announced batches that are still missing are stored.
     AnnouncementWrite,
     /// A missing batch is requested, or its request times out.
@@ -33,15 +37,25 @@ pub(crate) enum Timer {
     CatchUpRequest,
     /// The rate limit on replies with committed blocks allows the next one.
     CatchUpReply,
-    /// Recovery reports are requested again, or catching up with them times out.
-    Recovery,
+    /// Recovery reports are requested again.
+    RecoveryRequest,
+    /// Catching up with the recovery reports times out.
+    RecoveryTimeout,
 
     /// Queued bids are verified although their job is not full.
     Verification,
     /// Missing signatures on outcome roots are requested.
     OutcomeSignatureRequest,
-    /// Certified outcomes are requested from a peer, sent to one, or applied.
+    /// Certified outcomes are requested from a peer.
+    OutcomeRequest,
+    /// A request for certified outcomes times out.
+    OutcomeRequestTimeout,
+    /// The rate limit on replies with certified outcomes allows the next one.
+    OutcomeReply,
+    /// The imported outcomes that exceeded one poll's limit are applied.
     OutcomeImport,
+    /// A node that is far behind stops waiting for imported outcomes.
+    BulkImportTimeout,
     /// A snapshot of the totals is taken.
     Snapshot,
 
@@ -51,13 +65,17 @@ pub(crate) enum Timer {
     DkgRestart,
     /// A shortage of key shares has lasted long enough for the alarm.
     ShareAlarm,
-    /// An attempt to repair this node's key share starts or times out.
-    ShareRepair,
+    /// An attempt to repair this node's key share starts.
+    ShareRepairAttempt,
+    /// That attempt times out.
+    ShareRepairTimeout,
     /// The wait for the repair of peers' key shares ends, and decryption shares are released.
     ShareRelease,
 
-    /// The deadline of the open set, or the end of its grace period.
+    /// The deadline of the open set.
     CloseDeadline,
+    /// The grace period after that deadline ends.
+    GraceEnd,
     /// The wait for announced batches ends.
     Drain,
     /// The acknowledgements of frozen batches are relayed.

@@ -34,8 +34,8 @@ pub(super) struct ConnectionId {
 pub(super) type Eviction = oneshot::Receiver<()>;
 
 struct Entry {
-    held_bytes: usize,
-    /// The integral of `held_bytes` from when it was last 0 until `last_charge`.
+    reserved_bytes: usize,
+    /// The integral of `reserved_bytes` from when it was last 0 until `last_charge`.
     byte_seconds: f64,
     last_charge: Instant,
     last_activity: Instant,
@@ -44,22 +44,22 @@ struct Entry {
 
 impl Entry {
     fn get_byte_seconds(&self, now: Instant) -> f64 {
-        self.byte_seconds + self.held_bytes as f64 * (now - self.last_charge).as_secs_f64()
+        self.byte_seconds + self.reserved_bytes as f64 * (now - self.last_charge).as_secs_f64()
     }
 
-    fn set_held_bytes(&mut self, held_bytes: usize, now: Instant) {
-        self.byte_seconds = if held_bytes == 0 {
+    fn set_reserved_bytes(&mut self, reserved_bytes: usize, now: Instant) {
+        self.byte_seconds = if reserved_bytes == 0 {
             0.0
         } else {
             self.get_byte_seconds(now)
         };
-        (self.held_bytes, self.last_charge) = (held_bytes, now);
+        (self.reserved_bytes, self.last_charge) = (reserved_bytes, now);
     }
 }
 
 struct Source {
     connections: HashMap<u64, Entry>,
-    held_bytes: usize,
+    reserved_bytes: usize,
     /// When the address's share of processor time covers the work done for it so far.
     busy_until: Instant,
     /// The address is this machine or a proxy, so only the server's own limits apply.
@@ -73,7 +73,7 @@ pub(super) struct Table {
     connection_count: usize,
     next_number: u64,
     /// The bytes that open connections hold.
-    held_bytes: usize,
+    reserved_bytes: usize,
     /// The bytes of closed connections that are still in memory, such as requests in the inbox.
     draining_bytes: usize,
 }
@@ -87,7 +87,7 @@ impl Table {
             sources: HashMap::new(),
             connection_count: 0,
             next_number: 0,
-            held_bytes: 0,
+            reserved_bytes: 0,
             draining_bytes: 0,
         }
     }
@@ -110,13 +110,13 @@ impl Table {
         }
         let source = self.sources.entry(address).or_insert_with(|| Source {
             connections: HashMap::new(),
-            held_bytes: 0,
+            reserved_bytes: 0,
             busy_until: now,
             is_trusted,
         });
         let ((sender, eviction), number) = (oneshot::channel(), self.next_number);
         let entry = Entry {
-            held_bytes: 0,
+            reserved_bytes: 0,
             byte_seconds: 0.0,
             last_charge: now,
             last_activity: now,
@@ -166,7 +166,7 @@ impl Table {
                 && match limit {
                     Limit::AddressConnections => true,
                     Limit::Connections => 2 * source.connections.len() > self.connection_count,
-                    Limit::BufferedBytes => 2 * source.held_bytes > self.held_bytes,
+                    Limit::BufferedBytes => 2 * source.reserved_bytes > self.reserved_bytes,
                 }
         });
         if !is_own_share {
@@ -193,9 +193,9 @@ impl Table {
         if let Some(source) = self.sources.get_mut(&id.address)
             && let Some(entry) = source.connections.remove(&id.number)
         {
-            source.held_bytes -= entry.held_bytes;
-            self.held_bytes -= entry.held_bytes;
-            self.draining_bytes += entry.held_bytes;
+            source.reserved_bytes -= entry.reserved_bytes;
+            self.reserved_bytes -= entry.reserved_bytes;
+            self.draining_bytes += entry.reserved_bytes;
             self.connection_count -= 1;
             self.metrics.connections.dec();
         }
@@ -208,15 +208,16 @@ impl Table {
         if self.find_entry(id).is_none() {
             return false;
         }
-        let mut fits = self.held_bytes + self.draining_bytes + byte_count <= budget + budget / 2;
-        while fits && self.held_bytes + byte_count > budget {
-            match self.find_longest_holder(now) {
+        let mut fits =
+            self.reserved_bytes + self.draining_bytes + byte_count <= budget + budget / 2;
+        while fits && self.reserved_bytes + byte_count > budget {
+            match self.find_oldest_reservation(now) {
                 Some(victim) if victim != id => self.evict(victim, Limit::BufferedBytes, now),
                 _ => fits = false,
             }
         }
         if fits {
-            self.change_held_bytes(id, now, |held_bytes| held_bytes + byte_count);
+            self.change_reserved_bytes(id, now, |reserved_bytes| reserved_bytes + byte_count);
         } else {
             self.record_refusal(Limit::BufferedBytes, id.address, now);
         }
@@ -224,21 +225,21 @@ impl Table {
     }
 
     /// Returns the connection with the most byte-seconds, of the address with the most bytes.
-    fn find_longest_holder(&self, now: Instant) -> Option<ConnectionId> {
-        let address = self.find_largest(|source| source.held_bytes)?;
+    fn find_oldest_reservation(&self, now: Instant) -> Option<ConnectionId> {
+        let address = self.find_largest(|source| source.reserved_bytes)?;
         let connections = self.sources[&address].connections.iter();
         let (&number, _) = connections
-            .filter(|(_, entry)| entry.held_bytes > 0)
-            .max_by_key(|(_, entry)| (entry.get_byte_seconds(now) as u64, entry.held_bytes))?;
+            .filter(|(_, entry)| entry.reserved_bytes > 0)
+            .max_by_key(|(_, entry)| (entry.get_byte_seconds(now) as u64, entry.reserved_bytes))?;
         Some(ConnectionId { address, number })
     }
 
     /// Reverses [`Self::reserve`].
     pub fn release(&mut self, id: ConnectionId, byte_count: usize, now: Instant) {
-        self.change_held_bytes(id, now, |held_bytes| held_bytes - byte_count);
+        self.change_reserved_bytes(id, now, |reserved_bytes| reserved_bytes - byte_count);
     }
 
-    fn change_held_bytes(
+    fn change_reserved_bytes(
         &mut self,
         id: ConnectionId,
         now: Instant,
@@ -247,13 +248,13 @@ impl Table {
         if let Some(source) = self.sources.get_mut(&id.address)
             && let Some(entry) = source.connections.get_mut(&id.number)
         {
-            entry.set_held_bytes(change(entry.held_bytes), now);
-            source.held_bytes = change(source.held_bytes);
-            self.held_bytes = change(self.held_bytes);
+            entry.set_reserved_bytes(change(entry.reserved_bytes), now);
+            source.reserved_bytes = change(source.reserved_bytes);
+            self.reserved_bytes = change(self.reserved_bytes);
         } else {
             self.draining_bytes = change(self.draining_bytes);
         }
-        (self.metrics.buffered_bytes).set((self.held_bytes + self.draining_bytes) as i64);
+        (self.metrics.buffered_bytes).set((self.reserved_bytes + self.draining_bytes) as i64);
     }
 
     fn find_entry(&mut self, id: ConnectionId) -> Option<&mut Entry> {

@@ -229,13 +229,13 @@ async fn stalled_replica_bounds_both_ends_and_does_not_block_control_messages() 
     let (receiver, sender) = start_pair().await;
     let envelope = wrap(Message::Batch(create_batch(&vec![7; 1 << 20])));
     let link = sender.transport.get_link(NodeId(2), Channel::Bulk).unwrap();
-    let mut held = Vec::new();
-    while held.len() < 7 || link.metrics.dropped_messages.get() < 100 {
+    let mut unhandled = Vec::new();
+    while unhandled.len() < 7 || link.metrics.dropped_messages.get() < 100 {
         sender.transport.send(NodeId(2).into(), &envelope);
-        held.extend(receiver.receive_events(0).await);
+        unhandled.extend(receiver.receive_events(0).await);
         sleep(Duration::from_millis(1)).await;
     }
-    assert_eq!(held.len(), 7, "the allowance of 8 MiB holds 7 batches");
+    assert_eq!(unhandled.len(), 7, "the allowance of 8 MiB holds 7 batches");
     assert!(!sender.transport.has_bulk_capacity(NodeId(2).into()));
 
     sender
@@ -255,7 +255,7 @@ async fn stalled_replica_bounds_both_ends_and_does_not_block_control_messages() 
             _
         )]
     ));
-    drop(held);
+    drop(unhandled);
     assert!(
         matches!(&receiver.receive_events(1).await[0].0, Event::Message(_, envelope) if envelope.is_bulk())
     );

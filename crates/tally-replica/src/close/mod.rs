@@ -384,7 +384,7 @@ impl OpenSet {
             }
             State::Grace => {
                 _ = context.schedule(
-                    Timer::CloseDeadline,
+                    Timer::GraceEnd,
                     get_delay(observation.deadline + self.timing.grace),
                 )
             }

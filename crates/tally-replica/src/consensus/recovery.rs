@@ -117,8 +117,8 @@ impl Recovery {
     pub fn collect_reports(&mut self, context: &mut Context, reconnected: NodeSet, height: u64) {
         if self.reporters.len() < context.committee().threshold() {
             let mut to = reconnected;
-            if context.poll_deadline(Timer::Recovery, self.next_request) {
-                self.next_request = context.schedule(Timer::Recovery, REQUEST_INTERVAL);
+            if context.poll_deadline(Timer::RecoveryRequest, self.next_request) {
+                self.next_request = context.schedule(Timer::RecoveryRequest, REQUEST_INTERVAL);
                 to = context.peers();
             }
             context.send(
@@ -132,7 +132,7 @@ impl Recovery {
         let (_, since) = *self.progress.get_or_insert((height, context.now.monotonic));
         self.is_complete = height >= self.forgotten_height
             && (height >= self.committed_height
-                || context.poll_deadline(Timer::Recovery, since + STALL_TIMEOUT));
+                || context.poll_deadline(Timer::RecoveryTimeout, since + STALL_TIMEOUT));
     }
 }
 

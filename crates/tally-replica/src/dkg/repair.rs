@@ -145,18 +145,18 @@ impl Repair {
     pub fn run_attempts(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
         let is_over = |attempt: &mut Attempt| {
             attempt.contributions.len() == attempt.request.helpers.len()
-                || context.poll_deadline(Timer::ShareRepair, attempt.deadline)
+                || context.poll_deadline(Timer::ShareRepairTimeout, attempt.deadline)
         };
         if let Some(attempt) = self.attempt.take_if(is_over) {
             self.finish_attempt(context, keys, attempt);
         }
         if self.attempt.is_some()
             || self.is_combining
-            || !context.poll_deadline(Timer::ShareRepair, self.next_attempt)
+            || !context.poll_deadline(Timer::ShareRepairAttempt, self.next_attempt)
         {
             return;
         }
-        self.next_attempt = context.schedule(Timer::ShareRepair, RETRY_DELAY);
+        self.next_attempt = context.schedule(Timer::ShareRepairAttempt, RETRY_DELAY);
         let holders = peers
             .select(|heartbeat| heartbeat.has_key_share)
             .intersection(peers.live());
@@ -189,7 +189,7 @@ impl Repair {
             secret,
             contributions: BTreeMap::new(),
             deadline: context.schedule(
-                Timer::ShareRepair,
+                Timer::ShareRepairTimeout,
                 BASE_TIMEOUT + peers.quorum_round_trip() * 4,
             ),
         });

@@ -45,7 +45,7 @@ impl Exporter {
     ) {
         for (&peer, requester) in &mut self.requesters {
             let is_due =
-                |_: &mut _| context.poll_deadline(Timer::OutcomeImport, requester.next_reply);
+                |_: &mut _| context.poll_deadline(Timer::OutcomeReply, requester.next_reply);
             let Some(requested) = requester.indices.take_if(is_due) else {
                 continue;
             };

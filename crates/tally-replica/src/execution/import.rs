@@ -72,7 +72,7 @@ impl Importer {
     ) -> bool {
         blocks.len() >= FAR_BEHIND_BLOCK_COUNT
             && !context.poll_deadline(
-                Timer::OutcomeImport,
+                Timer::BulkImportTimeout,
                 self.last_bulk_reply.max(blocks[0].1) + BULK_TIMEOUT,
             )
     }
@@ -87,7 +87,7 @@ impl Importer {
     ) {
         self.checked.extract_if(..start, |_, _| true).for_each(drop);
         self.requests.retain(|peer, request| {
-            let is_late = |deadline| context.poll_deadline(Timer::OutcomeImport, deadline);
+            let is_late = |deadline| context.poll_deadline(Timer::OutcomeRequestTimeout, deadline);
             let has_timed_out = request.deadline.is_some_and(is_late);
             if has_timed_out {
                 self.backoffs
@@ -103,7 +103,7 @@ impl Importer {
             Some((_, arrival)) => (1, self.next_request.max(*arrival + DELAY)),
         };
         while self.requests.len() < max_request_count
-            && context.poll_deadline(Timer::OutcomeImport, start_time)
+            && context.poll_deadline(Timer::OutcomeRequest, start_time)
             && let Some(peer) = self.select_peer(context, peers.get_voters())
             && let Some(indices) = self.find_unrequested(start, blocks)
         {
@@ -112,7 +112,7 @@ impl Importer {
             let request = Request {
                 heights: indices.clone().map(get_height).collect(),
                 indices: indices.clone(),
-                deadline: Some(context.schedule(Timer::OutcomeImport, timeout)),
+                deadline: Some(context.schedule(Timer::OutcomeRequestTimeout, timeout)),
             };
             self.requests.insert(peer, request);
             self.last_peer = Some(peer);
@@ -126,7 +126,7 @@ impl Importer {
         let is_available = |peer: &NodeId| {
             !self.requests.contains_key(peer)
                 && (self.backoffs.get(peer))
-                    .is_none_or(|end| context.poll_deadline(Timer::OutcomeImport, *end))
+                    .is_none_or(|end| context.poll_deadline(Timer::OutcomeRequest, *end))
         };
         let available = voters.iter().filter(is_available);
         available.min_by_key(|peer| *peer <= last_peer)

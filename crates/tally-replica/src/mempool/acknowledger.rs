@@ -95,7 +95,7 @@ impl Acknowledger {
     /// Returns the batches of the latest proposal whose acknowledgement is to be repeated now.
     pub fn take_proposed(&mut self, context: &mut Context) -> Vec<BatchId> {
         if self.proposed.is_empty()
-            || !context.poll_deadline(Timer::Acknowledgement, self.next_proposal_repeat)
+            || !context.poll_deadline(Timer::ProposalAcknowledgement, self.next_proposal_repeat)
         {
             return Vec::new();
         }
@@ -140,14 +140,14 @@ impl Acknowledger {
             if sweep.peers.is_empty() || entries.peek().is_none() {
                 return false;
             }
-            if context.poll_deadline(Timer::Acknowledgement, sweep.next_step) {
+            if context.poll_deadline(Timer::AcknowledgementSweep, sweep.next_step) {
                 let chunk = entries.by_ref().take(Acknowledgement::MAX_BATCHES);
                 repeats.push((sweep.peers, chunk.map(|(_, (id, _))| *id).collect()));
                 let Some((next, _)) = entries.next() else {
                     return false;
                 };
                 sweep.remaining.start = *next;
-                sweep.next_step = context.schedule(Timer::Acknowledgement, sweep.step);
+                sweep.next_step = context.schedule(Timer::AcknowledgementSweep, sweep.step);
             }
             true
         });
@@ -171,11 +171,11 @@ impl Acknowledger {
             });
         }
         if self.backlog.is_empty()
-            || !context.poll_deadline(Timer::Acknowledgement, self.next_periodic_sweep)
+            || !context.poll_deadline(Timer::AcknowledgementSweep, self.next_periodic_sweep)
         {
             return;
         }
-        self.next_periodic_sweep = context.schedule(Timer::Acknowledgement, REPEAT_DELAY);
+        self.next_periodic_sweep = context.schedule(Timer::AcknowledgementSweep, REPEAT_DELAY);
         let mut entries = self.backlog.range(acknowledged);
         if let Some((newest, _)) = entries.rfind(|(_, (_, time))| *time + REPEAT_DELAY <= now) {
             self.sweeps.push(Sweep {

@@ -139,13 +139,13 @@ impl Mempool {
         self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)
     }
 
-    /// Returns whether a timely batch of submissions is still in transit: from one of the `holding` peers
+    /// Returns whether a timely batch of submissions is still in transit: from one of the `senders`
     /// to this node, or from this node to the `steady` peers that it needs for a weak certificate.
     pub fn is_awaiting_batch(
         &self,
         context: &Context,
         view: &CloseView,
-        holding: NodeSet,
+        senders: NodeSet,
         steady: NodeSet,
     ) -> bool {
         let weak_quorum = context.committee().weak_quorum();
@@ -153,7 +153,7 @@ impl Mempool {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
                 // Only an id from before a restart has no holder. Its origin may be restarting too.
-                false => holders.is_empty() || !holders.intersection(holding).is_empty(),
+                false => holders.is_empty() || !holders.intersection(senders).is_empty(),
             }
         })
     }
@@ -469,8 +469,8 @@ impl Mempool {
     /// Returns the stored, unordered batches of `kind` for which this node can show 7 valid
     /// signatures, oldest first. Only those can it get ordered whatever the others have seen.
     pub fn find_weakly_certified(&self, context: &Context, kind: ItemKind) -> Vec<BatchId> {
-        let is_held = |id: &BatchId| id.kind == Some(kind) && self.store.contains(id);
-        let mut ids = (self.availability).find_with_valid_weak_certificate(context, is_held);
+        let is_stored = |id: &BatchId| id.kind == Some(kind) && self.store.contains(id);
+        let mut ids = (self.availability).find_with_valid_weak_certificate(context, is_stored);
         ids.sort_by_cached_key(|id| self.acknowledger.get_age_rank(id));
         ids
     }
