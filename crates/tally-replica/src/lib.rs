@@ -22,6 +22,7 @@ mod batch;
 mod checkpoint;
 mod clock;
 mod close;
+mod close_view;
 mod commands;
 mod config;
 mod consensus;

@@ -27,6 +27,7 @@ use self::state::{Observation, State};
 use self::timing::CloseTiming;
 use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
+use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::mempool::{Mempool, Relay};
@@ -36,47 +37,6 @@ use crate::{BatchId, Deadline, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
-
-/// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct CloseView {
-    /// The kind of items that are admitted from clients, and for how much longer.
-    pub admission: Option<(ItemKind, Duration)>,
-    /// The kind of the open set, and the monotonic time of its expiry.
-    kind: Option<ItemKind>,
-    expiry: Duration,
-    now: Duration,
-    /// Whether a held round has been drained, so that no batch is in time any more.
-    pub is_cut_off: bool,
-}
-
-impl CloseView {
-    pub fn is_admitting(&self, kind: ItemKind) -> bool {
-        self.admission.is_some_and(|(admitted, _)| admitted == kind)
-    }
-
-    /// Returns whether the set of `kind` is open, before or after its deadline.
-    pub fn has_set(&self, kind: ItemKind) -> bool {
-        self.kind == Some(kind)
-    }
-
-    pub fn admission_time_left(&self) -> Duration {
-        self.admission.map_or(Duration::ZERO, |(_, time)| time)
-    }
-
-    /// Returns whether batch `id` is still stored if it was announced in time.
-    pub fn is_collecting(&self, id: &BatchId) -> bool {
-        id.kind == self.kind && !self.is_cut_off
-    }
-
-    /// Returns whether batch `id` is timely if it arrives now. `announced_at` is the monotonic time
-    /// of its first acknowledgement, which may have come before the node knew the deadline. A record
-    /// is always timely.
-    pub fn is_timely(&self, id: &BatchId, announced_at: Option<Duration>) -> bool {
-        id.kind.is_none()
-            || self.is_collecting(id) && announced_at.unwrap_or(self.now) < self.expiry
-    }
-}
 
 /// The parts of the replica that the close depends on.
 pub(crate) struct Environment<'a> {

@@ -29,7 +29,7 @@ use self::screening::Omission;
 pub(crate) use self::screening::Screened;
 use self::service::Service;
 use self::uncounted::UncountedItems;
-use crate::close::CloseView;
+use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::execution::Execution;
 use crate::ledger::Ledger;

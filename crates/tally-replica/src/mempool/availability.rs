@@ -13,7 +13,7 @@ use tally_protocol::{Digest, ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
 use crate::BatchId;
-use crate::close::CloseView;
+use crate::close_view::CloseView;
 use crate::context::Context;
 
 /// A batch that is not ordered yet.

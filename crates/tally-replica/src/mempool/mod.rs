@@ -54,7 +54,7 @@ use self::quota::{Account, Quotas};
 pub(crate) use self::relay::Relay;
 use self::store::Store;
 use crate::clock::find_nth_highest;
-use crate::close::CloseView;
+use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::{Acknowledgement, Batch, BatchId, Block, Message, Offer};

@@ -1,0 +1,49 @@
+//! What the close tells the ingress and the mempool: which items are admitted, and which batches are
+//! timely. It is apart from [`crate::close`], which depends on the mempool.
+
+use std::time::Duration;
+
+use tally_protocol::ItemKind;
+
+use crate::BatchId;
+
+/// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct CloseView {
+    /// The kind of items that are admitted from clients, and for how much longer.
+    pub admission: Option<(ItemKind, Duration)>,
+    /// The kind of the open set, and the monotonic time of its expiry.
+    pub kind: Option<ItemKind>,
+    pub expiry: Duration,
+    pub now: Duration,
+    /// Whether a held round has been drained, so that no batch is in time any more.
+    pub is_cut_off: bool,
+}
+
+impl CloseView {
+    pub fn is_admitting(&self, kind: ItemKind) -> bool {
+        self.admission.is_some_and(|(admitted, _)| admitted == kind)
+    }
+
+    /// Returns whether the set of `kind` is open, before or after its deadline.
+    pub fn has_set(&self, kind: ItemKind) -> bool {
+        self.kind == Some(kind)
+    }
+
+    pub fn admission_time_left(&self) -> Duration {
+        self.admission.map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// Returns whether batch `id` is still stored if it was announced in time.
+    pub fn is_collecting(&self, id: &BatchId) -> bool {
+        id.kind == self.kind && !self.is_cut_off
+    }
+
+    /// Returns whether batch `id` is timely if it arrives now. `announced_at` is the monotonic time
+    /// of its first acknowledgement, which may have come before the node knew the deadline. A record
+    /// is always timely.
+    pub fn is_timely(&self, id: &BatchId, announced_at: Option<Duration>) -> bool {
+        id.kind.is_none()
+            || self.is_collecting(id) && announced_at.unwrap_or(self.now) < self.expiry
+    }
+}
