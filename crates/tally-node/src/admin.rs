@@ -35,7 +35,8 @@ use crate::api::Api;
 use crate::http::{Connection, HttpError, HttpResult, refuse_unknown_route};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
-use crate::storage::{BatchIndex, StoredRound, get_available_bytes};
+pub use crate::storage::DiskStatus;
+use crate::storage::{BatchIndex, get_available_bytes};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_COMMAND_SIZE: usize = 1 << 20;
@@ -58,17 +59,6 @@ pub enum Command {
 
 impl Statement for Command {
     const DOMAIN: &'static str = "tally v1 operator command";
-}
-
-/// The node's use of its disks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DiskStatus {
-    /// The free space for the key directory.
-    pub key_available_bytes: u64,
-    /// The free space for the data directory.
-    pub data_available_bytes: u64,
-    /// The ended rounds on disk.
-    pub stored_rounds: Vec<StoredRound>,
 }
 
 /// The reply to `GET /status`.

@@ -2,45 +2,26 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{
-    Action, CacheWrite, Config, Directory, Envelope, Event, Message, Now, Replica, RequestId,
-};
+use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica, RequestId};
 use tokio::time::Instant;
 
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_now;
-use crate::inbox::{Inbox, Input, Responder};
+use crate::current_round::{CurrentRound, RoundBatches};
+use crate::inbox::{Inbox, Input};
 use crate::metrics::Metrics;
 use crate::storage::{Storage, Store, Writer, run_writer};
 use crate::succession::SuccessionProgress;
 use crate::transport::Transport;
-use crate::workers::{RoundBatches, SYSTEM_RNG, Workers, spawn_thread};
+use crate::workers::{SYSTEM_RNG, Workers, spawn_thread};
 
 /// The longest sleep. It bounds how late the replica notices a step of the wall clock.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
-
-/// The replica of the current round, and what serves only it.
-pub(crate) struct CurrentRound {
-    pub replica: Replica,
-    pub batches: Arc<RoundBatches>,
-    data_writer: Writer,
-    key_writer: Writer,
-    cache_writer: Writer<CacheWrite>,
-    /// Dropping a responder tells its client to retry.
-    responders: HashMap<RequestId, Responder>,
-    request_count: u64,
-}
-
-impl Drop for CurrentRound {
-    fn drop(&mut self) {
-        self.batches.has_ended.store(true, Ordering::Relaxed);
-    }
-}
 
 /// What serves the replicas of all rounds.
 pub(crate) struct Host {
@@ -88,7 +69,9 @@ impl Host {
             round,
             index,
             cache,
-            inbox,
+            report_unreadable: Box::new(move |id| {
+                inbox.push_local(round, Event::BatchUnreadable(id))
+            }),
             has_ended: AtomicBool::new(false),
         });
         let scrubbed = batches.clone();

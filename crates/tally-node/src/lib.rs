@@ -10,6 +10,7 @@
 //! | `network` | Serve the public API and the admin API. |
 
 pub mod admin;
+mod alarm_monitors;
 mod alarms;
 mod api;
 mod backfill;
@@ -17,6 +18,7 @@ mod backfill;
 mod benchmarks;
 mod clock;
 mod config;
+mod current_round;
 #[cfg(test)]
 mod fixture_tests;
 mod host;
@@ -25,6 +27,7 @@ mod inbox;
 mod metrics;
 mod network;
 mod node;
+mod responder;
 mod storage;
 mod succession;
 #[cfg(test)]

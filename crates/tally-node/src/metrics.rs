@@ -14,9 +14,9 @@ use tally_protocol::NodeId;
 use tally_protocol::api::{AlarmKind, NodeStatus, PeerStatus};
 use tally_replica::Directory;
 
-use crate::admin::DiskStatus;
 use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
+use crate::storage::DiskStatus;
 
 type Labels = Vec<(&'static str, String)>;
 

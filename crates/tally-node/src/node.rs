@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::admin::Admin;
-use crate::alarms::{monitor_certificate, monitor_key_generation};
+use crate::alarm_monitors::{monitor_certificate, monitor_key_generation};
 use crate::api::Api;
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_wall_time;

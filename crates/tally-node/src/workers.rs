@@ -1,28 +1,26 @@
 //! The threads that run the replica's jobs and read stored batches for it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
-use bytes::Bytes;
 use crossbeam_channel::{Sender, bounded, unbounded};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
-use tally_protocol::{NodeId, NodeSet, RoundId};
-use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Envelope, Event, Job, Message};
+use tally_protocol::{NodeId, NodeSet};
+use tally_replica::{BatchId, BatchSource, Envelope, Event, Job, Message};
 
+use crate::current_round::RoundBatches;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
-use crate::storage::{BatchIndex, Cache};
 use crate::transport::Transport;
 
 /// At this niceness a worker gets about a tenth of a core that an I/O thread also wants.
 const WORKER_NICENESS: i32 = 10;
 const READER_COUNT: usize = 2;
 const MAX_QUEUED_READS: usize = 16_384;
-const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
 
 /// The operating system's random number generator.
 pub(crate) const SYSTEM_RNG: UnwrapErr<getrandom::SysRng> = UnwrapErr(getrandom::SysRng);
@@ -55,52 +53,6 @@ pub(crate) fn lower_priority(niceness: i32) -> Result<()> {
     Ok(())
 }
 
-/// The batches of the round that a replica runs. It tells the replica of each one it cannot read.
-pub(crate) struct RoundBatches {
-    pub round: RoundId,
-    pub index: Arc<BatchIndex>,
-    pub cache: Arc<Cache>,
-    pub inbox: Arc<Inbox>,
-    pub has_ended: AtomicBool,
-}
-
-impl BatchSource for RoundBatches {
-    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
-        self.index.read_range(id, range)
-    }
-
-    fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
-        self.cache.read(key)
-    }
-
-    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        let batch = self.index.read_batch(id);
-        if batch.is_none() {
-            self.inbox
-                .push_local(self.round, Event::BatchUnreadable(*id));
-        }
-        batch
-    }
-}
-
-impl RoundBatches {
-    /// Slowly reads the batches of earlier runs, which a restart does not verify again, so that the
-    /// replica fetches the damaged ones while its peers are still in the round.
-    pub fn scrub(&self, ids: &[BatchId]) {
-        let mut byte_count = 0;
-        for id in ids
-            .iter()
-            .take_while(|_| !self.has_ended.load(Ordering::Relaxed))
-        {
-            byte_count += self.read_batch(id).map_or(0, |batch| batch.bytes().len());
-            if byte_count >= SCRUBBED_BYTES_PER_SECOND {
-                byte_count = 0;
-                std::thread::sleep(Duration::from_secs(1));
-            }
-        }
-    }
-}
-
 /// The round, and the fields of [`tally_replica::Action::SendStored`].
 type StoredSend = (Arc<RoundBatches>, NodeId, BatchId, bool);
 
@@ -120,10 +72,11 @@ impl Workers {
         let (jobs, job_receiver) = unbounded::<(Arc<RoundBatches>, Job)>();
         for _ in 0..worker_count {
             let (jobs, metrics) = (job_receiver.clone(), metrics.clone());
+            let output_inbox = inbox.clone();
             spawn_thread("worker", inbox, move || {
                 lower_priority(WORKER_NICENESS)?;
                 jobs.iter()
-                    .for_each(|(batches, job)| run_job(&batches, job, &metrics));
+                    .for_each(|(batches, job)| run_job(&batches, job, &output_inbox, &metrics));
                 Ok(())
             })?;
         }
@@ -163,7 +116,7 @@ impl Workers {
     }
 }
 
-fn run_job(batches: &RoundBatches, job: Job, metrics: &Metrics) {
+fn run_job(batches: &RoundBatches, job: Job, inbox: &Inbox, metrics: &Metrics) {
     if batches.has_ended.load(Ordering::Relaxed) {
         return;
     }
@@ -171,7 +124,5 @@ fn run_job(batches: &RoundBatches, job: Job, metrics: &Metrics) {
     // A generator that outlived its job could regenerate a dealing after the shares were erased.
     let output = job.run(batches, &mut ChaCha20Rng::from_rng(&mut { SYSTEM_RNG }));
     metrics.record_job(name, start.elapsed());
-    batches
-        .inbox
-        .push_local(batches.round, Event::JobDone(output));
+    inbox.push_local(batches.round, Event::JobDone(output));
 }

@@ -20,8 +20,9 @@ use super::progress::AcknowledgeParameters;
 use super::{Api, ApiPath};
 use crate::clock::get_now;
 use crate::http::{Connection, HttpError, HttpResult, Reservation};
-use crate::inbox::{Input, Priority, Responder};
+use crate::inbox::{Input, Priority};
 use crate::network::run_sized_work;
+use crate::responder::Responder;
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;

@@ -42,7 +42,7 @@ use self::keys::{KeyStore, erase_round};
 use self::log::Log;
 use self::owner::{DirectoryLock, Owner, lock_directory};
 use self::record::RecordCodec;
-pub use self::retention::{StoredRound, get_available_bytes};
+pub use self::retention::{DiskStatus, StoredRound, get_available_bytes};
 pub use self::succession_keys::SuccessionKeys;
 use self::writer::DataStore;
 pub(crate) use self::writer::{Store, Writer, run_writer};

@@ -12,6 +12,17 @@ use super::Storage;
 use super::batches::{INDEX_PREFIX, SEGMENT_PREFIX};
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
 
+/// The node's use of its disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// The free space for the key directory.
+    pub key_available_bytes: u64,
+    /// The free space for the data directory.
+    pub data_available_bytes: u64,
+    /// The ended rounds on disk.
+    pub stored_rounds: Vec<StoredRound>,
+}
+
 /// What a node stores of a round that has ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredRound {

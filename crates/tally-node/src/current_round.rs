@@ -1,0 +1,79 @@
+//! The state that lives as long as one round's replica.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tally_protocol::RoundId;
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, CacheWrite, Replica, RequestId};
+
+use crate::responder::Responder;
+use crate::storage::{BatchIndex, Cache, Writer};
+
+const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
+
+/// The replica of the current round, and what serves only it.
+pub(crate) struct CurrentRound {
+    pub replica: Replica,
+    pub batches: Arc<RoundBatches>,
+    pub data_writer: Writer,
+    pub key_writer: Writer,
+    pub cache_writer: Writer<CacheWrite>,
+    /// Dropping a responder tells its client to retry.
+    pub responders: HashMap<RequestId, Responder>,
+    pub request_count: u64,
+}
+
+impl Drop for CurrentRound {
+    fn drop(&mut self) {
+        self.batches.has_ended.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The batches of the round that a replica runs.
+pub(crate) struct RoundBatches {
+    pub round: RoundId,
+    pub index: Arc<BatchIndex>,
+    pub cache: Arc<Cache>,
+    /// Tells the replica of a batch that cannot be read.
+    pub report_unreadable: Box<dyn Fn(BatchId) + Send + Sync>,
+    pub has_ended: AtomicBool,
+}
+
+impl BatchSource for RoundBatches {
+    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        self.index.read_range(id, range)
+    }
+
+    fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
+        self.cache.read(key)
+    }
+
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        let batch = self.index.read_batch(id);
+        if batch.is_none() {
+            (self.report_unreadable)(*id);
+        }
+        batch
+    }
+}
+
+impl RoundBatches {
+    /// Slowly reads the batches of earlier runs, which a restart does not verify again, so that the
+    /// replica fetches the damaged ones while its peers are still in the round.
+    pub fn scrub(&self, ids: &[BatchId]) {
+        let mut byte_count = 0;
+        for id in ids
+            .iter()
+            .take_while(|_| !self.has_ended.load(Ordering::Relaxed))
+        {
+            byte_count += self.read_batch(id).map_or(0, |batch| batch.bytes().len());
+            if byte_count >= SCRUBBED_BYTES_PER_SECOND {
+                byte_count = 0;
+                std::thread::sleep(Duration::from_secs(1));
+            }
+        }
+    }
+}
