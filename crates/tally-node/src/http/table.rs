@@ -211,7 +211,7 @@ impl Table {
         let mut fits =
             self.reserved_bytes + self.draining_bytes + byte_count <= budget + budget / 2;
         while fits && self.reserved_bytes + byte_count > budget {
-            match self.find_oldest_reservation(now) {
+            match self.find_costliest_reservation(now) {
                 Some(victim) if victim != id => self.evict(victim, Limit::BufferedBytes, now),
                 _ => fits = false,
             }
@@ -225,7 +225,7 @@ impl Table {
     }
 
     /// Returns the connection with the most byte-seconds, of the address with the most bytes.
-    fn find_oldest_reservation(&self, now: Instant) -> Option<ConnectionId> {
+    fn find_costliest_reservation(&self, now: Instant) -> Option<ConnectionId> {
         let address = self.find_largest(|source| source.reserved_bytes)?;
         let connections = self.sources[&address].connections.iter();
         let (&number, _) = connections
