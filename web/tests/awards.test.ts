@@ -105,7 +105,6 @@ test("each lane shows its award, or why it was not won", async () => {
   await committee.run("exchange award --output awards.csv");
   const awardCount =
     committee.readFile("awards.csv").toString().split(",awarded,carrier,").length - 1;
-  await clickButton(page, "Check now");
   const card = getCard(page, "Your awards");
   await waitForText(card, `You were awarded ${awardCount} lane`);
   await waitForText(getRow(card, "WON"), "You haul this lane");

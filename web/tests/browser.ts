@@ -149,9 +149,12 @@ export async function findLayoutFaults(page: Page, name: string): Promise<string
     }
     const overflow = await page.evaluate(() => document.documentElement.scrollWidth - innerWidth);
     if (overflow > 0) faults.push(`${name} is ${overflow} px too wide at ${viewport.width} px`);
-    const laneWidths = await page
-      .locator("td.wide:visible")
-      .evaluateAll((cells) => cells.map((cell) => cell.clientWidth));
+    // One evaluation finds and measures the cells, since a row that was replaced has no width.
+    const laneWidths = await page.evaluate(() =>
+      [...document.querySelectorAll("td.wide")]
+        .filter((cell) => cell.checkVisibility())
+        .map((cell) => cell.clientWidth),
+    );
     if (laneWidths.some((width) => width < MIN_LANE_WIDTH))
       faults.push(`${name} squeezes the lanes' names at ${viewport.width} px`);
     const overflowing = await page
