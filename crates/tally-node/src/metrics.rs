@@ -160,13 +160,50 @@ fn format_label(variant: impl serde::Serialize) -> String {
 /// Returns the gauges that are derived from the node's status at each scrape.
 fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> Registry {
     let mut registry = Registry::with_prefix("tally");
+    let gauges = list_node_gauges(status, threshold)
+        .into_iter()
+        .chain(list_round_gauges(status))
+        .chain(list_disk_gauges(disk));
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as f64));
+    }
+
+    let labels = vec![
+        ("phase", format_label(status.phase)),
+        ("version", crate::VERSION.to_owned()),
+    ];
+    let state = Family::<Labels, Gauge>::default();
+    register(&mut registry, "state", "Always 1", state)
+        .get_or_create(&labels)
+        .set(1);
+
+    let alarms = register(
+        &mut registry,
+        "alarms",
+        "Active alarms",
+        Family::<Labels, Gauge>::default(),
+    );
+    for kind in AlarmKind::ALL {
+        let count = status
+            .alarms
+            .iter()
+            .filter(|alarm| alarm.kind == kind)
+            .count();
+        alarms
+            .get_or_create(&vec![("kind", format_label(kind))])
+            .set(count as i64);
+    }
+    register_peer_gauges(&mut registry, status);
+    registry
+}
+
+/// The name, help text and value of a gauge without labels.
+type GaugeSample = (&'static str, &'static str, u64);
+
+fn list_node_gauges(status: &NodeStatus, threshold: usize) -> Vec<GaugeSample> {
     let live_peers = || status.peers.iter().filter(|peer| peer.is_live);
     let holders = live_peers().filter(|peer| peer.has_key_share && peer.round == status.round);
-    let undecided = status
-        .proposals
-        .iter()
-        .filter(|proposal| !proposal.is_adopted && !proposal.approvals.contains(&status.node));
-    for (name, help, value) in [
+    vec![
         ("round", "The current round", status.round.0),
         ("height", "Committed blocks of the round", status.height),
         (
@@ -219,6 +256,15 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             "Live nodes with key shares",
             holders.count() as u64 + u64::from(status.has_key_share),
         ),
+    ]
+}
+
+fn list_round_gauges(status: &NodeStatus) -> Vec<GaugeSample> {
+    let undecided = status
+        .proposals
+        .iter()
+        .filter(|proposal| !proposal.is_adopted && !proposal.approvals.contains(&status.node));
+    vec![
         (
             "accepted_bids",
             "Accepted bids of the round",
@@ -254,6 +300,11 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             "The close of bidding, or 0",
             status.close_time.map_or(0, |time| time.0 / 1000),
         ),
+    ]
+}
+
+fn list_disk_gauges(disk: &DiskStatus) -> Vec<GaugeSample> {
+    vec![
         (
             "key_available_bytes",
             "Free space for the key directory",
@@ -264,39 +315,13 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
             "Free space for the data directory",
             disk.data_available_bytes,
         ),
-    ] {
-        registry.register(name, help, ConstGauge::new(value as f64));
-    }
+    ]
+}
 
-    let labels = vec![
-        ("phase", format_label(status.phase)),
-        ("version", crate::VERSION.to_owned()),
-    ];
-    let state = Family::<Labels, Gauge>::default();
-    register(&mut registry, "state", "Always 1", state)
-        .get_or_create(&labels)
-        .set(1);
-
-    let alarms = register(
-        &mut registry,
-        "alarms",
-        "Active alarms",
-        Family::<Labels, Gauge>::default(),
-    );
-    for kind in AlarmKind::ALL {
-        let count = status
-            .alarms
-            .iter()
-            .filter(|alarm| alarm.kind == kind)
-            .count();
-        alarms
-            .get_or_create(&vec![("kind", format_label(kind))])
-            .set(count as i64);
-    }
-
+fn register_peer_gauges(registry: &mut Registry, status: &NodeStatus) {
     let mut add_peer_gauge = |name, help, get_value: fn(&PeerStatus) -> Option<f64>| {
         let family = register(
-            &mut registry,
+            registry,
             name,
             help,
             Family::<Labels, Gauge<f64, AtomicU64>>::default(),
@@ -322,5 +347,4 @@ fn describe_status(status: &NodeStatus, threshold: usize, disk: &DiskStatus) -> 
         "The peer's clock minus this node's",
         |peer| Some(peer.clock_offset_ms? as f64 / 1000.0),
     );
-    registry
 }

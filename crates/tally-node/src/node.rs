@@ -91,6 +91,85 @@ impl NodeSetup {
     }
 }
 
+fn create_runtime(config: &NodeConfig, core_count: usize) -> Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(
+            config
+                .network_thread_count
+                .unwrap_or((core_count / 4).clamp(1, 4)),
+        )
+        .max_blocking_threads(config.api.max_archive_streams + 16)
+        .thread_name("network")
+        .enable_all()
+        .build()
+        .context("cannot start the network threads")
+}
+
+/// Starts the public API, the admin API and the alarm monitors on the current runtime.
+fn start_api_tasks(
+    config: &NodeConfig,
+    node: NodeId,
+    api: &Arc<Api>,
+    api_tls: Option<&Arc<ApiCertificate>>,
+) -> Result<()> {
+    let acceptor = api_tls.map(ApiCertificate::create_acceptor).transpose()?;
+    if let Some(certificate) = api_tls.cloned() {
+        tokio::spawn(monitor_certificate(
+            certificate,
+            config.clone(),
+            node,
+            api.metrics.alarms.clone(),
+        ));
+    }
+    tokio::spawn(monitor_key_generation(
+        api.clone(),
+        config.limits.key_generation_timeout_ms,
+    ));
+    let api_listener = bind_listener("api_listen", config.api_listen)?;
+    if let Some(address) = config.admin_listen {
+        let admin = Admin {
+            api: api.clone(),
+            node,
+            key_directory: config.key_directory.clone(),
+            data_directory: config.data_directory.clone(),
+        };
+        let limits = ApiConfig {
+            max_connections: 64,
+            max_buffered_bytes: 64 << 20,
+            ..ApiConfig::default()
+        };
+        let listener = bind_listener("admin_listen", address)?;
+        tokio::spawn(
+            Server::new(admin.into_router(), None, limits, HttpMetrics::default()).run(listener),
+        );
+    }
+    tokio::spawn(
+        Server::new(
+            api.create_router(),
+            acceptor,
+            config.api.clone(),
+            api.metrics.http.clone(),
+        )
+        .run(api_listener),
+    );
+    tokio::spawn(api.clone().watch_state());
+    Ok(())
+}
+
+fn start_backfill(
+    inventory: &Arc<Inventory>,
+    node: NodeId,
+    inbox: &Arc<Inbox>,
+    transport: Transport,
+    storage: Arc<Storage>,
+) -> Result<Backfill> {
+    let send_message = move |peers, message| {
+        let round = storage.get_current_round();
+        transport.send(peers, &tally_replica::Envelope { round, message });
+    };
+    Backfill::start(inventory, node, inbox, Arc::new(send_message))
+}
+
 /// A running node. Dropping it stops it.
 pub struct Node {
     inbox: Arc<Inbox>,
@@ -121,17 +200,7 @@ impl Node {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         let backend = config.get_backend()?;
         let worker_count = config.worker_count.unwrap_or(core_count);
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(
-                config
-                    .network_thread_count
-                    .unwrap_or((core_count / 4).clamp(1, 4)),
-            )
-            .max_blocking_threads(config.api.max_archive_streams + 16)
-            .thread_name("network")
-            .enable_all()
-            .build()
-            .context("cannot start the network threads")?;
+        let runtime = create_runtime(&config, core_count)?;
         let runtime_guard = runtime.enter();
 
         let (inbox, metrics) = (Arc::new(Inbox::default()), Metrics::new());
@@ -150,52 +219,8 @@ impl Node {
             inventory.clone(),
             metrics.clone(),
         );
-        let acceptor = api_tls
-            .as_ref()
-            .map(ApiCertificate::create_acceptor)
-            .transpose()?;
-        if let Some(certificate) = api_tls.clone() {
-            tokio::spawn(monitor_certificate(
-                certificate,
-                config.clone(),
-                node,
-                metrics.alarms.clone(),
-            ));
-        }
-        tokio::spawn(monitor_key_generation(
-            api.clone(),
-            config.limits.key_generation_timeout_ms,
-        ));
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
-        let api_listener = bind_listener("api_listen", config.api_listen)?;
-        if let Some(address) = config.admin_listen {
-            let admin = Admin {
-                api: api.clone(),
-                node,
-                key_directory: config.key_directory,
-                data_directory: config.data_directory,
-            };
-            let limits = ApiConfig {
-                max_connections: 64,
-                max_buffered_bytes: 64 << 20,
-                ..ApiConfig::default()
-            };
-            let listener = bind_listener("admin_listen", address)?;
-            tokio::spawn(
-                Server::new(admin.into_router(), None, limits, HttpMetrics::default())
-                    .run(listener),
-            );
-        }
-        tokio::spawn(
-            Server::new(
-                api.create_router(),
-                acceptor,
-                config.api,
-                metrics.http.clone(),
-            )
-            .run(api_listener),
-        );
-        tokio::spawn(api.clone().watch_state());
+        start_api_tasks(&config, node, &api, api_tls.as_ref())?;
         tokio::spawn(enforce_retention(api, retention_period));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
@@ -217,11 +242,8 @@ impl Node {
             "started the node"
         );
 
-        let (backfill_transport, backfill_storage) = (transport.clone(), storage.clone());
-        let send_message = move |peers, message| {
-            let round = backfill_storage.get_current_round();
-            backfill_transport.send(peers, &tally_replica::Envelope { round, message });
-        };
+        let backfill =
+            start_backfill(&inventory, node, &inbox, transport.clone(), storage.clone())?;
         let (policy, limits) = (config.policy, config.limits);
         let host = Host {
             config: tally_replica::Config {
@@ -232,7 +254,7 @@ impl Node {
                 worker_count,
                 backend,
             },
-            backfill: Backfill::start(&inventory, node, &inbox, Arc::new(send_message))?,
+            backfill,
             inventory,
             workers: Workers::start(worker_count, &inbox, &transport, &metrics)?,
             storage,

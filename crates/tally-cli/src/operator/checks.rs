@@ -233,6 +233,34 @@ impl NodeReports {
         )
     }
 
+    fn check_clocks(&self) -> Check {
+        let median_offset = self.get_median_clock_offset().unwrap_or(0);
+        let skewed = self.nodes.iter().filter(|report| {
+            report
+                .clock_offset_ms
+                .is_some_and(|offset| offset.abs_diff(median_offset) >= CLOCK_WARNING_MS)
+        });
+        Check::warn_about(
+            "clocks",
+            skewed.map(|report| report.node),
+            &format!("{CLOCK_WARNING_MS} ms or more from the median"),
+            &format!("all within {CLOCK_WARNING_MS} ms of the median"),
+        )
+    }
+
+    fn check_versions(&self) -> Check {
+        let versions: BTreeSet<_> = self
+            .statuses()
+            .map(|status| status.version.as_str())
+            .collect();
+        let severity = if versions.len() == 1 {
+            Severity::Ok
+        } else {
+            Severity::Warning
+        };
+        Check::new("versions", severity, Vec::from_iter(versions).join(", "))
+    }
+
     pub fn run_checks(&self, committee: &Committee) -> Vec<Check> {
         let Some(median) = self.get_median_status() else {
             return vec![Check::judge_margin("ready nodes", 0, committee)];
@@ -292,33 +320,8 @@ impl NodeReports {
             "the answering nodes all hear each other",
         ));
 
-        let median_offset = self.get_median_clock_offset().unwrap_or(0);
-        let skewed = self.nodes.iter().filter(|report| {
-            report
-                .clock_offset_ms
-                .is_some_and(|offset| offset.abs_diff(median_offset) >= CLOCK_WARNING_MS)
-        });
-        checks.push(Check::warn_about(
-            "clocks",
-            skewed.map(|report| report.node),
-            &format!("{CLOCK_WARNING_MS} ms or more from the median"),
-            &format!("all within {CLOCK_WARNING_MS} ms of the median"),
-        ));
-
-        let versions: BTreeSet<_> = self
-            .statuses()
-            .map(|status| status.version.as_str())
-            .collect();
-        let severity = if versions.len() == 1 {
-            Severity::Ok
-        } else {
-            Severity::Warning
-        };
-        checks.push(Check::new(
-            "versions",
-            severity,
-            Vec::from_iter(versions).join(", "),
-        ));
+        checks.push(self.check_clocks());
+        checks.push(self.check_versions());
         // Only the nodes that received both of two conflicting votes know of them.
         let faulty = BTreeSet::from_iter(
             self.statuses()

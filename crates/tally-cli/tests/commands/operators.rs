@@ -174,6 +174,62 @@ impl Firms {
     }
 }
 
+fn write_lanes_and_roster(firms: &Firms) {
+    fs::write(
+        firms.get_path("lanes.csv"),
+        "lane_id,origin,destination,min_price,price_step,demand\nL1,A,B,100,5,1\n",
+    )
+    .unwrap();
+    let format_carrier = |number| {
+        format!(
+            "C{number},{}\n",
+            SigningKey::from_seed(&[number; 32]).public_key()
+        )
+    };
+    let carriers: String = (1..=5).map(format_carrier).collect();
+    fs::write(
+        firms.get_path("roster.csv"),
+        format!("carrier_id,public_key\n{carriers}"),
+    )
+    .unwrap();
+}
+
+/// Requires that firm a has exported round 1 to `1.archive`, and that firm b has not.
+fn assert_invalid_exports_fail(firms: &Firms) {
+    let mut archive = fs::read(firms.get_path("1.archive")).unwrap();
+    *archive.last_mut().unwrap() ^= 1;
+    fs::write(firms.get_path("bad.archive"), archive).unwrap();
+    firms.assert_output(
+        "node export --round 1 --archive bad.archive --config b.toml",
+        1,
+        "fails the audit",
+    );
+    // Under another committee file every node's copy fails the audit, so none is kept.
+    firms.assemble_committee(&["b", "c", "d", "e"], "--output other.toml");
+    let [_, warnings] = firms.run_command(
+        "node export --round 1 --archive 2.archive --round-committee other.toml --config a.toml",
+        1,
+    );
+    assert!(
+        warnings.contains("fails the audit") && warnings.contains("no other node serves one"),
+        "{warnings}"
+    );
+    for name in ["2.archive", "2.archive.part", "b/data/round-1/exported"] {
+        assert!(!firms.get_path(name).exists(), "{name}");
+    }
+}
+
+fn assert_log_is_json_without_secrets(firms: &Firms) {
+    let log = firms.read_text("a.log");
+    let identity = firms.read_text("a/keys/identity");
+    assert!(
+        log.lines()
+            .all(|line| serde_json::from_str::<Value>(line).is_ok()),
+        "{log}"
+    );
+    assert!(log.contains("the operator approved") && !log.contains(&identity[20..60]));
+}
+
 #[test]
 fn firms_approve_a_round_export_it_and_replace_a_member() {
     let firms = Firms::new(&["a", "b", "c", "d", "e"]);
@@ -193,23 +249,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
 
     let mut nodes = firms.start_nodes(&["a", "b", "c", "d"]);
     firms.assert_output("node --config a.toml", 2, "in use by another node");
-    fs::write(
-        firms.get_path("lanes.csv"),
-        "lane_id,origin,destination,min_price,price_step,demand\nL1,A,B,100,5,1\n",
-    )
-    .unwrap();
-    let format_carrier = |number| {
-        format!(
-            "C{number},{}\n",
-            SigningKey::from_seed(&[number; 32]).public_key()
-        )
-    };
-    let carriers: String = (1..=5).map(format_carrier).collect();
-    fs::write(
-        firms.get_path("roster.csv"),
-        format!("carrier_id,public_key\n{carriers}"),
-    )
-    .unwrap();
+    write_lanes_and_roster(&firms);
     for periods in ["--close +5m", "--close +1h --claim-period 1ms"] {
         let command = format!("exchange create --lanes lanes.csv {periods}");
         firms.assert_output(&command, 1, "shorter than the policy's min_period_ms");
@@ -262,27 +302,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
     });
     firms.run_json(export, 0);
     assert!(firms.get_path("a/data/round-1/exported").exists());
-    let mut archive = fs::read(firms.get_path("1.archive")).unwrap();
-    *archive.last_mut().unwrap() ^= 1;
-    fs::write(firms.get_path("bad.archive"), archive).unwrap();
-    firms.assert_output(
-        "node export --round 1 --archive bad.archive --config b.toml",
-        1,
-        "fails the audit",
-    );
-    // Under another committee file every node's copy fails the audit, so none is kept.
-    firms.assemble_committee(&["b", "c", "d", "e"], "--output other.toml");
-    let [_, warnings] = firms.run_command(
-        "node export --round 1 --archive 2.archive --round-committee other.toml --config a.toml",
-        1,
-    );
-    assert!(
-        warnings.contains("fails the audit") && warnings.contains("no other node serves one"),
-        "{warnings}"
-    );
-    for name in ["2.archive", "2.archive.part", "b/data/round-1/exported"] {
-        assert!(!firms.get_path(name).exists(), "{name}");
-    }
+    assert_invalid_exports_fail(&firms);
 
     nodes[0].send_signal("TERM");
     assert_eq!(nodes[0].wait_for_exit(), Some(0));
@@ -290,14 +310,7 @@ fn firms_approve_a_round_export_it_and_replace_a_member() {
     nodes.truncate(3);
     firms.run_json("status", 1);
     drop(nodes);
-    let log = firms.read_text("a.log");
-    let identity = firms.read_text("a/keys/identity");
-    assert!(
-        log.lines()
-            .all(|line| serde_json::from_str::<Value>(line).is_ok()),
-        "{log}"
-    );
-    assert!(log.contains("the operator approved") && !log.contains(&identity[20..60]));
+    assert_log_is_json_without_secrets(&firms);
 
     firms.assemble_committee(&["b", "c", "d", "e"], "--first-round 1");
     firms.assert_output("node check --config b.toml", 2, "first_round of at least 2");

@@ -8,6 +8,9 @@ use tally_protocol::*;
 use crate::fixture::*;
 use crate::signatures::{MESSAGE, list_edge_cases};
 
+const SAMPLE_DIGEST: Digest = Digest([0x44; 32]);
+const SAMPLE_TIME: Timestamp = Timestamp(1_800_000_600_000);
+
 fn encode_hex(value: &impl BorshSerialize) -> String {
     hex::encode(encode(value))
 }
@@ -23,35 +26,15 @@ fn describe_statement<T: Statement>(committee: &Committee, name: &str, statement
     })
 }
 
-fn describe_statements(
-    round: &VerifiedRound,
-    summary: ResultSummary,
-    claims: &[Claim],
-) -> Vec<Value> {
-    let committee = round.committee();
-    let (digest, signature, time) = (
-        Digest([0x44; 32]),
-        Signature([0x55; 64]),
-        Timestamp(1_800_000_600_000),
-    );
-    let checkpoint = Checkpoint {
-        round: ROUND,
-        conclusion: Conclusion::completed(summary, claims),
-    };
-    let cancellation = Checkpoint {
-        round: ROUND,
-        conclusion: Conclusion::Cancelled(digest),
-    };
-    let late_void = Checkpoint {
-        round: ROUND,
-        conclusion: Conclusion::VoidedLate {
-            proposal: digest,
-            defaulters: committee.nodes(),
-        },
-    };
+fn list_proposals(round: &VerifiedRound) -> [(&'static str, Proposal); 7] {
     let proposals = [
         ("Open", Motion::Open(round.certified().manifest.clone())),
-        ("Extend", Motion::Extend { close_time: time }),
+        (
+            "Extend",
+            Motion::Extend {
+                close_time: SAMPLE_TIME,
+            },
+        ),
         (
             "Cancel",
             Motion::Cancel {
@@ -64,7 +47,12 @@ fn describe_statements(
                 reason: "Lost shares".to_owned(),
             },
         ),
-        ("Release", Motion::Release { close_time: time }),
+        (
+            "Release",
+            Motion::Release {
+                close_time: SAMPLE_TIME,
+            },
+        ),
         (
             "WithdrawLanes",
             Motion::WithdrawLanes {
@@ -79,7 +67,7 @@ fn describe_statements(
             },
         ),
     ];
-    let proposals = proposals.map(|(name, motion)| {
+    proposals.map(|(name, motion)| {
         (
             name,
             Proposal {
@@ -87,10 +75,17 @@ fn describe_statements(
                 motion,
             },
         )
-    });
-    let signed_proposal =
-        SignedProposal::new(committee, &derive_key(EXCHANGE), proposals[1].1.clone());
-    let records = [
+    })
+}
+
+fn list_records(
+    committee: &Committee,
+    signed_proposal: SignedProposal,
+    checkpoint: Checkpoint,
+    summary: ResultSummary,
+) -> [(&'static str, RecordBody); 20] {
+    let (digest, signature, time) = (SAMPLE_DIGEST, Signature([0x55; 64]), SAMPLE_TIME);
+    [
         (
             "TransportKey",
             RecordBody::TransportKey {
@@ -164,7 +159,35 @@ fn describe_statements(
         ),
         ("Hold", RecordBody::Hold { close_time: time }),
         ("HoldsShare", RecordBody::HoldsShare),
-    ];
+    ]
+}
+
+fn describe_statements(
+    round: &VerifiedRound,
+    summary: ResultSummary,
+    claims: &[Claim],
+) -> Vec<Value> {
+    let committee = round.committee();
+    let digest = SAMPLE_DIGEST;
+    let checkpoint = Checkpoint {
+        round: ROUND,
+        conclusion: Conclusion::completed(summary, claims),
+    };
+    let cancellation = Checkpoint {
+        round: ROUND,
+        conclusion: Conclusion::Cancelled(digest),
+    };
+    let late_void = Checkpoint {
+        round: ROUND,
+        conclusion: Conclusion::VoidedLate {
+            proposal: digest,
+            defaulters: committee.nodes(),
+        },
+    };
+    let proposals = list_proposals(round);
+    let signed_proposal =
+        SignedProposal::new(committee, &derive_key(EXCHANGE), proposals[1].1.clone());
+    let records = list_records(committee, signed_proposal, checkpoint, summary);
     let refusals = [
         (
             "Submission",

@@ -11,8 +11,8 @@ use malachite_consensus::{
     process,
 };
 use malachite_types::{
-    Round, SignedMessage, ThresholdParam, ThresholdParams, Timeout, ValuePayload,
-    VoteExtensionPolicy,
+    CommitCertificate, Round, SignedMessage, ThresholdParam, ThresholdParams, Timeout,
+    ValuePayload, VoteExtensionPolicy,
 };
 use tally_protocol::{Certificate, NodeId, Signature, Signed};
 
@@ -168,6 +168,56 @@ impl Engine {
 }
 
 impl Environment<'_> {
+    fn assemble_certificate(
+        &self,
+        height: u64,
+        certificate: &CommitCertificate<Log>,
+    ) -> Option<Certificate<Vote>> {
+        let (round, view, block) = (
+            self.context.round,
+            get_view(certificate.round),
+            Some(certificate.value_id),
+        );
+        let vote = Vote {
+            round,
+            height,
+            view,
+            kind: VoteKind::Precommit,
+            block,
+        };
+        let signatures = certificate
+            .commit_signatures
+            .iter()
+            .map(|entry| (entry.address.0, entry.signature));
+        Certificate::assemble(self.context.committee(), vote, signatures)
+    }
+
+    /// Appends `input` to the write-ahead log, if a restart has to replay it.
+    fn append_input(&mut self, height: u64, input: Input<Log>) {
+        let record = match input {
+            Input::Vote(vote) => Some(Record::Message(ConsensusMessage::Vote(
+                malachite::export_vote(&vote),
+            ))),
+            Input::Proposal(proposal) => Some(Record::Message(ConsensusMessage::Proposal(
+                malachite::export_proposal(&proposal),
+            ))),
+            Input::PolkaCertificate(polka) => Log(self.context.round)
+                .export_polka(&polka)
+                .map(Record::Message),
+            Input::TimeoutElapsed(timeout) => {
+                malachite::get_step(timeout).map(|step| Record::Timeout {
+                    height,
+                    view: get_view(timeout.round),
+                    step,
+                })
+            }
+            _ => None,
+        };
+        record
+            .into_iter()
+            .for_each(|record| self.log.append(record));
+    }
+
     /// No effect can fail: writes are queued, and the host stops if one fails.
     fn perform(
         &mut self,
@@ -209,48 +259,10 @@ impl Environment<'_> {
             Effect::StartRound(..) => requests.needs_block = false,
             Effect::GetValue(..) => requests.needs_block = true,
             Effect::Decide(certificate, ..) => {
-                let (round, view, block) = (
-                    log.0,
-                    get_view(certificate.round),
-                    Some(certificate.value_id),
-                );
-                let vote = Vote {
-                    round,
-                    height,
-                    view,
-                    kind: VoteKind::Precommit,
-                    block,
-                };
-                let signatures = certificate
-                    .commit_signatures
-                    .iter()
-                    .map(|entry| (entry.address.0, entry.signature));
-                requests.certificate =
-                    Certificate::assemble(self.context.committee(), vote, signatures);
+                requests.certificate = self.assemble_certificate(height, &certificate);
             }
 
-            Effect::WalAppend(_, input, _) => {
-                let record = match input {
-                    Input::Vote(vote) => Some(Record::Message(ConsensusMessage::Vote(
-                        malachite::export_vote(&vote),
-                    ))),
-                    Input::Proposal(proposal) => Some(Record::Message(ConsensusMessage::Proposal(
-                        malachite::export_proposal(&proposal),
-                    ))),
-                    Input::PolkaCertificate(polka) => log.export_polka(&polka).map(Record::Message),
-                    Input::TimeoutElapsed(timeout) => {
-                        malachite::get_step(timeout).map(|step| Record::Timeout {
-                            height,
-                            view: get_view(timeout.round),
-                            step,
-                        })
-                    }
-                    _ => None,
-                };
-                record
-                    .into_iter()
-                    .for_each(|record| self.log.append(record));
-            }
+            Effect::WalAppend(_, input, _) => self.append_input(height, input),
 
             Effect::PublishConsensusMsg(SignedConsensusMsg::Vote(vote), _)
             | Effect::PublishLivenessMsg(LivenessMsg::Vote(vote), _)

@@ -263,17 +263,7 @@ impl Consensus {
             Engine::start(environment, height, leaders)
         });
 
-        let mut messages = VecDeque::new();
-        for queue in queues
-            .values_mut()
-            .filter(|queue| queue.iter().any(|message| message.height() <= height))
-        {
-            let (due, later): (VecDeque<_>, _) = queue
-                .drain(..)
-                .partition(|message| message.height() <= height);
-            messages.extend(due.into_iter().filter(|message| message.height() == height));
-            *queue = later;
-        }
+        let mut messages = take_due_messages(queues, height);
         loop {
             // A commit with this node's precommit must not reach the data directory before the
             // precommit reaches the key directory. An old copy of the data would then lose both.
@@ -333,22 +323,50 @@ impl Consensus {
         }
 
         if !environment.log.get_records(height).is_empty() {
-            let interval = REBROADCAST_INTERVAL + peers.quorum_round_trip() * 2;
-            // An earlier deadline may stem from a round trip time that has since fallen.
-            let latest = environment.context.now.monotonic + interval;
-            let deadline =
-                next_rebroadcast.insert(next_rebroadcast.map_or(latest, |time| time.min(latest)));
-            if environment
-                .context
-                .poll_deadline(Timer::VoteRebroadcast, *deadline)
-            {
-                *deadline = environment
-                    .context
-                    .schedule(Timer::VoteRebroadcast, interval);
-                engine.rebroadcast(environment);
-            }
+            rebroadcast_when_due(environment, engine, peers, next_rebroadcast);
         }
         None
+    }
+}
+
+/// Returns the queued messages of `height`, and discards those of earlier heights.
+fn take_due_messages(
+    queues: &mut BTreeMap<NodeId, VecDeque<ConsensusMessage>>,
+    height: u64,
+) -> VecDeque<ConsensusMessage> {
+    let mut messages = VecDeque::new();
+    for queue in queues
+        .values_mut()
+        .filter(|queue| queue.iter().any(|message| message.height() <= height))
+    {
+        let (due, later): (VecDeque<_>, _) = queue
+            .drain(..)
+            .partition(|message| message.height() <= height);
+        messages.extend(due.into_iter().filter(|message| message.height() == height));
+        *queue = later;
+    }
+    messages
+}
+
+fn rebroadcast_when_due(
+    environment: &mut Environment,
+    engine: &mut Engine,
+    peers: &Peers,
+    next_rebroadcast: &mut Option<Duration>,
+) {
+    let interval = REBROADCAST_INTERVAL + peers.quorum_round_trip() * 2;
+    // An earlier deadline may stem from a round trip time that has since fallen.
+    let latest = environment.context.now.monotonic + interval;
+    let deadline =
+        next_rebroadcast.insert(next_rebroadcast.map_or(latest, |time| time.min(latest)));
+    if environment
+        .context
+        .poll_deadline(Timer::VoteRebroadcast, *deadline)
+    {
+        *deadline = environment
+            .context
+            .schedule(Timer::VoteRebroadcast, interval);
+        engine.rebroadcast(environment);
     }
 }
 

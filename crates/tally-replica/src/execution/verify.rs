@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand_core::CryptoRng;
 use tally_crypto::bid::{BidInput, WeightSize, verify_bids_with_weights, verify_claim};
 use tally_protocol::{
-    Digest, Format, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
+    Digest, Item, ItemId, ItemKind, Outcome, PublicKey, Reason, ValidBid, VerifiedRound,
 };
 
 use super::declarations::ClosedBids;
@@ -29,10 +29,14 @@ pub(crate) struct VerifiedBatch {
     pub(super) items: Vec<Option<VerifiedItem>>,
 }
 
+/// The verdicts on a batch, or `None` if it could not be verified.
+type BatchVerdicts = (BatchId, Option<VerifiedBatch>);
+/// The index of an item's batch among a job's inputs, and its position in that batch.
+type Origin = (usize, usize);
+
 /// The output of a verification job.
 pub(crate) struct Verdicts {
-    /// The verdicts on each batch, or `None` if it could not be verified.
-    pub(super) batches: Vec<(BatchId, Option<VerifiedBatch>)>,
+    pub(super) batches: Vec<BatchVerdicts>,
     /// An unreadable batch of bids that a declaration refers to. Without one, each batch that has
     /// no verdicts is itself unreadable.
     pub(super) missing_bids: Option<BatchId>,
@@ -86,7 +90,6 @@ impl Verifier {
         let mut signers = self.round.authenticate_each(signatures, rng).into_iter();
         let mut outputs = Vec::with_capacity(inputs.len());
         let mut bids = Vec::new();
-        // For each entry of `bids`, the index in `outputs` and the position in that batch.
         let mut origins = Vec::new();
         let (mut declarations, mut declaration_origins) = (Vec::new(), Vec::new());
         for Input {
@@ -116,9 +119,7 @@ impl Verifier {
                     let mut claimed_bid = None;
                     if self.round.manifest().get_lane(item.lane).is_none() {
                         outcome.refusal = Some(Reason::UnknownLane);
-                    } else if id.kind == Some(ItemKind::Claim)
-                        && self.round.manifest().format != Format::V1
-                    {
+                    } else if id.kind == Some(ItemKind::Claim) && !self.round.has_public_claims() {
                         declarations.push((outcome, &item.bytes[..]));
                         declaration_origins.push((outputs.len(), items.len()));
                     } else if id.kind == Some(ItemKind::Claim) {
@@ -147,17 +148,41 @@ impl Verifier {
                     }));
                 }
             }
-            outputs.push((
-                *id,
-                Some(VerifiedBatch {
-                    id: shared_id,
-                    items,
-                }),
-            ));
+            let verified = VerifiedBatch {
+                id: shared_id,
+                items,
+            };
+            outputs.push((*id, Some(verified)));
         }
 
+        self.verify_bids(&bids, origins, &mut outputs, rng);
+        self.hash_ciphertexts(&inputs, &mut outputs);
+        let verdict = self.verify_declarations(
+            &declarations,
+            declaration_origins,
+            &mut outputs,
+            source,
+            rng,
+        );
+        if verdict.is_err() {
+            outputs.iter_mut().for_each(|(_, batch)| *batch = None);
+        }
+        Verdicts {
+            batches: outputs,
+            missing_bids: verdict.err(),
+        }
+    }
+
+    /// Verifies `bids`, and sets the verdicts of the items at their `origins` in `outputs`.
+    fn verify_bids(
+        &self,
+        bids: &[BidInput<'_>],
+        origins: Vec<Origin>,
+        outputs: &mut [BatchVerdicts],
+        rng: &mut dyn CryptoRng,
+    ) {
         let verified =
-            verify_bids_with_weights(self.round.encryption_key(), &bids, WeightSize::Short, rng);
+            verify_bids_with_weights(self.round.encryption_key(), bids, WeightSize::Short, rng);
         for (index, (output_index, position)) in origins.into_iter().enumerate() {
             let (_, Some(batch)) = &mut outputs[output_index] else {
                 continue;
@@ -175,38 +200,35 @@ impl Verifier {
                     .add_speculatively(outcome, location, &verified, index);
             }
         }
-        self.hash_ciphertexts(&inputs, &mut outputs);
-        if !declarations.is_empty() {
-            let refusals =
-                match self
-                    .get_closed_bids()
-                    .verify_declarations(&declarations, source, rng)
-                {
-                    Ok(refusals) => refusals,
-                    Err(missing) => {
-                        return Verdicts {
-                            batches: inputs.iter().map(|input| (input.id, None)).collect(),
-                            missing_bids: Some(missing),
-                        };
-                    }
-                };
-            for ((output_index, position), refusal) in declaration_origins.into_iter().zip(refusals)
+    }
+
+    /// Does the same for `declarations`. The error is an unreadable batch of the bids that they refer to.
+    fn verify_declarations(
+        &self,
+        declarations: &[(Outcome, &[u8])],
+        origins: Vec<Origin>,
+        outputs: &mut [BatchVerdicts],
+        source: &dyn BatchSource,
+        rng: &mut dyn CryptoRng,
+    ) -> Result<(), BatchId> {
+        if declarations.is_empty() {
+            return Ok(());
+        }
+        let refusals = self
+            .get_closed_bids()
+            .verify_declarations(declarations, source, rng)?;
+        for ((output_index, position), refusal) in origins.into_iter().zip(refusals) {
+            if let (_, Some(batch)) = &mut outputs[output_index]
+                && let Some(item) = &mut batch.items[position]
             {
-                if let (_, Some(batch)) = &mut outputs[output_index]
-                    && let Some(item) = &mut batch.items[position]
-                {
-                    item.outcome.refusal = refusal;
-                }
+                item.outcome.refusal = refusal;
             }
         }
-        Verdicts {
-            batches: outputs,
-            missing_bids: None,
-        }
+        Ok(())
     }
 
     /// Sets the `ciphertext` of each valid bid in `outputs`, which has one element per input.
-    fn hash_ciphertexts(&self, inputs: &[Input], outputs: &mut [(BatchId, Option<VerifiedBatch>)]) {
+    fn hash_ciphertexts(&self, inputs: &[Input], outputs: &mut [BatchVerdicts]) {
         let (bids, digests): (Vec<_>, Vec<_>) = (inputs.iter().zip(outputs))
             .filter(|(input, _)| input.id.kind == Some(ItemKind::Bid))
             .filter_map(|(input, (_, output))| input.batch.as_ref().zip(output.as_mut()))

@@ -19,7 +19,7 @@ use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
     CertifiedRound, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId, NodeSet,
-    Record, RecordBody, ResultSummary, RoundKeys, Signed, Timestamp, VerifiedRound,
+    Record, RecordBody, ResultSummary, RoundKeys, Signature, Signed, Timestamp, VerifiedRound,
     is_valid_withdrawal,
 };
 
@@ -323,15 +323,7 @@ impl Ledger {
             }
             RecordBody::NoKeyShare | RecordBody::Retry { .. } => {}
             RecordBody::EndorseKeys(signature) => {
-                if let Some(keys) = &keys.keys {
-                    self.key_endorsements.add(
-                        context.committee(),
-                        node,
-                        &keys.statement,
-                        *signature,
-                    );
-                    self.open_bidding(context);
-                }
+                self.add_key_endorsement(context, node, *signature)
             }
             RecordBody::Propose(signed) => {
                 if signed.proposal.round == context.round
@@ -390,6 +382,14 @@ impl Ledger {
                 .update_phase(context.committee(), context.round, terms);
         }
         true
+    }
+
+    fn add_key_endorsement(&mut self, context: &mut Context, node: NodeId, signature: Signature) {
+        if let Some(keys) = &self.key_generation.keys {
+            self.key_endorsements
+                .add(context.committee(), node, &keys.statement, signature);
+            self.open_bidding(context);
+        }
     }
 
     /// Returns whether `step` has an effect, or `None` if a job has to check it first.

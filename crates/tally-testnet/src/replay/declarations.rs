@@ -109,6 +109,53 @@ fn summarize_decisions(
     Ok(summaries)
 }
 
+/// Fails if a certified declaration contradicts its status or its plaintext bid, or if an accepted one
+/// is not certified.
+fn check_decisions(
+    published: &PublishedDeclarations,
+    awards: &Awards,
+    bids: &PlainBids,
+    summaries: &[LaneSummary],
+    mut statuses: HashMap<(CarrierIndex, LaneIndex), ItemStatus>,
+) -> Result<()> {
+    for (index, (lane, decisions)) in published
+        .declarations
+        .lanes
+        .iter()
+        .zip(&awards.decisions)
+        .enumerate()
+    {
+        for (&(carrier, _), decision) in lane.declarers.iter().zip(decisions) {
+            let lane = LaneIndex(index as u32);
+            let Some(status) = statuses.remove(&(carrier, lane)) else {
+                continue;
+            };
+            let subject = || format!("the declaration of carrier {carrier} on lane {lane}");
+            ensure!(
+                status != ItemStatus::Refused,
+                "{} is refused, but certified",
+                subject()
+            );
+            let is_yes = bids[&carrier][&lane]
+                .is_some_and(|step| Some(step) <= summaries[index].clearing_step);
+            ensure!(
+                is_yes == (*decision != Decision::AbovePrice),
+                "{} has the wrong answer",
+                subject()
+            );
+        }
+    }
+    let lost_count = statuses
+        .values()
+        .filter(|status| **status == ItemStatus::Accepted)
+        .count();
+    ensure!(
+        lost_count == 0,
+        "{lost_count} declarations have receipts, but are not certified"
+    );
+    Ok(())
+}
+
 impl Replay<'_> {
     fn select_bids(&self, outcomes: &[Option<RowOutcome>], summaries: &[LaneSummary]) -> PlainBids {
         let mut bids = PlainBids::new();
@@ -128,21 +175,13 @@ impl Replay<'_> {
         bids
     }
 
-    /// Sends the declarations of `outcomes`, and checks them against the ended round.
-    pub(super) async fn declare_bids(
+    fn prepare_declarations(
         &self,
-        round: &Arc<VerifiedRound>,
-        result: &PublishedResult,
-        outcomes: &[Option<RowOutcome>],
-        clients: &[Client],
-        duration_ms: u32,
-    ) -> Result<()> {
-        let summaries: Vec<_> = result.lanes.iter().map(LaneSummary::from).collect();
-        let (bids, workload, options) = (
-            self.select_bids(outcomes, &summaries),
-            self.workload,
-            &self.options.round,
-        );
+        round: &VerifiedRound,
+        bids: &PlainBids,
+        summaries: &[LaneSummary],
+    ) -> Result<Vec<(CarrierIndex, Vec<Submission>)>> {
+        let (workload, options) = (self.workload, &self.options.round);
         let prepare =
             |(&carrier, steps): (&CarrierIndex, &BTreeMap<_, _>)| -> Result<(_, Vec<Submission>)> {
                 let key = options.derive_carrier_key(&workload.carrier_ids[carrier.0 as usize]);
@@ -167,8 +206,38 @@ impl Replay<'_> {
             "proving the declarations of {} carriers",
             bids.len()
         ));
-        let prepared: Vec<_> =
-            tokio::task::block_in_place(|| bids.par_iter().map(prepare).collect::<Result<_>>())?;
+        tokio::task::block_in_place(|| bids.par_iter().map(prepare).collect())
+    }
+
+    async fn wait_for_round_end(&self, round: &VerifiedRound) -> Result<()> {
+        let monitor = self.exchange.monitor;
+        let wait_for_end = async {
+            while monitor
+                .get_round_status()
+                .is_none_or(|status| status.round <= round.id())
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let timeout = self.options.get_timeout()
+            + std::time::Duration::from_millis(round.manifest().claim_period_ms);
+        tokio::time::timeout(timeout, wait_for_end)
+            .await
+            .context("the round did not end")
+    }
+
+    /// Sends the declarations of `outcomes`, and checks them against the ended round.
+    pub(super) async fn declare_bids(
+        &self,
+        round: &Arc<VerifiedRound>,
+        result: &PublishedResult,
+        outcomes: &[Option<RowOutcome>],
+        clients: &[Client],
+        duration_ms: u32,
+    ) -> Result<()> {
+        let summaries: Vec<_> = result.lanes.iter().map(LaneSummary::from).collect();
+        let (bids, workload) = (self.select_bids(outcomes, &summaries), self.workload);
+        let prepared = self.prepare_declarations(round, &bids, &summaries)?;
 
         let (start_ms, mut tasks) = (get_wall_time_ms(), JoinSet::new());
         for (index, (carrier, submissions)) in prepared.into_iter().enumerate() {
@@ -212,21 +281,10 @@ impl Replay<'_> {
         }
         writer.flush()?;
 
-        let monitor = self.exchange.monitor;
-        let wait_for_end = async {
-            while monitor
-                .get_round_status()
-                .is_none_or(|status| status.round <= round.id())
-            {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
-        let timeout = self.options.get_timeout()
-            + std::time::Duration::from_millis(round.manifest().claim_period_ms);
-        tokio::time::timeout(timeout, wait_for_end)
-            .await
-            .context("the round did not end")?;
-        let concluding_ms = monitor
+        self.wait_for_round_end(round).await?;
+        let concluding_ms = self
+            .exchange
+            .monitor
             .find_phase_time(round.id(), Phase::Concluding)
             .map(|time| get_wall_time_ms() - time);
         let latencies = answers.iter().map(|(_, _, start, end)| end - start);
@@ -252,37 +310,6 @@ impl Replay<'_> {
             tokio::task::block_in_place(|| summarize_decisions(round, &published, &awards))?;
         summary["decisions"] = serde_json::to_value(decisions)?;
         std::fs::write(summary_path, format!("{summary:#}\n"))?;
-        for (index, (lane, decisions)) in
-            declarations.lanes.iter().zip(&awards.decisions).enumerate()
-        {
-            for (&(carrier, _), decision) in lane.declarers.iter().zip(decisions) {
-                let lane = LaneIndex(index as u32);
-                let Some(status) = statuses.remove(&(carrier, lane)) else {
-                    continue;
-                };
-                let subject = || format!("the declaration of carrier {carrier} on lane {lane}");
-                ensure!(
-                    status != ItemStatus::Refused,
-                    "{} is refused, but certified",
-                    subject()
-                );
-                let is_yes = bids[&carrier][&lane]
-                    .is_some_and(|step| Some(step) <= summaries[index].clearing_step);
-                ensure!(
-                    is_yes == (*decision != Decision::AbovePrice),
-                    "{} has the wrong answer",
-                    subject()
-                );
-            }
-        }
-        let lost_count = statuses
-            .values()
-            .filter(|status| **status == ItemStatus::Accepted)
-            .count();
-        ensure!(
-            lost_count == 0,
-            "{lost_count} declarations have receipts, but are not certified"
-        );
-        Ok(())
+        check_decisions(&published, &awards, &bids, &summaries, statuses)
     }
 }

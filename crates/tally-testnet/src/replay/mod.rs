@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use tally_protocol::api::{NodeStatus, Phase};
-use tally_protocol::{Manifest, NodeSet, RoundId};
+use tally_protocol::{Manifest, NodeSet, PublishedResult, RoundId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -36,6 +36,7 @@ pub use declarations::DeclarationOptions;
 pub use merge::merge_runs;
 pub use options::ReplayOptions;
 pub use output::{ARCHIVE_FILE_NAME, LOG_DIRECTORY_NAME};
+use prepare::ScheduledSubmission;
 pub use prepare::Shard;
 use round::POLL_INTERVAL;
 pub use round::{Exchange, RoundOptions};
@@ -285,11 +286,7 @@ impl Replay<'_> {
         } = prepared;
         let (monitor, close_time_ms) = (self.exchange.monitor, close_time.0 as f64);
         self.close_time_ms.send_replace(Some(close_time_ms));
-        let evidence_count = if self.options.records_history {
-            self.workload.rows.len()
-        } else {
-            0
-        };
+
         let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
         let crowd = self.options.crowd.is_separate().then(|| {
             let (options, shard) = (self.options.crowd, self.options.get_shard());
@@ -303,7 +300,7 @@ impl Replay<'_> {
             )
         });
         let sender = Sender {
-            evidence: Arc::new(Mutex::new(vec![RowEvidence::default(); evidence_count])),
+            evidence: Arc::new(Mutex::new(self.create_evidence())),
             clients,
             separate_clients: crowd
                 .as_ref()
@@ -314,40 +311,7 @@ impl Replay<'_> {
             outcomes: Arc::new(Mutex::new(vec![None; self.workload.rows.len()])),
             progress: self.progress.clone(),
         };
-        let result = std::sync::OnceLock::new();
-        let fetch_result = async {
-            monitor.wait_for_phase(round.id(), Phase::Claiming).await;
-            let published = sender.clients[0]
-                .wait_for_result(&round, Duration::MAX)
-                .await?;
-            result.get_or_init(|| (Arc::new(published), get_wall_time_ms() - close_time_ms));
-            anyhow::Ok(())
-        };
-        let send_and_wait = async {
-            // Its own task keeps the schedule while this one verifies the result.
-            let mut dispatcher = JoinSet::new();
-            dispatcher.spawn(sender.clone().send_submissions(submissions));
-            let mut tasks = dispatcher
-                .join_next()
-                .await
-                .transpose()?
-                .unwrap_or_default();
-            sleep_until_wall_time(close_time_ms).await;
-            let is_declaring = self.options.declarations.declare_ms.is_some();
-            tokio::select! {
-                () = self.wait_for_result(round.manifest(), || result.get().is_some()) => {}
-                // The remaining faults then hit the claim period.
-                () = wait_until(|| result.get().is_some()), if is_declaring => {}
-            }
-            if result.get().is_some() {
-                while let Ok(Some(_)) = timeout(VERDICT_TIMEOUT, tasks.join_next()).await {}
-            }
-            anyhow::Ok(())
-        };
-        tokio::select! {
-            Err(error) = fetch_result => return Err(error),
-            result = send_and_wait => result?,
-        }
+        let result = self.send_until_result(&sender, submissions).await?;
         if let Some(actual) = self.exchange.find_close_time(round.id()) {
             ensure!(
                 actual == close_time,
@@ -356,7 +320,7 @@ impl Replay<'_> {
         }
 
         let stop_ms = get_wall_time_ms() - close_time_ms;
-        let (result, close_to_result_ms) = result.into_inner().unzip();
+        let (result, close_to_result_ms) = result.unzip();
         let crowd = match crowd {
             Some(crowd) => Some(
                 crowd
@@ -407,18 +371,78 @@ impl Replay<'_> {
             result,
         };
         if self.options.records_history {
-            if run.result.is_some() {
-                self.wait_for_lagging_nodes(run.round.id()).await;
-            }
-            let mut history =
-                create_history(self.workload, &run, &lock_mutex(&sender.evidence), stop_ms);
-            let round_id = run.round.id();
-            history.result_holders = self.find_result_holders(round_id).await;
-            let end_time_ms = monitor.find_phase_time(round_id.next(), Phase::AwaitingManifest);
-            history.claim_period_end_ms = end_time_ms.map(|time| (time - close_time_ms) as i64);
-            history.write(&self.options.output_directory.join(HISTORY_FILE_NAME))?;
+            self.write_history(&run, &sender, stop_ms).await?;
         }
         Ok(run)
+    }
+
+    async fn write_history(&self, run: &Run, sender: &Sender, stop_ms: f64) -> Result<()> {
+        let (monitor, close_time_ms) = (self.exchange.monitor, run.record.close_time.0 as f64);
+        if run.result.is_some() {
+            self.wait_for_lagging_nodes(run.round.id()).await;
+        }
+        let mut history =
+            create_history(self.workload, run, &lock_mutex(&sender.evidence), stop_ms);
+        let round_id = run.round.id();
+        history.result_holders = self.find_result_holders(round_id).await;
+        let end_time_ms = monitor.find_phase_time(round_id.next(), Phase::AwaitingManifest);
+        history.claim_period_end_ms = end_time_ms.map(|time| (time - close_time_ms) as i64);
+        history.write(&self.options.output_directory.join(HISTORY_FILE_NAME))?;
+        Ok(())
+    }
+
+    /// Sends `submissions`. Returns the result, if there is one in time, and its delay after the close in ms.
+    async fn send_until_result(
+        &self,
+        sender: &Sender,
+        submissions: Vec<ScheduledSubmission>,
+    ) -> Result<Option<(Arc<PublishedResult>, f64)>> {
+        let (monitor, round) = (self.exchange.monitor, &sender.round);
+        let close_time_ms = sender.close_time.0 as f64;
+        let result = std::sync::OnceLock::new();
+        let fetch_result = async {
+            monitor.wait_for_phase(round.id(), Phase::Claiming).await;
+            let published = sender.clients[0]
+                .wait_for_result(round, Duration::MAX)
+                .await?;
+            result.get_or_init(|| (Arc::new(published), get_wall_time_ms() - close_time_ms));
+            anyhow::Ok(())
+        };
+        let send_and_wait = async {
+            // Its own task keeps the schedule while this one verifies the result.
+            let mut dispatcher = JoinSet::new();
+            dispatcher.spawn(sender.clone().send_submissions(submissions));
+            let mut tasks = dispatcher
+                .join_next()
+                .await
+                .transpose()?
+                .unwrap_or_default();
+            sleep_until_wall_time(close_time_ms).await;
+            let is_declaring = self.options.declarations.declare_ms.is_some();
+            tokio::select! {
+                () = self.wait_for_result(round.manifest(), || result.get().is_some()) => {}
+                // The remaining faults then hit the claim period.
+                () = wait_until(|| result.get().is_some()), if is_declaring => {}
+            }
+            if result.get().is_some() {
+                while let Ok(Some(_)) = timeout(VERDICT_TIMEOUT, tasks.join_next()).await {}
+            }
+            anyhow::Ok(())
+        };
+        tokio::select! {
+            Err(error) = fetch_result => return Err(error),
+            result = send_and_wait => result?,
+        }
+        Ok(result.into_inner())
+    }
+
+    fn create_evidence(&self) -> Vec<RowEvidence> {
+        let evidence_count = if self.options.records_history {
+            self.workload.rows.len()
+        } else {
+            0
+        };
+        vec![RowEvidence::default(); evidence_count]
     }
 
     async fn find_result_holders(&self, round_id: RoundId) -> NodeSet {

@@ -211,6 +211,13 @@ fn compute_rate(start_ms: Option<f64>, times_ms: impl Iterator<Item = f64>) -> O
     (seconds > 0.0).then(|| round_to_tenths(count / seconds))
 }
 
+fn list_acceptance_times(rows: &[SentRow<'_>]) -> impl Iterator<Item = f64> + Clone {
+    let answers = rows.iter().filter_map(|(_, outcome)| outcome.answer);
+    answers
+        .filter(|answer| answer.refusal.is_none())
+        .map(|answer| answer.at_ms)
+}
+
 pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit>) -> Summary {
     let (record, committee) = (&run.record, run.round.committee());
     let uplink = record.crowd.as_ref().and_then(|crowd| crowd.uplink);
@@ -242,10 +249,6 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
     let [generator_lag_p99_ms, generator_lag_max_ms] = compute_percentiles(lags, [0.99, 1.0]);
     let send_times = on_time.iter().map(|(row, _)| row.send_at_ms as f64);
     let start_ms = send_times.clone().next();
-    let answers = on_time.iter().filter_map(|(_, outcome)| outcome.answer);
-    let acceptance_times = answers
-        .filter(|answer| answer.refusal.is_none())
-        .map(|answer| answer.at_ms);
     let seconds = list_seconds(on_time, &uploads);
     let offered_rate = compute_rate(start_ms, send_times);
     let usage = record.node_usage.iter();
@@ -268,7 +271,7 @@ pub(crate) fn summarize_run(workload: &Workload, run: &Run, audit: Option<&Audit
         honest_receipt_max_ms,
         small_receipt_p99_ms: compute_small_p99(on_time),
         offered_bids_per_second: offered_rate,
-        achieved_bids_per_second: compute_rate(start_ms, acceptance_times),
+        achieved_bids_per_second: compute_rate(start_ms, list_acceptance_times(on_time)),
         generator_lag_p99_ms,
         generator_lag_max_ms,
         key_generation_ms: record.key_generation_ms.round(),
