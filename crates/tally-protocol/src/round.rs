@@ -181,6 +181,17 @@ impl VerifiedRound {
         &self.encryption_key
     }
 
+    /// Returns whether the round has public claims in place of declarations, as those of version 1 do.
+    pub fn has_public_claims(&self) -> bool {
+        self.manifest().format == crate::Format::V1
+    }
+
+    /// Returns whether the result's certificate also verifies without the curves, as it does from
+    /// version 2 on.
+    pub fn has_result_overview(&self) -> bool {
+        self.manifest().format != crate::Format::V1
+    }
+
     /// The key that declarations are encrypted to. That of a version 1 round is a placeholder.
     pub fn award_key(&self) -> &AwardKey {
         &self.award_key

@@ -9,8 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, Checkpoint, Conclusion, Format, ItemKind, Record, RecordBody, Signed,
-    VerifiedRound,
+    Certificate, Checkpoint, Conclusion, ItemKind, Record, RecordBody, Signed, VerifiedRound,
 };
 
 use crate::context::{Context, WriteTicket};
@@ -175,7 +174,7 @@ fn start_final_plan(context: &mut Context, execution: &Execution, plan: &Archive
     let Some(bids) = execution.get_closed_bids().filter(|_| is_ready) else {
         return false;
     };
-    let has_declarations = bids.round.manifest().format != Format::V1;
+    let has_declarations = !bids.round.has_public_claims();
     let mut plan = plan.clone();
     plan.claim_batches = execution.outcomes.claims.get_batches();
     if !has_declarations {

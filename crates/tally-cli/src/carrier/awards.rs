@@ -3,7 +3,7 @@
 use serde::Serialize;
 use tally_client::{AwardRecord, CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
 use tally_protocol::api::Phase;
-use tally_protocol::{Format, LaneStatus, LaneSummary, Price, SigningKey};
+use tally_protocol::{LaneStatus, LaneSummary, Price, SigningKey};
 
 use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
@@ -75,7 +75,7 @@ async fn fetch_awards(
     awards: &mut CarrierAwards,
 ) -> Result<(), ClientError> {
     let (client, round) = (&session.client, &session.round);
-    if round.manifest().format == Format::V1 {
+    if round.has_public_claims() {
         awards.public_awards = Some(client.get_public_awards(round).await?);
         return Ok(());
     }

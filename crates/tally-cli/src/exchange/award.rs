@@ -197,7 +197,7 @@ async fn fetch_documents(
     let fetch = async {
         let round = client.get_round(id).await?;
         ensure!(
-            round.manifest().format != tally_protocol::Format::V1,
+            !round.has_public_claims(),
             "round {id} has format version 1, whose awards are public; see `tally round awards`"
         );
         let (summaries, published) = tokio::try_join!(

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use tally_client::{Awards, Client};
 use tally_protocol::rows::{AWARD_COLUMNS, AwardRow, AwardStatus, list_award_counts, list_awards};
 use tally_protocol::{
-    Format, LaneAward, LaneCount, LaneSummary, RoundId, SigningKey, VerifiedRound, count_awards,
+    LaneAward, LaneCount, LaneSummary, RoundId, SigningKey, VerifiedRound, count_awards,
     draw_awards,
 };
 use tally_sheets::write_awards;
@@ -58,7 +58,7 @@ async fn fetch_awards(
         None => client.get_terms(id).await?,
     };
     let summaries = client.get_lane_summaries(&round).await?;
-    let content = if round.manifest().format == Format::V1 {
+    let content = if round.has_public_claims() {
         Content::Carriers(client.get_public_awards(&round).await?)
     } else if let Some(key) = key {
         let published = client.get_declarations(&round, key).await?;

@@ -5,7 +5,7 @@ use rand_core::CryptoRng;
 use tally_crypto::PointBytes;
 use tally_crypto::bid::BidSecret;
 use tally_crypto::bid::award::prove_declaration;
-use tally_protocol::{Format, Item, LaneIndex, LaneSummary, PublicKey, VerifiedRound};
+use tally_protocol::{Item, LaneIndex, LaneSummary, PublicKey, VerifiedRound};
 
 use super::{BidBook, BookError, SavedItem, SavedLane, read_secret, write_secret};
 use crate::PrepareError;
@@ -30,7 +30,7 @@ impl UndeclaredBid {
         carrier: &PublicKey,
         rng: &mut (impl CryptoRng + ?Sized),
     ) -> Result<Item, PrepareError> {
-        if round.manifest().format == Format::V1 {
+        if round.has_public_claims() {
             return Err(PrepareError::PublicClaims);
         }
         let (key, context) = (

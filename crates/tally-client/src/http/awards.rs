@@ -8,9 +8,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Checkpoint, ExchangeSigned, Format, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet,
-    Notice, PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId,
-    SigningKey, VerifiedRound, draw_awards,
+    Checkpoint, ExchangeSigned, LaneAward, LaneOpenings, LaneSummary, NodeId, NodeSet, Notice,
+    PublicKey, PublishedDeclarations, PublishedStanding, PublishedTotals, RoundId, SigningKey,
+    VerifiedRound, draw_awards,
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -77,9 +77,9 @@ impl Client {
         &self,
         round: &VerifiedRound,
     ) -> Result<Vec<LaneSummary>, ClientError> {
-        Ok(match round.manifest().format {
-            Format::V1 => self.get_result(round).await?.get_overview(),
-            Format::V2 | Format::V3 => self.get_result_overview(round).await?,
+        Ok(match round.has_result_overview() {
+            false => self.get_result(round).await?.get_overview(),
+            true => self.get_result_overview(round).await?,
         }
         .summaries
         .lanes)

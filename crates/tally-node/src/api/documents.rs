@@ -10,8 +10,7 @@ use serde::Deserialize;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, Format, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, ReadToken,
-    RoundId,
+    Digest, LaneCurve, LaneIndex, PublishedClaims, PublishedTotals, Ranking, ReadToken, RoundId,
 };
 
 use super::access::{Confidential, Reader};
@@ -52,7 +51,7 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
         }
         Document::Overview => {
             let result = api.get_result(id).await?;
-            if api.get_round(id).await?.0.manifest().format == Format::V1 {
+            if !api.get_round(id).await?.0.has_result_overview() {
                 let message = format!("round {id} has format version 1, which has no overview");
                 return Err(HttpError::new(ErrorCode::NotFound, message));
             }
@@ -60,7 +59,7 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
         }
         Document::Claims => {
             api.check_not_cancelled(id)?;
-            if api.get_round(id).await?.0.manifest().format != Format::V1 {
+            if !api.get_round(id).await?.0.has_public_claims() {
                 let message = format!("round {id} has declarations in place of public claims");
                 return Err(HttpError::new(ErrorCode::NotFound, message));
             }
