@@ -70,7 +70,7 @@ libfuzzer_sys::fuzz_target!(|data: &[u8]| {
     _ = Dealing::verify(parameters, 1, data);
     assert!(!verify_complaint(parameters, &dealings[0], 2, data));
 
-    // The sample's own totals are not at hand, so any valid points stand in for them.
+    // The sample's own totals are not available, so any valid points replace them.
     let ciphertext = round.certified().keys.statement.encryption_keys[0]
         .repeat(round.layout().element_count() + 1);
     for lane_count in 0..4 {

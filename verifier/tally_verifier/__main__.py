@@ -76,7 +76,7 @@ def main(command_line: list[str] | None = None) -> ExitCode:
         print(f"  Claims     {tally.certified_claim_count or len(tally.claims)}")
         if tally.is_public:
             print(
-                "This is the public archive. It takes the committee's word that a lane's "
+                "This is the public archive. The audit trusts the committee that a lane's "
                 "ciphertexts are valid bids\nof distinct carriers of the roster, and that the "
                 "claims are valid."
             )

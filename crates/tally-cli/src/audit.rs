@@ -251,7 +251,7 @@ impl<'a> Summary<'a> {
         ]);
         let mut text = format!("Audit passed: round {} {state}.\n{fields}", self.round);
         if self.is_public {
-            text += "\nThis is the public archive. It takes the committee's word that:";
+            text += "\nThis is the public archive. The audit trusts the committee that:";
             text.extend(self.trusted.iter().map(|line| format!("\n  - {line}")));
         }
         text

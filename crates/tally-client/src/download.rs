@@ -96,8 +96,8 @@ impl Download {
         }
     }
 
-    /// Discards the body, and continues with the other nodes. This is for a document that is only
-    /// one node's word.
+    /// Discards the body, and continues with the other nodes. This is for a document that has no
+    /// certificate.
     pub fn request_next_copy(&mut self, now: Duration) {
         if let Some((node, _)) = self.body.take() {
             self.excluded.insert(node);

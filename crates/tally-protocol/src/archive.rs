@@ -82,11 +82,11 @@ pub enum Entry {
     /// Each lane's clearing step, ahead of the result. With it, a verifier that reads the archive
     /// once keeps only the 64 bytes of each bid that its declaration refers to.
     ClearingSteps(Vec<Option<u16>>),
-    /// The hash of each lane's bid ids, which stands in for the submissions in a public archive.
+    /// The hash of each lane's bid ids, which replaces the submissions in a public archive.
     IdDigests(Vec<Digest>),
     /// The next concatenated ciphertexts of a lane, in ascending order of their digests.
     Ciphertexts(LaneIndex, Vec<u8>),
-    /// The sum of each lane's declarations, which stands in for them in a public archive.
+    /// The sum of each lane's declarations, which replaces them in a public archive.
     DeclaredTotals(Vec<DeclaredTotal>),
 }
 

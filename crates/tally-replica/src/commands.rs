@@ -98,7 +98,7 @@ impl Replica {
         (self.context).publish_record(RecordBody::SignSuccessor(signature));
     }
 
-    /// Approves a logged proposal on the operator's word, whatever the policy says.
+    /// Approves a logged proposal at the operator's command, whatever the policy says.
     pub fn approve(&mut self, digest: Digest) -> Result<(), ApiError> {
         let unknown = || {
             ApiError::new(

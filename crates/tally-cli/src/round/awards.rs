@@ -29,7 +29,7 @@ pub struct Arguments {
     /// The exchange's secret key file [default: exchange.key, if it exists].
     #[arg(long = "key", env = "TALLY_EXCHANGE_KEY", value_name = "FILE")]
     key_path: Option<PathBuf>,
-    /// Show what everyone can see, even if the exchange's key is at hand.
+    /// Show what everyone can see, even if the exchange's key is available.
     #[arg(long)]
     public: bool,
     #[command(flatten)]

@@ -97,7 +97,7 @@ impl RoundArguments {
             }
             progress.set_text(&error.to_string());
             let wait_for_change = async {
-                // With the terms, one node's word suffices when the result is published.
+                // With the terms, one node's status suffices when the result is published.
                 if let Some(current) = status
                     && current.phase == Phase::Bidding
                     && terms_round.replace(current.round) != Some(current.round)

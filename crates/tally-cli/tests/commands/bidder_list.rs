@@ -417,7 +417,7 @@ fn each_party_checks_the_archive_that_it_may_have() {
     workspace.assert_output(
         "round archive --require-checkpoint",
         0,
-        "the committee's word",
+        "trusts the committee",
     );
     let public = workspace.run_json("audit round-1.archive", 0);
     assert_eq!(public["trusted"].as_array().unwrap().len(), 3);

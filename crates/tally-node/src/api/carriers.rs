@@ -72,7 +72,7 @@ impl Api {
 
 /// Get a carrier's accepted bids and claims, as the full archive will have them.
 ///
-/// The list is one node's word. Ask for the outcomes of its ids to get their receipts.
+/// The list is not certified. Ask for the outcomes of its ids to get their receipts.
 #[utoipa::path(
     get, path = "/v1/rounds/{round}/carriers/{key}/submissions",
     params(("round" = u64, Path, description = "The round"), ("key" = String, Path, description = "The carrier's public key"), ReadToken, RecordQuery),

@@ -58,7 +58,7 @@ impl HttpMetrics {
             failed_handshakes: "TLS handshakes with clients that failed or timed out",
             throttled_operations: "Pauses of connections whose address exceeded its processor time",
             refusals: "Connections and requests refused at a limit",
-            evictions: "Connections closed to make room at a limit",
+            evictions: "Connections evicted at a limit",
         }
         // An alert on an increase misses the first event of a series that did not exist before.
         for setting in SETTINGS {

@@ -146,7 +146,7 @@ impl Server {
             let socket = ClientSocket::new(socket, connection.clone());
             return self.serve_stream(socket, connection).await;
         };
-        // A client that gave up while it was in the listen queue must not cost a signature.
+        // A client that disconnected while it was in the listen queue must not cost a signature.
         let readiness = timeout(connection.timeout, socket.ready(Interest::READABLE)).await;
         if !matches!(readiness, Ok(Ok(readiness)) if !readiness.is_read_closed()) {
             self.metrics.failed_handshakes.inc();

@@ -1,8 +1,7 @@
 //! Divides a server's connections, memory and processor time among the addresses that use it.
 //!
 //! No share is reserved, so the many carriers behind one address can use what others leave. At a
-//! limit, the address that has the most gives way, and within it the connection that has been of
-//! the least use.
+//! limit, the least useful connection of the address with the largest share is evicted.
 
 #[cfg(test)]
 mod tests;
@@ -201,7 +200,7 @@ impl Table {
         }
     }
 
-    /// Charges `byte_count` to a connection, evicting others to make room. It returns `false` if
+    /// Charges `byte_count` to a connection, evicting others if necessary. It returns `false` if
     /// this connection would be the next to be evicted.
     pub fn reserve(&mut self, id: ConnectionId, byte_count: usize, now: Instant) -> bool {
         let budget = self.config.max_buffered_bytes;

@@ -209,7 +209,7 @@ impl Committee {
         let Some((same, predecessor)) = agreed else {
             return self.clone();
         };
-        // The predecessor's own chain is only one node's word so far.
+        // The predecessor's own chain is not verified yet.
         let link = Self {
             predecessor: Some(Arc::new(Self {
                 predecessor: None,
