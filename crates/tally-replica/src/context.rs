@@ -9,9 +9,8 @@ use tally_protocol::{
 };
 
 use crate::clock::Clock;
-use crate::job::Output;
 use crate::timer::{Timer, Wakeup};
-use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
+use crate::{Action, Config, Directory, Envelope, Limits, Message, Now, Write};
 
 /// Names a write, so that its sync can be awaited. The default one is always synced.
 #[derive(Clone, Copy, Debug, Default)]
@@ -183,17 +182,6 @@ impl Context {
                 },
             ));
         }
-    }
-
-    pub fn run_job(
-        &mut self,
-        name: &'static str,
-        work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send + 'static,
-    ) {
-        self.push_action(Action::Run(Job {
-            name,
-            work: Box::new(work),
-        }));
     }
 
     /// Returns whether a vote leaves with this poll's actions. Messages that can wait a little join

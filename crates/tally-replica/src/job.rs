@@ -8,18 +8,19 @@ use tally_crypto::bid::Walks;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{Conclusion, Digest, ItemId};
 
+use crate::context::Context;
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
 use crate::ingress::Screened;
-use crate::{Batch, BatchId, BatchSource};
+use crate::{Action, Batch, BatchId, BatchSource};
 
 type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send>;
 
 /// A computation that the host runs on a worker thread. Jobs may finish in any order.
 pub struct Job {
-    pub(crate) name: &'static str,
-    pub(crate) work: Work,
+    name: &'static str,
+    work: Work,
 }
 
 impl Job {
@@ -31,6 +32,20 @@ impl Job {
     /// Does the work. `rng` must be unpredictable to other parties.
     pub fn run(self, source: &dyn BatchSource, rng: &mut dyn CryptoRng) -> JobOutput {
         JobOutput((self.work)(source, rng))
+    }
+}
+
+impl Context {
+    /// Asks the host to run `work`.
+    pub fn run_job(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> Output + Send + 'static,
+    ) {
+        self.push_action(Action::Run(Job {
+            name,
+            work: Box::new(work),
+        }));
     }
 }
 
