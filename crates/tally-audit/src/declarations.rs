@@ -8,8 +8,7 @@ use tally_crypto::bid::award::{
     Ciphertext, DeclarationInput, fold_verified_bids, get_declared_ciphertext, verify_declarations,
 };
 use tally_protocol::{
-    CarrierIndex, Claim, Declarations, Format, LaneIndex, PublishedResult, VerifiedRound,
-    derive_blinding,
+    CarrierIndex, Claim, Declarations, LaneIndex, PublishedResult, VerifiedRound, derive_blinding,
 };
 
 use crate::claims::take_claims;
@@ -67,7 +66,7 @@ impl FoldedBids {
     ) -> Result<(), Finding> {
         let expected = result.lanes.iter().map(|lane| &lane.clearing_step);
         let is_valid = (self.clearing_steps.as_ref())
-            .is_none_or(|steps| round.manifest().format != Format::V1 && expected.eq(steps));
+            .is_none_or(|steps| !round.has_public_claims() && expected.eq(steps));
         is_valid.then_some(()).ok_or_else(report_wrong_steps)
     }
 

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use rayon::ThreadPool;
 use tally_crypto::threshold::PublicKeySet;
 use tally_protocol::{
-    Checkpoint, Committee, Conclusion, DeclaredTotal, Format, LaneIndex, Ranking, VerifiedRound,
+    Checkpoint, Committee, Conclusion, DeclaredTotal, LaneIndex, Ranking, VerifiedRound,
 };
 
 pub use bids::{CountedBid, CountedBids};
@@ -129,7 +129,7 @@ fn check_full_set(
     let result = decryption::check_result(pool, round, keys, &set, reader)?;
     let summary = result.certificate.statement;
     folded_bids.check_steps(round, &result)?;
-    let conclusion = if round.manifest().format == Format::V1 {
+    let conclusion = if round.has_public_claims() {
         report.claims = claims::check_claims(pool, round, &bids, &result, reader)?;
         Conclusion::completed(summary, &report.claims)
     } else {

@@ -293,8 +293,8 @@ export class KeyCard {
       createNotice(
         "warning",
         this.vault.isBackedUp
-          ? "Without the backup file, the key and its award claims are lost for good."
-          : "No backup of this key was ever downloaded. The key and its award claims will be lost for good.",
+          ? "Without the backup file, the key and its award claims are permanently lost."
+          : "No backup of this key was ever downloaded. The key and its award claims will be permanently lost.",
       ),
       createRow(actions.createButton("Remove the key", removeKey)),
       actions.errors,

@@ -128,18 +128,7 @@ function describeUnfilledDemand(rows: Row[], hasAwards: boolean): string {
   return `Unfilled demand: ${sumUnfilled(false)} on lanes that did not clear${cleared}`;
 }
 
-export function createResultsCard(
-  round: LoadedRound,
-  results: LaneResultView[],
-  hasEnded: boolean,
-  jobs: JobRunner,
-): TableCard {
-  const rows = round.lanes.flatMap((lane): Row[] => {
-    const result = results[lane.index];
-    return result ? [{ ...result, lane }] : [];
-  });
-  const { claims, totals, openings } = round.documents;
-  const hasAwards = (claims ?? totals) !== undefined;
+function createColumns(round: LoadedRound, hasAwards: boolean): Column<Row>[] {
   const columns: Column<Row>[] = [
     {
       title: "Lane",
@@ -162,13 +151,6 @@ export function createResultsCard(
     { title: "Bids", className: "number", render: (row) => formatCount(row.bidCount) },
     { title: "Demand", className: "number", render: (row) => formatCount(row.lane.demand) },
   ];
-  const filters: Record<string, (row: Row) => boolean> = {};
-  for (const [status, [, label]] of Object.entries(STATUSES))
-    filters[label] = (row) => row.status === status;
-  const exports: [ExportKind, string][] = [
-    ["results", "Results"],
-    ["curves", "Curves"],
-  ];
   if (hasAwards) {
     columns.push(
       {
@@ -183,8 +165,6 @@ export function createResultsCard(
           createBadge("warning", isRelisted ? "Re-listed" : `${formatCount(unfilled)} short`),
       },
     );
-    filters.Unfilled = (row) => !!row.unfilled;
-    exports.push(["awards", "Awards"]);
   }
   columns.push({
     title: "Supply curve",
@@ -208,9 +188,35 @@ export function createResultsCard(
           );
     },
   });
+  return columns;
+}
+
+export function createResultsCard(
+  round: LoadedRound,
+  results: LaneResultView[],
+  hasEnded: boolean,
+  jobs: JobRunner,
+): TableCard {
+  const rows = round.lanes.flatMap((lane): Row[] => {
+    const result = results[lane.index];
+    return result ? [{ ...result, lane }] : [];
+  });
+  const { claims, totals, openings } = round.documents;
+  const hasAwards = (claims ?? totals) !== undefined;
+  const filters: Record<string, (row: Row) => boolean> = {};
+  for (const [status, [, label]] of Object.entries(STATUSES))
+    filters[label] = (row) => row.status === status;
+  const exports: [ExportKind, string][] = [
+    ["results", "Results"],
+    ["curves", "Curves"],
+  ];
+  if (hasAwards) {
+    filters.Unfilled = (row) => !!row.unfilled;
+    exports.push(["awards", "Awards"]);
+  }
   const table = new LaneTable<Row>({
     label: "results",
-    columns,
+    columns: createColumns(round, hasAwards),
     filters,
     getLane: (row) => row.lane,
   });

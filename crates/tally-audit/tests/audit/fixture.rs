@@ -1,4 +1,4 @@
-//! Builds archives directly from the cryptography and the protocol types, with every secret at hand.
+//! Builds archives directly from the cryptography and the protocol types, with access to every secret.
 
 use std::sync::Arc;
 
@@ -176,6 +176,28 @@ pub struct Fixture {
     pub checkpoint: Option<Certificate<Checkpoint>>,
 }
 
+/// Returns the records of the keys of `secrets`. That of node 1 replaces an earlier one.
+fn sign_transport_keys(secrets: &[TransportSecret], rng: &mut ChaCha20Rng) -> Vec<Entry> {
+    let replaced_key = TransportSecret::generate(rng).public_key();
+    let mut records = vec![sign_record(
+        1,
+        RecordBody::TransportKey {
+            sequence: 0,
+            key: replaced_key,
+        },
+    )];
+    records.extend((1..).zip(secrets).map(|(node, secret)| {
+        sign_record(
+            node,
+            RecordBody::TransportKey {
+                sequence: 1,
+                key: secret.public_key(),
+            },
+        )
+    }));
+    records
+}
+
 impl Fixture {
     /// Runs key generation, with one dealer disqualified, and adopts an extension.
     pub fn open_round(lane_count: usize) -> Self {
@@ -186,23 +208,7 @@ impl Fixture {
             .iter()
             .map(|secret| Some(secret.public_key()))
             .collect();
-        let replaced_key = TransportSecret::generate(&mut rng).public_key();
-        let mut records = vec![sign_record(
-            1,
-            RecordBody::TransportKey {
-                sequence: 0,
-                key: replaced_key,
-            },
-        )];
-        records.extend((1..).zip(&secrets).map(|(node, secret)| {
-            sign_record(
-                node,
-                RecordBody::TransportKey {
-                    sequence: 1,
-                    key: secret.public_key(),
-                },
-            )
-        }));
+        let mut records = sign_transport_keys(&secrets, &mut rng);
         records.extend(adopt_motion(Motion::Open(manifest.clone())).1);
 
         let (layout, digest) = (

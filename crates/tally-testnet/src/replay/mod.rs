@@ -286,7 +286,6 @@ impl Replay<'_> {
         } = prepared;
         let (monitor, close_time_ms) = (self.exchange.monitor, close_time.0 as f64);
         self.close_time_ms.send_replace(Some(close_time_ms));
-
         let clients = create_clients(&self.exchange.deployment.committee, &submissions)?;
         let crowd = self.options.crowd.is_separate().then(|| {
             let (options, shard) = (self.options.crowd, self.options.get_shard());
