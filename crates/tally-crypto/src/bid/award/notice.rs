@@ -22,7 +22,9 @@ pub const DISCLOSURE_SIZE: usize = 1 + 32 + PROOF_SIZE;
 const ABOVE_PRICE_TAG: u8 = 0;
 const AWARDED_TAG: u8 = 1;
 const OUTRANKED_TAG: u8 = 2;
-const RELISTED_TAG: u8 = 3;
+/// A lane can be sealed both with and without re-listing, under one keystream. A secret bit selects
+/// between these tags, so the XOR of the two notices does not depend on the answer.
+const RELISTED_TAGS: [u8; 2] = [4, 5];
 
 /// How a notice breaks the award rule. An honest exchange causes none of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -91,7 +93,12 @@ impl Position<'_> {
         let mut notice = match decision {
             Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
             Decision::Awarded => vec![AWARDED_TAG],
-            Decision::Relisted => vec![RELISTED_TAG],
+            Decision::Relisted => {
+                let digest = self
+                    .start_notice_transcript(notice_key)
+                    .derive_digest("tag");
+                vec![RELISTED_TAGS[usize::from(digest[0] & 1)]]
+            }
             Decision::Outranked => {
                 let proof = prove_loss(self, secret, counts).unwrap_or_default();
                 [vec![OUTRANKED_TAG], proof].concat()
@@ -163,15 +170,19 @@ impl Position<'_> {
         transcript
     }
 
+    fn start_notice_transcript(&self, notice_key: &NoticeKey) -> Zeroizing<Transcript> {
+        let ciphertexts = [self.answer, self.ahead, self.total];
+        let mut transcript =
+            Zeroizing::new(self.key.start_transcript("tally v2 notice", &self.context));
+        transcript
+            .append(ciphertexts.as_flattened().as_flattened())
+            .append(&notice_key.0);
+        transcript
+    }
+
     fn apply_keystream(&self, notice_key: &NoticeKey, input: &[u8]) -> Vec<u8> {
         let mut output = vec![0; input.len()];
-        Zeroizing::new(self.key.start_transcript("tally v2 notice", &self.context))
-            .append(
-                [self.answer, self.ahead, self.total]
-                    .as_flattened()
-                    .as_flattened(),
-            )
-            .append(&notice_key.0)
+        self.start_notice_transcript(notice_key)
             .derive_stream("keystream")
             .fill(&mut output);
         for (output, input) in output.iter_mut().zip(input) {
@@ -191,11 +202,12 @@ impl Position<'_> {
         }
         let plaintext = self.apply_keystream(notice_key, notice);
         let (tag, body) = (plaintext[0], &plaintext[1..]);
-        if tag > RELISTED_TAG || (tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0)) {
+        if tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0) {
             return Err(NoticeFault::Malformed);
         }
         match (tag, answer) {
-            (RELISTED_TAG, _) => Ok(Decision::Relisted),
+            _ if RELISTED_TAGS.contains(&tag) => Ok(Decision::Relisted),
+            _ if tag > OUTRANKED_TAG => Err(NoticeFault::Malformed),
             (ABOVE_PRICE_TAG, Answer::No) => Ok(Decision::AbovePrice),
             (ABOVE_PRICE_TAG, _) => Err(NoticeFault::YesIgnored),
             (_, Answer::No) => Err(NoticeFault::NoIgnored),

@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 
 /// With a demand of 3, this lane clears at step 5.
@@ -31,6 +33,30 @@ fn honest_notices_have_one_size_and_open_to_the_decisions() {
             assert_eq!(position.open_notice(other_secret, &notice), None);
         }
     }
+}
+
+/// A node gets both notices if the exchange posts a round's awards again with another selection.
+#[test]
+fn notices_with_and_without_relisting_do_not_reveal_the_answer() {
+    let bounds = LaneBounds {
+        demand: 40,
+        supply: 40,
+    };
+    let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
+    let lane = round.create_lane(&[5, 9].repeat(32), 5);
+    let decisions = decide_lane(bounds.demand, &round.decrypt_lane(&lane));
+    let mut differences = [BTreeSet::new(), BTreeSet::new()];
+    for (rank, position) in round.list_positions(&lane, bounds).iter().enumerate() {
+        let [first, second] = [decisions[rank], Decision::Relisted]
+            .map(|decision| round.seal_notice(position, decision, Default::default()));
+        assert_eq!(
+            position.open_notice(&lane[rank].secret, &second),
+            Some(Ok(Decision::Relisted))
+        );
+        let is_awarded = decisions[rank] == Decision::Awarded;
+        differences[usize::from(is_awarded)].insert(first[0] ^ second[0]);
+    }
+    assert_eq!(differences[0], differences[1]);
 }
 
 #[test]
