@@ -121,6 +121,7 @@ fn archive_passes_the_audit() {
 
 #[test]
 fn every_stored_record_loads() {
+    let mut stored_round_count = 0;
     for fixture in copy_fixtures() {
         let NodeSetup {
             config,
@@ -164,6 +165,11 @@ fn every_stored_record_loads() {
             backend: Backend::PORTABLE,
         };
         let mut replica = Replica::new(config, state, Box::new(SYSTEM_RNG), get_now());
+        // The stored round names the dealers, so the status need not wait for the log's replay.
+        if replica.get_round().is_some() {
+            assert!(replica.get_status().has_key_share);
+            stored_round_count += 1;
+        }
         let request = Envelope {
             round: RoundId(2),
             message: Message::GetRecoveryReport(0),
@@ -184,6 +190,7 @@ fn every_stored_record_loads() {
             vote.verify(&committee).unwrap();
         }
     }
+    assert!(stored_round_count > 0);
 }
 
 #[test]

@@ -50,7 +50,7 @@ pub struct Replica {
     pub(crate) ingress: Ingress,
 
     outbox: Outbox,
-    secrets: Secrets,
+    pub(crate) secrets: Secrets,
     pub(crate) approval: Approval,
     pub(crate) relayed_proposals: BTreeSet<Digest>,
     participant: Participant,

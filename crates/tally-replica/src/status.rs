@@ -69,7 +69,7 @@ impl Replica {
             accepted_claim_count: execution.outcomes.claims.count() as u64,
             turned_away_carrier_count: self.ingress.service.turned_away_count() as u64,
             verification_backlog: execution.unverified_count() as u64,
-            has_key_share: self.get_key_share().is_some(),
+            has_key_share: self.has_key_share(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
@@ -87,6 +87,14 @@ impl Replica {
                 .collect(),
             ended_rounds: ended_rounds.collect(),
         }
+    }
+
+    /// After a restart, the stored round names the dealers before the ledger has replayed them.
+    fn has_key_share(&self) -> bool {
+        let stored_round = self.checkpointer.round.as_ref();
+        let dealers = stored_round.map(|round| round.certified().keys.statement.dealers);
+        self.get_key_share().is_some()
+            || dealers.is_some_and(|dealers| self.secrets.get_key_share(dealers).is_some())
     }
 
     fn list_withdrawn_lanes(&self) -> Vec<u32> {
