@@ -65,6 +65,8 @@ pub struct Report {
     pub guaranteed_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that no node sent within 500 ms of an admission.
     pub delayed_bid_count: u64,
+    /// The longest time from making a counted bid until a quorum had stored it, or the run had ended.
+    pub max_replication_delay: Duration,
     /// The longest time that a link of limited bandwidth needed for what had reached it.
     pub max_link_backlog: Duration,
     /// The number of cases of each check of `tally-history`.

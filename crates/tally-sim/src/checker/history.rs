@@ -275,6 +275,11 @@ impl Checker<'_> {
         };
         let checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);
         find_violation(round, &checks).map_or(Ok(()), Err)?;
+        for (_, id) in &record.model.counted_bids {
+            let replication_time = self.replication_times.get(id).unwrap_or(&now);
+            let delay = replication_time.saturating_sub(record.items[id].created_at);
+            report.max_replication_delay = report.max_replication_delay.max(delay);
+        }
         for check in &checks {
             *report.case_counts.entry(check.name).or_default() += check.case_count;
         }

@@ -139,7 +139,7 @@ fn delayed_batch_that_a_partition_dropped_is_fetched() {
         let report = run_to_result(&scenario);
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
         bid_count += report.admitted_bid_count;
-        delayed_round_count += usize::from(get_drain_time(&report) > Duration::from_secs(1));
+        delayed_round_count += usize::from(report.max_replication_delay > Duration::from_secs(2));
     }
     assert!(
         bid_count > 500 && delayed_round_count > 10,

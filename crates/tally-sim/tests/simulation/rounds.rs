@@ -147,10 +147,10 @@ fn round_with_three_hundred_lanes_keeps_every_promise() {
     (plan.lane_count, plan.carrier_count, plan.step_count) = (300, 5, 4);
     (plan.burst_period_ms, plan.claim_period_ms) = (4_000, 15_000);
     let report = run_to_result(&scenario);
-    // The time of a submission is drawn, and may leave it too little to arrive.
+    // Send times are random, and one submission of 44 bids is too close to the deadline to arrive.
     assert_eq!(report.counted_bid_count, report.timely_bid_count);
     assert!(
-        report.counted_bid_count > 4 * 256 && report.claim_count > 0,
+        report.counted_bid_count >= 4 * 299 - 44 && report.claim_count > 0,
         "{report:?}"
     );
 }
