@@ -154,7 +154,7 @@ impl Delivery {
                     .attempts
                     .iter()
                     .all(|attempt| attempt.is_unheard(context))
-                && self.uploaded.len() < WARM_NODE_COUNT;
+                && self.may_upload_copy(context);
         if self.target.is_some() || is_lost && !context.state.is_closing {
             if let Some(node) = self
                 .target
@@ -169,7 +169,7 @@ impl Delivery {
                     .iter()
                     .all(|attempt| attempt.is_stalled(context))
                     && next.is_some_and(|node| context.health.is_connected(context.now, node))
-                    && self.uploaded.len() < WARM_NODE_COUNT
+                    && self.may_upload_copy(context)
                 {
                     return self.send_requests(context, may_ask);
                 }
@@ -184,6 +184,13 @@ impl Delivery {
             may_ask,
         );
         true
+    }
+
+    /// Returns whether one more node may get the submission unasked. In a small committee, every node
+    /// has it before the limit, and [`Self::select_node`] would start over without end.
+    fn may_upload_copy(&self, context: &Context) -> bool {
+        let used = self.uploaded.union(self.tracker.get_refusing_nodes());
+        self.uploaded.len() < WARM_NODE_COUNT && used != context.health.committee.nodes()
     }
 
     fn send_polls(&mut self, context: &mut Context) {
