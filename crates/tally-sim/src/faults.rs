@@ -199,7 +199,7 @@ impl Simulation<'_> {
         self.checker
             .observe_durable_batches(node, &mut host.disk, self.queue.now());
         self.checker.observe_crash(node, &host.disk);
-        self.fail_requests(node);
+        self.reset_connections(node);
         // A killed process closes its connections. A machine that loses power does not.
         if was_running && self.random.random() {
             for peer in self.scenario.nodes().difference(node.into()).iter() {

@@ -51,6 +51,8 @@ pub(crate) struct Host {
     pub(crate) disk: Disk,
     /// When the inbound link will have carried everything that has reached it.
     pub(crate) link_idle_time: Duration,
+    /// The same if only clients used the link.
+    pub(crate) upload_idle_time: Duration,
     /// `None` while the node is down.
     pub(crate) replica: Option<Replica>,
     pub(crate) behaviour: Option<Box<dyn Behaviour>>,
@@ -169,6 +171,7 @@ impl Simulation<'_> {
         for job in std::mem::take(&mut self.host_mut(node).backlog) {
             self.start_job(node, job);
         }
+        self.resume_api(node);
         self.schedule_poll(node, self.now());
     }
 

@@ -35,7 +35,7 @@ mod workload;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use malicious::MaliciousBehaviour;
-pub use report::Report;
+pub use report::{AcceptedStatus, Report};
 pub use scenario::{
     Damage, Fault, FaultEnd, Milestone, RoundPlan, Scenario, ScheduledFault, SyncSide, Trigger,
     select_nodes,

@@ -146,6 +146,10 @@ fn print_coverage(reports: &[Report]) {
     print_sum("bids that their entry nodes delayed", &|report| {
         report.delayed_bid_count
     });
+    print_sum("clients", &|report| report.client_count);
+    print_sum("their connections", &|report| report.connection_count);
+    print_sum("their payload bytes", &|report| report.payload_size);
+    print_sum("their sent bytes", &|report| report.sent_size);
     print_sum("claims accepted", &|report| report.claim_count);
     print_sum(
         "items without a verdict at the end of the round",

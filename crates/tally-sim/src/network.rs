@@ -12,6 +12,14 @@ use crate::host::HostTask;
 use crate::simulation::{Simulation, Task};
 use crate::{Fault, Promise, Violation};
 
+/// What shares a node's inbound link.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Upload,
+    Control,
+    Bulk,
+}
+
 impl Simulation<'_> {
     /// Schedules the delivery of `envelope` to each recipient that no fault separates from `sender`.
     pub(crate) fn transmit(
@@ -78,7 +86,7 @@ impl Simulation<'_> {
         &mut self,
         node: NodeId,
         byte_count: usize,
-        is_bulk: bool,
+        traffic: Traffic,
     ) -> Duration {
         let Some((bytes_per_second, buffer)) = self.find_link_limits(node) else {
             return Duration::ZERO;
@@ -86,10 +94,17 @@ impl Simulation<'_> {
         let now = self.now();
         let transfer_time = Duration::from_micros(byte_count as u64 * 1_000_000 / bytes_per_second);
         let backlog = self.host(node).link_idle_time.saturating_sub(now);
-        self.host_mut(node).link_idle_time = now + backlog + transfer_time;
+        let host = self.host_mut(node);
+        host.link_idle_time = now + backlog + transfer_time;
+        host.upload_idle_time = host.upload_idle_time.max(now);
+        if traffic == Traffic::Upload {
+            host.upload_idle_time += transfer_time;
+        }
+        let peer_backlog = host.link_idle_time - host.upload_idle_time;
+        self.report.max_peer_backlog = self.report.max_peer_backlog.max(peer_backlog);
         self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);
         transfer_time
-            + if is_bulk {
+            + if traffic == Traffic::Bulk {
                 backlog
             } else {
                 backlog.min(buffer)
@@ -98,7 +113,11 @@ impl Simulation<'_> {
 
     pub(crate) fn queue_on_link(&mut self, node: NodeId, sender: NodeId, envelope: Envelope) {
         let byte_count = envelope.encode().iter().map(|part| part.len()).sum();
-        let delay = self.reserve_link(node, byte_count, envelope.is_bulk());
+        let traffic = match envelope.is_bulk() {
+            true => Traffic::Bulk,
+            false => Traffic::Control,
+        };
+        let delay = self.reserve_link(node, byte_count, traffic);
         let task = HostTask::Receive(sender, envelope);
         self.queue.schedule_after(delay, Task::Host(node, task));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::{NodeSet, Reason};
+use tally_protocol::{NodeSet, Reason, RoundStatus};
 
 use crate::Milestone;
 
@@ -69,6 +69,8 @@ pub struct Report {
     pub max_replication_delay: Duration,
     /// The longest time that a link of limited bandwidth needed for what had reached it.
     pub max_link_backlog: Duration,
+    /// The most that peers added to the backlog that clients' uploads alone would have caused.
+    pub max_peer_backlog: Duration,
     /// The number of cases of each check of `tally-history`.
     pub case_counts: BTreeMap<&'static str, u64>,
     /// The number of accepted claims.
@@ -79,11 +81,49 @@ pub struct Report {
     pub refusal_counts: BTreeMap<Reason, u64>,
     /// The number of items for which a client had no verdict when the round ended.
     pub unknown_count: u64,
+    /// The number of carriers that started a client.
+    pub client_count: u64,
+    /// The number of connections that they opened.
+    pub connection_count: u64,
+    /// The bytes of the submissions that they had to deliver.
+    pub payload_size: u64,
+    /// The bytes of their uploads.
+    pub uploaded_size: u64,
+    /// The bytes of their uploads and queries, without headers.
+    pub sent_size: u64,
+    /// When a carrier first started to send a bid that it never saw accepted.
+    pub first_unaccepted_bid_time: Option<Duration>,
+    /// The statuses that their watches accepted, in the order of the first acceptance.
+    pub statuses: Vec<AcceptedStatus>,
+}
+
+/// How far one status spread among the carriers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct AcceptedStatus {
+    /// The status.
+    pub status: RoundStatus,
+    /// The number of watches that accepted it.
+    pub client_count: u64,
+    /// When the last of them did.
+    pub last_time: Duration,
 }
 
 impl Report {
     /// Returns the time of `milestone` in the first round.
     pub fn get_time(&self, milestone: Milestone) -> Option<Duration> {
         self.milestones.get(&(0, milestone)).copied()
+    }
+
+    /// Notes that one more watch has accepted `status` at `time`.
+    pub(crate) fn add_status(&mut self, status: RoundStatus, time: Duration) {
+        let mut entries = self.statuses.iter_mut();
+        match entries.find(|entry| entry.status.is_matching(status)) {
+            Some(entry) => (entry.client_count, entry.last_time) = (entry.client_count + 1, time),
+            None => self.statuses.push(AcceptedStatus {
+                status,
+                client_count: 1,
+                last_time: time,
+            }),
+        }
     }
 }

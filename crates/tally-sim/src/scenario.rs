@@ -24,6 +24,8 @@ pub struct Scenario {
     pub job_ms: RangeInclusive<u64>,
     /// The number of verification jobs that a node runs at once.
     pub worker_count: usize,
+    /// Multiplies the processor time of handshakes and requests, as if each carrier were this many.
+    pub api_cost_factor: u32,
     /// The probability that a message passes through its wire encoding.
     pub encoding_probability: f64,
     /// The nodes' `Limits::carrier_logged_refusals`.
@@ -63,7 +65,10 @@ pub struct RoundPlan {
     pub lane_count: u32,
     /// Whether the last carrier bids after the close. It never bids before it.
     pub has_late_bids: bool,
-    /// A carrier splits its bids into submissions of at most this many, each at its own time.
+    /// Whether carriers also send duplicates, resends and invalid bids, and some can upload to only one node.
+    pub has_faulty_carriers: bool,
+    /// A carrier splits its bids into submissions of at most this many, each at its own time. Above
+    /// `Submission::MAX_ITEMS`, it sends all at one time, in the submissions that the page would make.
     pub max_submission_size: usize,
     /// The manifest's `step_count`.
     pub step_count: u16,
@@ -89,6 +94,7 @@ impl Default for RoundPlan {
             carrier_count: 6,
             lane_count: 3,
             has_late_bids: true,
+            has_faulty_carriers: true,
             max_submission_size: usize::MAX,
             step_count: 6,
             extension_ms: None,
@@ -309,6 +315,7 @@ impl Scenario {
             sync_ms: 1..=5,
             job_ms: 0..=5,
             worker_count: 2,
+            api_cost_factor: 1,
             encoding_probability: 0.1,
             carrier_logged_refusals: 1,
             has_tight_limits: false,

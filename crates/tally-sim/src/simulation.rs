@@ -63,7 +63,7 @@ impl<'a> Simulation<'a> {
                 .collect(),
             faults: FaultSchedule::default(),
             exchange: Exchange::default(),
-            carriers: Carriers::default(),
+            carriers: Carriers::new(scenario),
             checker: Checker::new(scenario, committee.clone()),
             report: Report::default(),
             trace: blake3::Hasher::new(),
@@ -106,11 +106,11 @@ impl<'a> Simulation<'a> {
         }
         self.checker.check_rounds(
             &self.hosts,
-            &self.carriers.clients,
+            &self.carriers.into_submissions(&mut self.report),
             self.queue.now(),
             &mut self.report,
         )?;
-        self.report.duration = self.now();
+        self.report.duration = self.queue.now();
         self.report.trace_digest = self.trace.finalize().into();
         Ok(self.report)
     }

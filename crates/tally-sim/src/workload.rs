@@ -4,16 +4,15 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tally_client::{PreparedBid, UndeclaredBid, prepare_bid};
+use tally_client::{PreparedBid, UndeclaredBid, prepare_bid, sign_submissions};
 use tally_protocol::{
     Item, ItemId, ItemKind, LaneIndex, PublishedResult, Reason, Submission, VerifiedRound,
 };
 
 use crate::RoundPlan;
-use crate::carriers::CarrierTask;
 use crate::checker::ItemFacts;
 use crate::fixture::{MIN_BIDS, add_offset, get_carrier_key, get_round_index};
-use crate::simulation::{Simulation, Task};
+use crate::simulation::Simulation;
 
 /// What one carrier does at one time.
 #[derive(Clone)]
@@ -25,7 +24,7 @@ pub(crate) enum Intent {
     /// Declare every bid of the carrier, whether it is counted or not.
     Claim,
     /// Send these bytes again.
-    Resend(Submission),
+    Resend(Vec<Submission>),
 }
 
 /// One bid in each grace period after the close, each on another lane.
@@ -39,23 +38,6 @@ const DEFECTS: [Reason; 5] = [
 ];
 
 impl Simulation<'_> {
-    fn schedule_intent(
-        &mut self,
-        time: Duration,
-        round_index: usize,
-        carrier_index: u32,
-        intent: Intent,
-    ) {
-        self.queue.schedule_at(
-            time,
-            Task::Carrier(CarrierTask::Start {
-                round_index,
-                carrier_index,
-                intent,
-            }),
-        );
-    }
-
     /// Draws a time before `close_time`. Half of the draws fall into the burst period of `plan`.
     fn draw_bid_time(&mut self, plan: &RoundPlan, close_time: Duration) -> Duration {
         let period_ms = close_time.saturating_sub(self.now()).as_millis() as u64;
@@ -67,10 +49,16 @@ impl Simulation<'_> {
         close_time.saturating_sub(self.draw_duration(&(0..=max_lead_ms)))
     }
 
-    /// Schedules the bids of a round that has just opened. The last carrier is late.
+    /// Schedules the bids of a round that has just opened. Carriers follow it from the first quarter of
+    /// the bidding period on. The last carrier is late.
     pub(crate) fn schedule_bids(&mut self, round_index: usize, close_time: Duration) {
         let plan = &self.scenario.rounds[round_index];
         let late_carrier_index = plan.carrier_count - 1;
+        let period_ms = close_time.saturating_sub(self.now()).as_millis() as u64;
+        for carrier_index in 0..plan.carrier_count {
+            let time = self.now() + self.draw_duration(&(0..=period_ms / 4));
+            self.schedule_intent(time, round_index, carrier_index, None);
+        }
         for carrier_index in 0..late_carrier_index {
             let lane_count = if carrier_index + 2 < MIN_BIDS {
                 plan.lane_count
@@ -78,7 +66,7 @@ impl Simulation<'_> {
                 plan.lane_count - 1
             };
             let lanes: Vec<_> = (0..lane_count).collect();
-            for lanes in lanes.chunks(plan.max_submission_size.min(Submission::MAX_ITEMS)) {
+            for lanes in lanes.chunks(plan.max_submission_size) {
                 let time = self.draw_bid_time(plan, close_time);
                 self.schedule_intent(
                     time,
@@ -86,11 +74,11 @@ impl Simulation<'_> {
                     carrier_index,
                     Intent::Bid(lanes.to_vec()),
                 );
-                if lanes[0] == 0 && self.random.random_bool(0.3) {
+                if plan.has_faulty_carriers && lanes[0] == 0 && self.random.random_bool(0.3) {
                     self.schedule_intent(time, round_index, carrier_index, Intent::Bid(vec![0]));
                 }
             }
-            if self.random.random_bool(0.5) {
+            if plan.has_faulty_carriers && self.random.random_bool(0.5) {
                 let defect = *DEFECTS
                     .choose(&mut self.random)
                     .expect("DEFECTS is not empty");
@@ -122,32 +110,39 @@ impl Simulation<'_> {
         }
     }
 
-    /// Returns the submission for `intent`, and tells the checker what its items are.
-    pub(crate) fn create_submission(
+    /// Returns the submissions for `intent`, and tells the checker what their items are.
+    pub(crate) fn create_submissions(
         &mut self,
         round: &VerifiedRound,
         carrier_index: u32,
         intent: Intent,
-    ) -> Option<Submission> {
+    ) -> Vec<Submission> {
         match intent {
-            Intent::Resend(submission) => Some(submission),
+            Intent::Resend(submissions) => submissions,
             Intent::Claim => {
-                let result = self.checker.get_round(round.id()).result.clone()?;
-                self.create_claims(round, &result, carrier_index)
+                let result = self.checker.get_round(round.id()).result.clone();
+                result.map_or_else(Vec::new, |result| {
+                    self.create_claims(round, &result, carrier_index)
+                })
             }
-            Intent::InvalidBid(defect) => self.create_invalid_bid(round, carrier_index, defect),
+            Intent::InvalidBid(defect) => {
+                Vec::from_iter(self.create_invalid_bid(round, carrier_index, defect))
+            }
             Intent::Bid(lanes) => {
                 let bids = lanes
                     .into_iter()
                     .map(|lane| (self.encrypt_bid(round, carrier_index, lane), None));
                 let bids = bids.collect();
-                let submission = self.sign_items(round, carrier_index, ItemKind::Bid, bids)?;
-                if self.random.random_bool(0.3) {
+                let submissions = self.sign_items(round, carrier_index, ItemKind::Bid, bids);
+                let round_index = get_round_index(round.id());
+                if self.scenario.rounds[round_index].has_faulty_carriers
+                    && self.random.random_bool(0.3)
+                {
                     let time = self.now() + self.draw_duration(&(0..=8_000));
-                    let resend = Intent::Resend(submission.clone());
-                    self.schedule_intent(time, get_round_index(round.id()), carrier_index, resend);
+                    let resend = Intent::Resend(submissions.clone());
+                    self.schedule_intent(time, round_index, carrier_index, resend);
                 }
-                Some(submission)
+                submissions
             }
         }
     }
@@ -184,7 +179,10 @@ impl Simulation<'_> {
         if !matches!(defect, Reason::UnknownCarrier | Reason::BadSignature) {
             bids.push((self.encrypt_bid(round, carrier_index, 0), None));
         }
-        let submission = self.sign_items(round, carrier_index, ItemKind::Bid, bids)?;
+        let items = self.register_items(round, carrier_index, ItemKind::Bid, bids);
+        let key = get_carrier_key(carrier_index);
+        let submission =
+            Submission::sign(&self.committee, key, ItemKind::Bid, round.id(), &items).ok()?;
         let mut bytes = submission.bytes().to_vec();
         if defect == Reason::BadSignature {
             let response_offset = bytes.len() - 32;
@@ -198,7 +196,7 @@ impl Simulation<'_> {
         round: &VerifiedRound,
         result: &PublishedResult,
         carrier_index: u32,
-    ) -> Option<Submission> {
+    ) -> Vec<Submission> {
         let carrier = get_carrier_key(carrier_index).public_key();
         let record = self.checker.get_round(round.id());
         let mut claims = Vec::new();
@@ -241,18 +239,37 @@ impl Simulation<'_> {
                 defect,
             ));
         }
-        claims.truncate(Submission::MAX_ITEMS);
         self.sign_items(round, carrier_index, ItemKind::Claim, claims)
     }
 
-    /// Returns `None` if there are no items.
+    /// Splits `contents` as the page does, unless [`RoundPlan::max_submission_size`] fixes a size for bids.
     fn sign_items(
         &mut self,
         round: &VerifiedRound,
         carrier_index: u32,
         kind: ItemKind,
         contents: Vec<(PreparedBid, Option<Reason>)>,
-    ) -> Option<Submission> {
+    ) -> Vec<Submission> {
+        let items = self.register_items(round, carrier_index, kind, contents);
+        let (committee, key) = (&self.committee, get_carrier_key(carrier_index));
+        let plan = &self.scenario.rounds[get_round_index(round.id())];
+        let submissions = match plan.max_submission_size {
+            size @ ..=Submission::MAX_ITEMS if kind == ItemKind::Bid => (items.chunks(size))
+                .map(|items| Submission::sign(committee, key, kind, round.id(), items))
+                .collect(),
+            _ => sign_submissions(committee, key, kind, round.id(), &items),
+        };
+        submissions.expect("no submission exceeds the limits")
+    }
+
+    /// Tells the checker about `contents`, and returns their items.
+    fn register_items(
+        &mut self,
+        round: &VerifiedRound,
+        carrier_index: u32,
+        kind: ItemKind,
+        contents: Vec<(PreparedBid, Option<Reason>)>,
+    ) -> Vec<Item> {
         let (key, created_at) = (get_carrier_key(carrier_index), self.now());
         let items: Vec<Item> = contents
             .iter()
@@ -278,6 +295,6 @@ impl Simulation<'_> {
                 .items
                 .insert(id, facts);
         }
-        Submission::sign(&self.committee, key, kind, round.id(), &items).ok()
+        items
     }
 }

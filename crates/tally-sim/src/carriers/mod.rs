@@ -1,72 +1,151 @@
-//! Carriers' clients. Each submission runs the production failover state machine, [`Transfer`].
+//! Carriers' clients, and the part of a node that serves them. Each carrier runs the production
+//! state machines as a page does: one [`Watch`], and one [`Transfer`] each time that it sends.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`driver`] | Polls the state machines, and gives them their responses and timeouts. |
+//! | [`connections`] | Carries requests and responses, after a handshake. |
+//! | [`api`] | A node's API thread, on which handshakes and requests cost processor time. |
+//! | [`status`] | Answers status requests and long polls. |
 
-use std::collections::{BTreeMap, BTreeSet};
+mod api;
+mod connections;
+mod driver;
+mod status;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tally_client::{
-    Call, Command, DeliveryOptions, NodeHealth, Operation, Response, Transfer, decode_round,
+    DeliveryOptions, ItemReport, NodeHealth, Operation, Transfer, Verdict, Watch, decode_round,
 };
-use tally_protocol::api::{ApiError, HEARTBEAT_INTERVAL};
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Answers, NodeId, RoundId, Submission};
-use tally_replica::{Event, Request, RequestId};
+use tally_protocol::{ItemKind, NodeId, RoundId, RoundStatus, Submission, VerifiedRound};
+use tally_replica::RequestId;
 
-use crate::checker::{ObservedNode, require};
-use crate::fixture::get_round_id;
+use self::api::{Api, Output};
+use self::connections::{Connection, Handshake};
+use self::driver::{Driver, OperationId, PendingRequest};
+use crate::checker::require;
+use crate::fixture::{get_round_id, to_wall_time};
 use crate::simulation::{Simulation, Task};
 use crate::workload::Intent;
-use crate::{Promise, Violation};
+use crate::{Promise, Report, Scenario, Violation};
 
 const ROUND_RETRY_DELAY: Duration = Duration::from_millis(40);
+/// That of the page.
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 pub(crate) enum CarrierTask {
-    /// Download the round from some node, then act.
+    /// Start the client and download the round unless that is done, then act.
     Start {
         round_index: usize,
         carrier_index: u32,
-        intent: Intent,
+        intent: Option<Intent>,
     },
-    /// Poll the client with this index.
-    Poll(usize),
+    Poll(OperationId),
+    Timeout(RequestId),
+    /// The client's first TLS message arrives at the node.
+    ArriveHandshake(Handshake),
+    /// The node's reply arrives at the client.
+    FinishHandshake(Handshake),
     /// The request arrives at its node.
     Arrive(RequestId),
-    /// A part of the response arrives at the client.
-    Progress(RequestId),
-    /// The response arrives at the client, unless another one did.
-    Complete(RequestId, Response),
-    Timeout(RequestId),
+    /// The API thread has spent the time of its current work. The number is its `crash_count`.
+    FinishWork(NodeId, u64),
+    /// The node looks for long polls to answer.
+    CheckStatus(NodeId),
+    /// The node has the next part of a response.
+    Write(RequestId, Output),
+    /// That part arrives at the client.
+    Read(RequestId, Output),
 }
 
-/// The delivery of one submission.
-pub(crate) struct Client {
-    pub(crate) submission: Submission,
-    pub(crate) delivery: Transfer,
-    pub(crate) started_at: Duration,
-    /// When the delivery was last active.
-    pub(crate) polled_at: Duration,
+/// One carrier's client. It stays open from its first round on.
+struct Client {
     health: NodeHealth,
-    /// The only node that gets uploads until the set is closed, so that failover hides no lost bid.
+    watch: Driver<Watch>,
+    /// The last status that `watch` has accepted.
+    status: Option<RoundStatus>,
+    /// The last round that it has downloaded, and the last that `watch` has been given.
+    round: Option<Arc<VerifiedRound>>,
+    watched_round: Option<RoundId>,
+    connections: BTreeMap<NodeId, Connection>,
+}
+
+/// The submissions that a carrier sends at one time.
+struct Upload {
+    carrier_index: u32,
+    transfer: Driver<Transfer>,
+    /// Indices into [`Carriers::submissions`].
+    submission_indices: Range<usize>,
+    /// The only node that gets them until the set is closed, so that failover hides no lost bid.
     pinned_node: Option<NodeId>,
-    poll_time: Option<Duration>,
+}
+
+/// What a client knows about one submission.
+pub(crate) struct SentSubmission {
+    pub(crate) submission: Submission,
+    /// Empty until the end of the run.
+    pub(crate) items: Vec<ItemReport>,
+    pub(crate) started_at: Duration,
+    /// When its delivery was last active.
+    pub(crate) polled_at: Duration,
+    /// The number of items without a final verdict.
+    undecided_count: usize,
 }
 
 #[derive(Default)]
 pub(crate) struct Carriers {
-    pub(crate) clients: Vec<Client>,
+    clients: BTreeMap<u32, Client>,
+    /// The number of times that each carrier has yet to send bids.
+    unsent_counts: BTreeMap<u32, usize>,
+    uploads: Vec<Upload>,
+    submissions: Vec<SentSubmission>,
     request_count: u64,
-    /// The requests that clients wait for, with the client's index.
-    pending: BTreeMap<RequestId, (usize, tally_client::RequestId, tally_client::Request)>,
-    /// Those of them that are not cancelled.
-    request_ids: BTreeSet<(usize, tally_client::RequestId)>,
+    requests: BTreeMap<RequestId, PendingRequest>,
+    apis: BTreeMap<NodeId, Api>,
 }
 
 impl Carriers {
+    pub(crate) fn new(scenario: &Scenario) -> Self {
+        let apis = scenario.nodes().iter().map(|node| (node, Api::default()));
+        Self {
+            apis: apis.collect(),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
-        self.clients
-            .iter()
-            .all(|client| client.delivery.next_wakeup().is_none())
+        (self.uploads.iter()).all(|upload| upload.transfer.operation.next_wakeup().is_none())
+    }
+
+    /// Returns every submission with its verdicts, and adds them to `report`.
+    pub(crate) fn into_submissions(mut self, report: &mut Report) -> Vec<SentSubmission> {
+        for upload in self.uploads {
+            let reports = upload.transfer.operation.into_reports();
+            for (index, delivery) in upload.submission_indices.zip(reports) {
+                self.submissions[index].items = delivery.items;
+            }
+        }
+        let is_accepted = |item: &ItemReport| matches!(item.verdict, Verdict::Accepted(_));
+        let first_unaccepted = self.submissions.iter().find(|sent| {
+            sent.submission.header().kind == ItemKind::Bid && !sent.items.iter().all(is_accepted)
+        });
+        report.first_unaccepted_bid_time = first_unaccepted.map(|sent| sent.started_at);
+        self.submissions
+    }
+
+    fn get_client(&mut self, carrier_index: u32) -> &mut Client {
+        (self.clients.get_mut(&carrier_index)).expect("the carrier's client has started")
+    }
+
+    fn get_api(&mut self, node: NodeId) -> &mut Api {
+        (self.apis.get_mut(&node)).expect("the node is in the committee")
     }
 }
 
@@ -77,87 +156,151 @@ impl Simulation<'_> {
                 round_index,
                 carrier_index,
                 intent,
-            } => {
-                self.start_intent(round_index, carrier_index, intent)?;
-            }
-            CarrierTask::Poll(index)
-                if self.carriers.clients[index].poll_time == Some(self.now()) =>
-            {
-                self.poll_client(index)
-            }
-            CarrierTask::Poll(_) => {}
-            CarrierTask::Arrive(id) => self.serve_request(id)?,
-            CarrierTask::Progress(id) => self.report_progress(id),
-            CarrierTask::Complete(id, response) => self.complete_request(id, response),
-            CarrierTask::Timeout(id) => {
-                self.checker.check_answered(id, self.now())?;
-                self.complete_request(id, Response::Failed("timeout".to_owned()));
-            }
+            } => self.start_intent(round_index, carrier_index, intent)?,
+            CarrierTask::Poll(operation) => self.handle_wakeup(operation),
+            CarrierTask::Timeout(id) => self.handle_timeout(id)?,
+            CarrierTask::ArriveHandshake(handshake) => self.accept_connection(handshake),
+            CarrierTask::FinishHandshake(handshake) => self.finish_handshake(handshake),
+            CarrierTask::Arrive(id) => self.receive_request(id),
+            CarrierTask::FinishWork(node, crash_count) => self.finish_work(node, crash_count)?,
+            CarrierTask::CheckStatus(node) => self.check_status(node),
+            CarrierTask::Write(id, output) => self.queue_output(id, output),
+            CarrierTask::Read(id, output) => self.read_output(id, output),
         }
         Ok(())
+    }
+
+    fn schedule_carrier_task(&mut self, delay: Duration, task: CarrierTask) {
+        self.queue.schedule_after(delay, Task::Carrier(task));
+    }
+
+    /// Has a carrier act at `time`. Without an `intent`, it only starts to follow the round.
+    pub(crate) fn schedule_intent(
+        &mut self,
+        time: Duration,
+        round_index: usize,
+        carrier_index: u32,
+        intent: impl Into<Option<Intent>>,
+    ) {
+        let intent = intent.into();
+        *self
+            .carriers
+            .unsent_counts
+            .entry(carrier_index)
+            .or_default() += usize::from(matches!(intent, Some(Intent::Bid(_))));
+        let task = CarrierTask::Start {
+            round_index,
+            carrier_index,
+            intent,
+        };
+        self.queue.schedule_at(time, Task::Carrier(task));
     }
 
     fn start_intent(
         &mut self,
         round_index: usize,
         carrier_index: u32,
-        intent: Intent,
+        intent: Option<Intent>,
     ) -> Result<(), Violation> {
-        let round_id = get_round_id(round_index);
-        let Some(round) = self.checker.get_round(round_id).round.clone() else {
+        *self
+            .carriers
+            .unsent_counts
+            .entry(carrier_index)
+            .or_default() -= usize::from(matches!(intent, Some(Intent::Bid(_))));
+        let record = self.checker.get_round(get_round_id(round_index));
+        let (Some(round), has_ended) = (record.round.clone(), record.checkpoint.is_some()) else {
             return Ok(());
         };
-        let has_ended = self.checker.get_round(round_id).checkpoint.is_some();
+        if !self.carriers.clients.contains_key(&carrier_index) {
+            self.start_client(carrier_index);
+        }
+        let known_round = self.carriers.get_client(carrier_index).round.as_ref();
+        let is_known = known_round.is_some_and(|known| known.id() >= round.id());
         if has_ended {
             self.progress_time = self.progress_time.max(self.now());
-        } else if !self.download_round(round_id)? {
-            let task = CarrierTask::Start {
-                round_index,
-                carrier_index,
-                intent,
-            };
-            self.queue
-                .schedule_after(ROUND_RETRY_DELAY, Task::Carrier(task));
-            return Ok(());
+        } else if !is_known {
+            if !self.download_round(round.id())? {
+                let time = self.now() + ROUND_RETRY_DELAY;
+                self.schedule_intent(time, round_index, carrier_index, intent);
+                return Ok(());
+            }
+            self.carriers.get_client(carrier_index).round = Some(Arc::clone(&round));
         }
-        let Some(submission) = self.create_submission(&round, carrier_index, intent) else {
-            return Ok(());
-        };
-        // Malicious nodes get more than their share of first uploads.
-        let malicious_node = self
-            .scenario
-            .malicious
-            .choose(&mut self.random)
-            .map(|(node, _)| *node);
-        let first_node = malicious_node
-            .filter(|_| self.random.random_bool(0.3))
-            .unwrap_or_else(|| self.choose_node());
-        let is_pinned = round.authenticate(&submission).is_ok() && self.random.random_bool(0.4);
-        let options = DeliveryOptions {
-            timeout: Duration::from_secs(3_600),
-            deadline: None,
-            first_node: Some(first_node),
-        };
-        let mut delivery = Transfer::new(
-            &self.committee,
-            vec![submission.clone()],
-            self.now(),
-            options,
-        );
-        if self.carriers.clients.len().is_multiple_of(2) {
-            delivery.set_round(&round);
+        if let Some(intent) = intent {
+            let submissions = self.create_submissions(&round, carrier_index, intent);
+            self.start_upload(round_index, &round, carrier_index, submissions);
         }
-        self.carriers.clients.push(Client {
-            delivery,
-            submission,
-            started_at: self.now(),
-            polled_at: self.now(),
-            health: NodeHealth::new(&self.committee, self.random.random()),
-            pinned_node: is_pinned.then_some(first_node),
-            poll_time: None,
-        });
-        self.poll_client(self.carriers.clients.len() - 1);
+        self.poll_operation(OperationId::Watch(carrier_index));
         Ok(())
+    }
+
+    fn start_client(&mut self, carrier_index: u32) {
+        let now = self.now();
+        // Malicious nodes are the first choice of more than their share of the carriers.
+        let malicious = self.scenario.malicious.choose(&mut self.random);
+        let first_node =
+            (malicious.map(|(node, _)| *node)).filter(|_| self.random.random_bool(0.3));
+        let health = loop {
+            let health = NodeHealth::new(&self.committee, self.random.random());
+            if first_node.is_none_or(|node| health.rank_nodes(now)[0] == node) {
+                break health;
+            }
+        };
+        let client = Client {
+            health,
+            watch: Driver::new(Watch::new(&self.committee, now, to_wall_time(now, 0))),
+            status: None,
+            round: None,
+            watched_round: None,
+            connections: BTreeMap::new(),
+        };
+        self.carriers.clients.insert(carrier_index, client);
+        self.report.client_count += 1;
+    }
+
+    fn start_upload(
+        &mut self,
+        round_index: usize,
+        round: &Arc<VerifiedRound>,
+        carrier_index: u32,
+        submissions: Vec<Submission>,
+    ) {
+        let Some(first) = submissions.first() else {
+            return;
+        };
+        let now = self.now();
+        let is_faulty = self.scenario.rounds[round_index].has_faulty_carriers;
+        let is_pinned =
+            is_faulty && round.authenticate(first).is_ok() && self.random.random_bool(0.4);
+        let health = &self.carriers.get_client(carrier_index).health;
+        let pinned_node = is_pinned.then(|| health.rank_nodes(now)[0]);
+        let first_index = self.carriers.submissions.len();
+        for submission in &submissions {
+            self.report.payload_size += submission.bytes().len() as u64;
+            self.carriers.submissions.push(SentSubmission {
+                submission: submission.clone(),
+                items: Vec::new(),
+                started_at: now,
+                polled_at: now,
+                undecided_count: submission.header().item_ids.len(),
+            });
+        }
+        let options = DeliveryOptions {
+            timeout: TRANSFER_TIMEOUT,
+            ..DeliveryOptions::default()
+        };
+        let mut transfer = Transfer::new(&self.committee, submissions, now, options);
+        let upload_index = self.carriers.uploads.len();
+        if upload_index.is_multiple_of(2) {
+            transfer.set_round(round);
+        }
+        self.carriers.uploads.push(Upload {
+            carrier_index,
+            transfer: Driver::new(transfer),
+            submission_indices: first_index..self.carriers.submissions.len(),
+            pinned_node,
+        });
+        self.poll_operation(OperationId::Transfer(upload_index));
     }
 
     /// Asks a random node for the round, and returns whether the client accepts the reply.
@@ -181,170 +324,5 @@ impl Simulation<'_> {
             "a client accepts the keys that node {node} forged"
         );
         Ok(false)
-    }
-
-    fn poll_client(&mut self, index: usize) {
-        let now = self.now();
-        let client = &mut self.carriers.clients[index];
-        if client.delivery.next_wakeup().is_some() {
-            client.polled_at = now;
-        }
-        let commands = client.delivery.poll_commands(now, &client.health);
-        let wakeup = client.delivery.next_wakeup();
-        if let Some(time) = wakeup
-            && client
-                .poll_time
-                .is_none_or(|poll_time| poll_time <= now || time < poll_time)
-        {
-            client.poll_time = Some(time);
-            self.queue
-                .schedule_at(time, Task::Carrier(CarrierTask::Poll(index)));
-        }
-        for command in commands {
-            let (client_id, request) = match command {
-                Command::Send(client_id, request) => (client_id, request),
-                Command::Cancel(client_id) => {
-                    self.carriers.request_ids.remove(&(index, client_id));
-                    continue;
-                }
-            };
-            self.carriers.request_count += 1;
-            let id = RequestId(self.carriers.request_count);
-            let mut delay = self.draw_network_delay();
-            if let Call::Submit { submission, .. } = &request.call {
-                delay += self.reserve_link(request.node, submission.bytes().len(), false);
-            }
-            self.queue
-                .schedule_after(delay, Task::Carrier(CarrierTask::Arrive(id)));
-            self.queue
-                .schedule_after(request.timeout(), Task::Carrier(CarrierTask::Timeout(id)));
-            self.carriers.request_ids.insert((index, client_id));
-            self.carriers
-                .pending
-                .insert(id, (index, client_id, request));
-        }
-    }
-
-    fn serve_request(&mut self, id: RequestId) -> Result<(), Violation> {
-        let Some((index, client_id, tally_client::Request { node, call, .. })) =
-            self.carriers.pending.get(&id).cloned()
-        else {
-            return Ok(());
-        };
-        let is_blocked = matches!(&call, Call::Submit { submission, .. } if self.is_collecting_bids(submission.header().round))
-            && self.carriers.clients[index]
-                .pinned_node
-                .is_some_and(|pinned_node| pinned_node != node);
-        if is_blocked || self.host(node).replica.is_none() {
-            self.send_response(id, Response::Failed("connection refused".to_owned()));
-            return Ok(());
-        }
-        let is_acknowledged = !matches!(
-            call,
-            Call::Outcomes {
-                is_first: false,
-                ..
-            }
-        );
-        if is_acknowledged && !self.is_paused(node) {
-            let delay = self.draw_network_delay();
-            (self.queue).schedule_after(delay, Task::Carrier(CarrierTask::Progress(id)));
-        }
-        let (request, max_wait) = match call {
-            Call::Heartbeats => {
-                if self.carriers.request_ids.contains(&(index, client_id)) {
-                    let task = Task::Carrier(CarrierTask::Arrive(id));
-                    self.queue.schedule_after(HEARTBEAT_INTERVAL, task);
-                }
-                return Ok(());
-            }
-            Call::Submit { submission, wait } => (Request::Submit(submission), wait),
-            Call::Outcomes {
-                round, query, wait, ..
-            } => (Request::Query { round, query }, wait),
-            _ => unreachable!("a transfer only uploads and queries"),
-        };
-        if self.scenario.malicious.iter().any(|(id, _)| *id == node) {
-            self.checker
-                .observe_malicious_upload(id, index, node, &request, self.queue.now());
-        }
-        if let Some(answers) = self.forge_answers(node, &request)? {
-            self.send_response(id, Response::Answers(answers));
-        }
-        self.checker
-            .add_request(id, index, node, request.clone(), max_wait);
-        self.queue_event(
-            node,
-            Event::Request {
-                id,
-                request,
-                max_wait,
-                reports_lag: is_acknowledged,
-                age: Duration::ZERO,
-            },
-        );
-        Ok(())
-    }
-
-    fn is_collecting_bids(&self, round: RoundId) -> bool {
-        let model = &self.checker.get_round(round).model;
-        !model.is_closed && !model.is_cancelled
-    }
-
-    pub(crate) fn respond_to_client(
-        &mut self,
-        node: NodeId,
-        id: RequestId,
-        response: Result<Answers, ApiError>,
-    ) -> Result<(), Violation> {
-        let observed = ObservedNode::new(&self.hosts, node, self.now());
-        self.checker.observe_response(observed, id, &response)?;
-        self.send_response(id, response.map_or_else(Response::Error, Response::Answers));
-        Ok(())
-    }
-
-    /// Resets the connections of the requests that the stopped replica of `node` has not answered.
-    pub(crate) fn fail_requests(&mut self, node: NodeId) {
-        for id in self.checker.take_unanswered(node) {
-            self.send_response(id, Response::Failed("connection reset".to_owned()));
-        }
-    }
-
-    fn send_response(&mut self, id: RequestId, response: Response) {
-        let delay = self.draw_network_delay();
-        self.queue
-            .schedule_after(delay, Task::Carrier(CarrierTask::Complete(id, response)));
-    }
-
-    fn report_progress(&mut self, id: RequestId) {
-        if let Some((index, client_id, request)) = self.carriers.pending.get(&id)
-            && self.carriers.request_ids.contains(&(*index, *client_id))
-        {
-            let (now, index) = (self.queue.now(), *index);
-            let client = &mut self.carriers.clients[index];
-            client.health.handle_progress(now, request, 0);
-            (client.delivery).handle_progress(now, &client.health, *client_id, 0);
-            self.poll_client(index);
-        }
-    }
-
-    fn complete_request(&mut self, id: RequestId, response: Response) {
-        let Some((index, client_id, request)) = self.carriers.pending.remove(&id) else {
-            return;
-        };
-        if !self.carriers.request_ids.remove(&(index, client_id)) {
-            return;
-        }
-        let now = self.now();
-        tracing::trace!(?now, client = index, ?request, ?response, "response");
-        let client = &mut self.carriers.clients[index];
-        if client.delivery.next_wakeup().is_some() {
-            client.polled_at = now;
-        }
-        client.health.handle_response(now, &request, &response);
-        client
-            .delivery
-            .handle_response(now, &client.health, client_id, response);
-        self.poll_client(index);
     }
 }

@@ -16,7 +16,7 @@ use tally_replica::BatchSource;
 
 use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
-use crate::carriers::Client;
+use crate::carriers::SentSubmission;
 use crate::fixture::{MIN_BIDS, get_round_id};
 use crate::host::Host;
 use crate::{Fault, Promise, Report, Violation};
@@ -186,7 +186,7 @@ impl Checker<'_> {
     pub(crate) fn check_rounds(
         &self,
         hosts: &[Host],
-        clients: &[Client],
+        clients: &[SentSubmission],
         now: Duration,
         report: &mut Report,
     ) -> Result<(), Violation> {
@@ -336,7 +336,7 @@ impl Checker<'_> {
     fn check_claims(
         &self,
         round: RoundId,
-        clients: &[Client],
+        clients: &[SentSubmission],
         claims: &[Claim],
     ) -> Result<(), Violation> {
         let record = self.get_round(round);
@@ -345,7 +345,7 @@ impl Checker<'_> {
         let clients = clients
             .iter()
             .filter(|client| client.submission.header().round == round);
-        for item in clients.flat_map(|client| client.delivery.get_items(0)) {
+        for item in clients.flat_map(|client| &client.items) {
             match item.verdict {
                 Verdict::Accepted(_) => _ = accepted.insert(item.id),
                 Verdict::Refused { .. } => _ = refused.insert(item.id),

@@ -11,7 +11,7 @@ use tally_history::{
 use tally_protocol::{CarrierIndex, ItemId, ItemKind, NodeId, Reason, RoundId};
 
 use super::{Checker, require};
-use crate::carriers::Client;
+use crate::carriers::SentSubmission;
 use crate::fixture::{get_round_index, to_milliseconds, to_simulated_time};
 use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
 
@@ -112,7 +112,7 @@ impl Checker<'_> {
     fn create_send(
         &self,
         client_index: usize,
-        client: &Client,
+        client: &SentSubmission,
         item: &ItemReport,
         end_time: Duration,
     ) -> SendRecord {
@@ -179,7 +179,7 @@ impl Checker<'_> {
     pub(super) fn check_history(
         &self,
         round: RoundId,
-        clients: &[Client],
+        clients: &[SentSubmission],
         now: Duration,
         report: &mut Report,
     ) -> Result<(), Violation> {
@@ -228,7 +228,7 @@ impl Checker<'_> {
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
         {
-            for item in client.delivery.get_items(0) {
+            for item in &client.items {
                 let send = self.create_send(index, client, item, end_time);
                 // A late claim is refused once its set is closed, which a malicious node can delay.
                 let start_ms = match claim_deadline.is_some_and(|time| client.started_at >= time) {

@@ -335,7 +335,7 @@ impl Generator {
     /// Gives the first round more lanes than one record of shares covers, and a few carriers that bid
     /// on all of them. Half of these rounds have limited links.
     fn add_bulk_uploads(&mut self) {
-        let max_submission_size = self.choose(&[80, usize::MAX]);
+        let max_submission_size = self.choose(&[80, 256, usize::MAX]);
         self.scenario.rounds[0] = RoundPlan {
             burst_period_ms: self.choose(&[300, 4_000]),
             carrier_count: self.random.random_range(4..=6),

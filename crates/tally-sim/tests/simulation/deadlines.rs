@@ -47,7 +47,8 @@ fn bids_count_when_the_only_peer_of_their_entry_node_does_not_know_the_round_yet
             .with_fault(Close.offset_by(-5_000), FaultEnd::After(300), wipe)
             .with_outage(Close.offset_by(-4_000), [(absent, Close.offset_by(8_000))])
             .with_fault(
-                Close.offset_by(-184),
+                // Only later bids are guaranteed, and their clients first have to reconnect.
+                Close.offset_by(-600),
                 FaultEnd::After(47),
                 Fault::crash(all),
             )

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tally_protocol::NodeId;
+use tally_protocol::{NodeId, Reason, RoundStatus};
 use tally_sim::{Fault, FaultEnd, Milestone, Report, RoundPlan, Scenario, select_nodes};
 
-use crate::{end_at, run_to_result};
+use crate::{end_at, get_interval_ms, run_to_end, run_to_result};
 
 /// A link with this buffer is one FIFO queue: no upload or acknowledgement overtakes a batch.
 const UNBOUNDED_BUFFER_MS: u64 = 60_000;
@@ -45,11 +45,12 @@ fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms
     );
     let grace = Duration::from_millis(scenario.grace_ms.into());
     assert!(get_drain_time(&report) > 2 * grace, "{report:?}");
-    assert!(
-        report.max_link_backlog < grace,
-        "{:?}",
-        report.max_link_backlog
-    );
+    // Uploads that overtake the queue can exceed the link by themselves, whatever the nodes do.
+    let backlog = match buffer_ms {
+        UNBOUNDED_BUFFER_MS => report.max_link_backlog,
+        _ => report.max_peer_backlog,
+    };
+    assert!(backlog < grace, "{backlog:?}");
     report
 }
 
@@ -86,7 +87,7 @@ fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
         let mut scenario = Scenario::new(seed, 4, 3);
         scenario.delay_ms = 1_000..=1_020;
         scenario.rounds[0] = RoundPlan {
-            bidding_period_ms: 50_000,
+            bidding_period_ms: 60_000,
             burst_period_ms: 2_500,
             claim_period_ms: 0,
             carrier_count: 12,
@@ -191,4 +192,165 @@ fn backlog_of_a_long_split_drains_steadily_from_the_heal_on() {
         drain.end - drain.start < Duration::from_secs(5),
         "{drain:?}"
     );
+}
+
+/// Returns 10 nodes and 150 carriers without faults of their own. Each carrier costs the API as
+/// much as 130, which gives a node its share of 40,000 in a committee of 21. Two thirds of the bids
+/// come in the last 10 s.
+fn create_crowd(seed: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, 10, 7);
+    scenario.enlarge_first_round();
+    scenario.api_cost_factor = 130;
+    scenario.rounds[0] = RoundPlan {
+        bidding_period_ms: 30_000,
+        burst_period_ms: 10_000,
+        lane_count: 3,
+        has_faulty_carriers: false,
+        ..scenario.rounds[0]
+    };
+    scenario
+}
+
+/// Adds a fault without an effect, which keeps the clients running for a minute after the round.
+fn extend_run(scenario: Scenario) -> Scenario {
+    let (start, end) = (Milestone::Checkpoint.offset_by(0), FaultEnd::After(60_000));
+    scenario.with_fault(start, end, Fault::JobBacklog(select_nodes([])))
+}
+
+/// Applies `fault` to a crowd whose bids have the usual 3 kB, which makes a query small next to them.
+/// Every bid that was sent `max_upload_time` before the close must count.
+#[track_caller]
+fn run_burst(mut scenario: Scenario, fault: Fault, max_upload_time: Duration) -> Report {
+    scenario.rounds[0].step_count = 192;
+    let scenario = scenario.with_fault(
+        Milestone::Open.offset_by(0),
+        end_at(Milestone::Shares),
+        fault,
+    );
+    let report = run_to_result(&scenario);
+    assert!(
+        get_interval_ms(&report, Milestone::Close, Milestone::Result) > 10_000,
+        "the nodes had no backlog: {report:?}"
+    );
+    assert_eq!(report.counted_bid_count, report.timely_bid_count);
+    let close_time = report.get_time(Milestone::Close).expect("the round opens");
+    assert!(
+        (report.first_unaccepted_bid_time).is_none_or(|time| time + max_upload_time > close_time),
+        "{report:?}"
+    );
+    assert!(
+        report.connection_count <= 5 * report.client_count,
+        "{report:?}"
+    );
+    report
+}
+
+#[test]
+fn burst_above_the_capacity_of_the_workers_loses_no_bid_and_keeps_clients_quiet() {
+    let mut scenario = create_crowd(1);
+    // Ten bids fill a submission.
+    scenario.rounds[0].lane_count = 11;
+    let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+    let report = run_burst(scenario, workers, Duration::from_millis(200));
+    assert!(
+        report.sent_size * 10 <= report.payload_size * 13,
+        "{report:?}"
+    );
+}
+
+/// A node whose link is full cannot fetch a batch in time, answers `missing`, and gets a copy. So
+/// clients send about 1.5 times their payload here, and miss the target of 1.3 (`journal/simulated-clients.md`).
+#[test]
+fn burst_above_the_capacity_of_the_links_loses_no_bid() {
+    let mut scenario = create_crowd(1);
+    scenario.rounds[0].lane_count = 5;
+    let links = Fault::LimitedBandwidth {
+        nodes: scenario.nodes(),
+        bytes_per_second: 100_000,
+        buffer_ms: 300,
+    };
+    let report = run_burst(scenario, links, Duration::from_millis(600));
+    assert!(report.sent_size < 2 * report.payload_size, "{report:?}");
+}
+
+/// Asserts that every carrier's watch accepts one status for which `is_expected` holds, at most 5 s
+/// after `offset_ms` from the first close.
+#[track_caller]
+fn assert_status_spreads(
+    report: &Report,
+    offset_ms: i64,
+    is_expected: impl Fn(RoundStatus) -> bool,
+) {
+    let mut statuses = report.statuses.iter();
+    let accepted = statuses.find(|accepted| is_expected(accepted.status));
+    let accepted = accepted.unwrap_or_else(|| panic!("{:?}", report.statuses));
+    let close_time = report.get_time(Milestone::Close).expect("the round opens");
+    let delay_ms =
+        accepted.last_time.as_millis() as i64 - close_time.as_millis() as i64 - offset_ms;
+    assert_eq!(accepted.client_count, 150, "{:?}", report.statuses);
+    assert!((0..=5_000).contains(&delay_ms), "{delay_ms} ms");
+}
+
+#[test]
+fn extension_in_a_burst_reaches_every_carrier_within_five_seconds() {
+    let mut scenario = create_crowd(2);
+    scenario.rounds[0].extension_ms = Some((-2_000, 30_000));
+    let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+    let end = FaultEnd::At(Milestone::Close.offset_by(5_000));
+    let report = run_to_result(&scenario.with_fault(Milestone::Open.offset_by(0), end, workers));
+    let first_close_time = report.statuses[0].status.close_time;
+    assert_status_spreads(&report, -2_000, |status| {
+        status.close_time > first_close_time
+    });
+}
+
+#[test]
+fn cancellation_reaches_every_carrier_within_five_seconds() {
+    let mut scenario = create_crowd(3);
+    scenario.rounds[0].cancellation_ms = Some(-15_000);
+    let report = run_to_end(&extend_run(scenario));
+    // A cancelled round ends at once, so a page learns of it from the status of the next round.
+    let round = report.statuses[0].status.round;
+    assert_status_spreads(&report, -15_000, |status| status.round > round);
+}
+
+#[test]
+fn hold_reaches_every_carrier_within_five_seconds_of_the_restart() {
+    let mut scenario = create_crowd(4);
+    scenario.rounds[0].outage_hold_ms = 30_000;
+    let restarts = [(scenario.nodes(), Milestone::Close.offset_by(5_000))];
+    let report = run_to_result(&scenario.with_outage(Milestone::Close.offset_by(-2_000), restarts));
+    assert_status_spreads(&report, 5_000, |status| status.is_held);
+}
+
+/// Handshakes alone keep the nodes from reading bids that were sent long before the close.
+#[test]
+fn crowd_above_the_capacity_of_the_api_holds_the_result() {
+    const HOLD_MS: u64 = 60_000;
+    for (api_cost_factor, is_overloaded) in [(130, false), (800, true)] {
+        let mut scenario = create_crowd(5);
+        scenario.api_cost_factor = api_cost_factor;
+        scenario.rounds[0].outage_hold_ms = HOLD_MS;
+        let report = run_to_result(&extend_run(scenario));
+        let seal_ms = get_interval_ms(&report, Milestone::Close, Milestone::Seal);
+        assert_eq!(seal_ms >= HOLD_MS - 200, is_overloaded, "{report:?}");
+    }
+}
+
+/// Just before the deadline a client copies its upload to up to five nodes. Here fewer are left, since
+/// one has refused the submission.
+#[test]
+fn refused_upload_at_the_deadline_ends_in_a_small_committee() {
+    for seed in 0..4 {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        let plan = &mut scenario.rounds[0];
+        (
+            plan.carrier_count,
+            plan.burst_period_ms,
+            plan.claim_period_ms,
+        ) = (120, 250, 0);
+        let report = run_to_result(&scenario);
+        assert!(report.refusal_counts[&Reason::BadSignature] > 0);
+        assert!(report.uploaded_size < 4 * report.payload_size, "{report:?}");
+    }
 }

@@ -139,7 +139,7 @@ fn node_skips_a_round_by_checkpoint_and_is_needed_in_the_next() {
     assert!(run_to_result(&scenario).skipped_round_count >= 1);
 }
 
-/// The shares take three records, and each carrier's bids two submissions.
+/// The shares take three records, and each carrier's bids several submissions of one transfer.
 #[test]
 fn round_with_three_hundred_lanes_keeps_every_promise() {
     let mut scenario = Scenario::new(1, 4, 3);
@@ -147,10 +147,9 @@ fn round_with_three_hundred_lanes_keeps_every_promise() {
     (plan.lane_count, plan.carrier_count, plan.step_count) = (300, 5, 4);
     (plan.burst_period_ms, plan.claim_period_ms) = (4_000, 15_000);
     let report = run_to_result(&scenario);
-    // Send times are random, and one submission of 44 bids is too close to the deadline to arrive.
     assert_eq!(report.counted_bid_count, report.timely_bid_count);
     assert!(
-        report.counted_bid_count >= 4 * 299 - 44 && report.claim_count > 0,
+        report.counted_bid_count >= 4 * 299 && report.claim_count > 0,
         "{report:?}"
     );
 }
