@@ -2,8 +2,9 @@
 
 use std::str::FromStr;
 
+use tally_protocol::api::decode_base64;
 use tally_protocol::rows::ReceiptRow;
-use tally_protocol::{Manifest, Reason, RoundId};
+use tally_protocol::{Manifest, Reason, Receipt, RoundId};
 
 use crate::identifiers::check_row_count;
 use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError, write_table};
@@ -30,13 +31,22 @@ pub fn write_receipts(format: Format, rows: &[ReceiptRow]) -> Result<Vec<u8>, Wr
 
 /// Reads the output of [`write_receipts`]. It verifies nothing.
 pub fn read_receipts(bytes: &[u8]) -> Result<Vec<ReceiptRow>, Errors> {
-    let columns = HEADER.map(|name| Column::required(name, &[]));
+    // An export of 0.1.0 has no `round` and no `evidence`.
+    let columns = HEADER.map(|name| match name {
+        "round" | "evidence" => Column::optional(name, &[]),
+        _ => Column::required(name, &[]),
+    });
     let table = Table::read(bytes, &columns)?;
     check_row_count(&table, Manifest::MAX_LANES)?;
+    let [.., receipt, _, _] = columns;
+    let default_round = table.rows().find_map(|row| {
+        let receipt: Receipt = decode_base64(&row.get_text(receipt).ok()?).ok()?;
+        Some(receipt.certificate.statement.round)
+    });
     let mut errors = Errors::default();
     let rows = table
         .rows()
-        .filter_map(|row| errors.record(read_row(row, columns)));
+        .filter_map(|row| errors.record(read_row(row, columns, default_round)));
     let rows = rows.collect();
     errors.into_result(rows)
 }
@@ -46,7 +56,12 @@ fn parse_cell<T: FromStr>(row: Row, column: Column, expected: &str) -> Result<T,
         .map_err(|_| row.create_error(column, format!("expected {expected}")))
 }
 
-fn read_row(row: Row, columns: [Column; 7]) -> Result<ReceiptRow, SheetError> {
+/// `default_round` replaces a blank `round`.
+fn read_row(
+    row: Row,
+    columns: [Column; 7],
+    default_round: Option<RoundId>,
+) -> Result<ReceiptRow, SheetError> {
     let [lane_id, status, reason, bid_id, receipt, round, evidence] = columns;
     let get_optional = |column| {
         (!row.is_blank(column))
@@ -68,7 +83,10 @@ fn read_row(row: Row, columns: [Column; 7]) -> Result<ReceiptRow, SheetError> {
         reason: get_optional(reason)?.map(parse_reason).transpose()?,
         bid_id: parse_cell(row, bid_id, "64 hexadecimal digits")?,
         receipt: get_optional(receipt)?,
-        round: RoundId(parse_cell(row, round, "the number of a round")?),
+        round: match default_round {
+            Some(id) if row.is_blank(round) => id,
+            _ => RoundId(parse_cell(row, round, "the number of a round")?),
+        },
         evidence: get_optional(evidence)?,
     })
 }
