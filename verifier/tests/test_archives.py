@@ -4,6 +4,7 @@ import io
 import itertools
 import os
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -184,3 +185,14 @@ def test_exit_codes_for_missing_file_and_missing_checkpoint(tmp_path):
     assert run_verifier(path, "--require-checkpoint") == 3
     assert run_verifier(path, "--output", tmp_path) == 0
     assert not (tmp_path / "declarers.csv").exists()
+
+
+@pytest.mark.parametrize(
+    "archive_path",
+    sorted(Path(__file__).parents[2].glob("fixtures/*/*.archive")),
+    ids=lambda path: f"{path.parent.name}/{path.name}",
+)
+def test_archive_of_each_release_passes(archive_path, capsys):
+    committee_path = archive_path.with_name("committee.toml")
+    assert run_verifier(archive_path, "--require-checkpoint", committee_path=committee_path) == 0
+    assert "round 1 is in the state completed." in capsys.readouterr().out

@@ -88,7 +88,7 @@ fn copy_fixtures() -> impl Iterator<Item = Fixture> {
     let paths = fs::read_dir(root)
         .unwrap()
         .map(|entry| entry.unwrap().path());
-    let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    let directories: Vec<_> = paths.filter(|path| path.join("data").is_dir()).collect();
     assert!(!directories.is_empty());
     directories.into_iter().map(Fixture::copy_from)
 }
@@ -117,6 +117,32 @@ fn archive_passes_the_audit() {
         let committee = fixture.config.load_committee().unwrap();
         audit_first_round(&committee, &fixture.read_archive());
     }
+}
+
+#[test]
+fn public_archive_has_the_result_of_the_full_one() {
+    let mut checked_count = 0;
+    for fixture in copy_fixtures() {
+        let committee = fixture.config.load_committee().unwrap();
+        let full = audit_first_round(&committee, &fixture.read_archive());
+        if matches!(
+            full.round.unwrap().manifest().format,
+            Format::V1 | Format::V2
+        ) {
+            continue;
+        }
+        let archive = fs::read(fixture.directory.path().join("round-1-public.archive")).unwrap();
+        let public = audit_archive(&committee, &archive[..], 1).unwrap();
+        assert!(public.is_public());
+        assert_eq!((public.count_bids(), public.count_claims()), (BID_COUNT, 3));
+        assert_eq!(public.result.unwrap().lanes, full.result.unwrap().lanes);
+        assert_eq!(
+            public.checkpoint.unwrap().statement,
+            full.checkpoint.unwrap().statement
+        );
+        checked_count += 1;
+    }
+    assert!(checked_count > 0);
 }
 
 #[test]
