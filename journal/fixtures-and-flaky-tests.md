@@ -28,3 +28,22 @@ traced to that; they now use the test network's [reservation](testnet.md#ports).
 
 Tests on real processes still have real deadlines, the shortest being 5 s from a bid to the close and an 8 s claim
 period. The 25 command tests passed with 12 at once on 2 cores.
+
+## Upgrades in CI
+
+The first fixtures had one node's directories. No test read an old carrier's or exchange's files: that took an old
+binary, and was done only before a release. Then the saved bids got version 3, with an untested path for version 1.
+
+| Option | Outcome |
+|---|---|
+| Build the old releases in CI | Rejected: a debug build of 0.1.0 took 13 minutes on a busy machine, and needs the history. |
+| Commit a week's directories as files | Rejected: each node has 1.3 MB of preallocated files. |
+| A week as `tar.gz` | 263 kB, since the nodes' equal batches are outside the compressor's window |
+| A week as `tar.xz`, with the release's own exports | Chosen: 59 to 83 kB |
+
+The check reads the saved bids before any node runs, and starts each node alone, because both now repair themselves from
+the committee. Its first version missed that: `carrier status` replaced a saved duplicate by the other device's accepted bid.
+
+It found one fault. `carrier verify --receipts` refused the exports of 0.1.0, which have no `round` column. The round is
+now taken from a receipt. A refusal in such a file still cannot be proved, since the file lacks its evidence; a new export from
+the saved bids can. Every other file of 0.1.0 and 0.2.0 opened unchanged.
