@@ -15,8 +15,10 @@ use tokio::task::JoinSet;
 use crate::get_wall_time_ms;
 use crate::progress::Progress;
 
-/// The time between two polls of the committee. Each poll goes to the next node.
+/// The time between two polls of the committee by all generators. Each poll goes to the next node.
 const POLL_SPACING: Duration = Duration::from_millis(10);
+/// The same for one generator, however many there are.
+const MAX_POLL_SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 struct Observations {
@@ -45,8 +47,10 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    /// Starts polling the nodes of `committee`. It stops when the monitor is dropped.
-    pub fn start(committee: &Committee, progress: &Progress) -> Result<Self> {
+    /// Starts polling the nodes of `committee`. It stops when the monitor is dropped. The
+    /// `monitor_count` generators of a replay share the rate of polls, which are load on the nodes.
+    pub fn start(committee: &Committee, monitor_count: u32, progress: &Progress) -> Result<Self> {
+        let spacing = MAX_POLL_SPACING.min(POLL_SPACING * monitor_count);
         let client = Client::new(committee.clone())?;
         let observations = watch::Sender::default();
         let mut tasks = JoinSet::new();
@@ -54,6 +58,7 @@ impl Monitor {
             tasks.spawn(poll_node(
                 client.clone(),
                 node,
+                spacing,
                 observations.clone(),
                 progress.clone(),
             ));
@@ -140,11 +145,12 @@ impl Monitor {
 async fn poll_node(
     client: Client,
     node: NodeId,
+    spacing: Duration,
     observations: watch::Sender<Observations>,
     progress: Progress,
 ) {
-    let period = POLL_SPACING * client.committee().node_count() as u32;
-    let start = tokio::time::Instant::now() + POLL_SPACING * u32::from(node.0);
+    let period = spacing * client.committee().node_count() as u32;
+    let start = tokio::time::Instant::now() + spacing * u32::from(node.0);
     let mut interval = tokio::time::interval_at(start, period);
     interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
     loop {

@@ -57,7 +57,7 @@ async fn run_committee(arguments: &Arguments, output: &Output) -> Result<Infalli
     )?;
     let committee = &local.deployment().committee;
     let start = async {
-        let monitor = Monitor::start(local.direct_committee(), &Progress::default())?;
+        let monitor = Monitor::start(local.direct_committee(), 1, &Progress::default())?;
         let exchange = Exchange {
             deployment: local.deployment(),
             monitor: &monitor,

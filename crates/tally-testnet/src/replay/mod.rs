@@ -92,7 +92,7 @@ pub async fn replay_workload(
     let observed_committee = local
         .as_ref()
         .map_or(&deployment.committee, LocalCommittee::direct_committee);
-    let monitor = Monitor::start(observed_committee, progress)?;
+    let monitor = Monitor::start(observed_committee, options.get_shard().count, progress)?;
     let replay = Replay {
         workload: &workload,
         options,
