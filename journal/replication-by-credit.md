@@ -41,3 +41,19 @@ The first run at 10,000 bids/s on 2 vCPUs gave 2,500 to 3,500 receipts a second,
 - Offers and requests left at once, which doubled the packets. They now leave with votes.
 
 The cap of 8,192 unknown ids for each peer counted batches that had long arrived, so it forgot a backlog after about 20 s. It now counts only those still unknown.
+
+With those changes the same run gave 5,000 to 5,800 receipts a second during the load, and lost no bid. After the close, with no client traffic,
+nodes fetched and verified 9,100 a second.
+
+A review found that six peers could fill a node's window with offers that they never delivered, which left each honest peer one request a round trip.
+A holder now takes no more of the window than it has lately delivered.
+
+## Where the time goes with separate clients
+
+At 10,000 offered bids/s on 2 vCPUs, in percent of a vCPU: workers 53, the tunnel 34, the host's share (steal) 27, the API 17, the replica 16, peers 9,
+disk reads 6, and about 35 in the kernel's network threads. So about half of the machine moves 7,500 packets a second, at over 100 µs each, and
+verification gets a quarter. At 106 µs a bid on a shared hyperthread, that is the 5,000 a second that we see. Page faults are 10% of the samples: memory grows
+by 22 MB/s under a backlog. I suspected a leak, but the faults are spread over the workers, the API and the peers' thread.
+The test harness itself sent a third of the status requests, and now shares one rate among its generators.
+
+Not tried: fewer and larger batches under a backlog, requests without any push, and faulting the heap in before the burst.
