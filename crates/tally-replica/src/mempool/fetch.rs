@@ -90,6 +90,9 @@ pub(super) struct Environment<'a> {
 pub(super) struct Fetcher {
     batches: HashMap<BatchId, MissingBatch>,
     waiting: BTreeSet<(Duration, BatchId)>,
+    /// When each batch that is queued at only some of its holders is queued at all of them. A faulty
+    /// holder could otherwise keep it behind ids that it never delivers.
+    exclusion_ends: BTreeSet<(Duration, BatchId)>,
     sources: BTreeMap<NodeId, Source>,
     /// The peers that were live at the last poll.
     live: NodeSet,
@@ -292,6 +295,14 @@ impl Fetcher {
                 false => State::Waiting(context.schedule(Timer::Fetch, pause)),
             };
         });
+        self.limit_exclusion(context, peers, id);
+    }
+
+    fn limit_exclusion(&mut self, context: &Context, peers: &Peers, id: BatchId) {
+        if (self.batches.get(&id)).is_some_and(|batch| !batch.tried.is_empty()) {
+            let end = context.now.monotonic + get_transfer_timeout(peers);
+            self.exclusion_ends.insert((end, id));
+        }
     }
 
     /// Queues batch `id` at all of its holders, unless one that is not tried is live.
@@ -313,6 +324,17 @@ impl Fetcher {
             && context.poll_deadline(Timer::Fetch, end)
         {
             self.queue_batch(peers, id);
+            self.limit_exclusion(context, peers, id);
+        }
+        while let Some(&(end, id)) = self.exclusion_ends.first()
+            && context.poll_deadline(Timer::Fetch, end)
+        {
+            self.exclusion_ends.pop_first();
+            self.update_batch(id, |batch| {
+                if batch.state == State::Queued {
+                    batch.tried = NodeSet::default();
+                }
+            });
         }
         self.is_deferring = environment.are_workers_busy && environment.may_defer;
         let has_queued_batch = self.iterate_first_ranks(peers).next().is_some();

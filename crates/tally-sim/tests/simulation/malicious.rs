@@ -1,7 +1,7 @@
 //! Six of 21 nodes are malicious, with one behaviour per test.
 
 use tally_protocol::{NodeId, NodeSet};
-use tally_sim::{FaultEnd, MaliciousBehaviour, Milestone, Report, Scenario, select_nodes};
+use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, Scenario, select_nodes};
 
 use crate::{create_full_committee, run_to_result};
 
@@ -143,5 +143,19 @@ fn lying_and_withholding_nodes_do_not_change_or_stop_the_shared_search() {
         );
         scenario.has_shared_search = true;
         run_attack(&scenario);
+    }
+}
+
+/// Requests to the honest holders time out during the split. The only holder that is left has also
+/// announced older ids that it never delivers, and must not keep the batch in its queue behind those.
+#[test]
+fn withholding_holder_does_not_starve_the_fetch_of_a_frozen_batch() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::new(seed, 10, 7);
+        (scenario.grace_ms, scenario.rounds[0].carrier_count) = (1_000, 20);
+        scenario.malicious = vec![(NodeId(8), MaliciousBehaviour::WithheldBatch)];
+        let split = Fault::BulkPartition(select_nodes([2, 4, 5, 7, 9]));
+        let start = Milestone::Close.offset_by(-400);
+        run_to_result(&scenario.with_fault(start, FaultEnd::After(7_000 + 300 * seed), split));
     }
 }
