@@ -15,16 +15,17 @@ public record. It read code and ran targeted tests. It ran no cluster and no bat
 A separate keystream for `relisted` was the first idea. It fails because most notices have one byte, so the carrier could not tell
 which stream was used.
 
+`exchange award` could also sign two selections of re-listed lanes by accident, since it took any error of `get_openings` for "not published", and a failed
+upload leaves signed notices on nodes. It now stores the selection beside the key before the first upload, and refuses another.
+
 ## Open
 
 | Finding | Smallest fix |
 |---|---|
-| The exchange can sign two selections of re-listed lanes by accident. `exchange award` treats any error of `get_openings` as "not published", and a failed upload leaves signed notices on nodes. A malicious node can then serve one run's notice with the other's openings, which gives a revoked award or a valid dispute. | Store the selection beside the exchange's key before the first upload, and refuse another. |
 | `entry_node_waits_for_the_acknowledgements_of_a_delayed_batch` has no delayed batch. In 50 runs a quorum had every counted bid within 2,983 ms, so the 35 s partition caught none, also when it began 1 s earlier. | Exhaust the entry node's credit at the close, and require `max_replication_delay` above 10 s in some runs. |
 | `are_consistent` still allows `invalid_proof` and then `late`. One replica's reason is checked to be final, and the API's promise was narrowed to that. | Screen a resent bid before refusing it as late, or keep the narrower promise. |
-| With six censors and no near deadline, the failover test's worst latency went from 3 s to 41 s, and its 99th percentile is 4.5 s. | A trade for fewer uploads, which the client's documentation should state. |
 | P7's interval for a bid that no quorum stored is extended by the slowest limited link, even if that is not on the bid's path. | Use the links of the entry node and of its group. |
-| `adopt_predecessors` counts reports by fingerprint, and takes addresses, succession keys and the succession from the first reporter. One node can strip the keys, so that old identities can cause a false fork. It cannot add a successor. | Count reports by fingerprint and succession keys, and verify the succession. |
+| `adopt_predecessors` takes a predecessor's addresses and its succession from the first reporter. Succession keys now need a weak quorum. | Verify the succession. |
 
 ## Read, without a finding
 

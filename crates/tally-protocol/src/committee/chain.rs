@@ -200,12 +200,21 @@ impl Committee {
             .filter_map(|chain| chain.find_committee(earliest.id()))
             .filter_map(|same| Some((same, same.predecessor()?)))
             .collect();
-        let count_reports = |id: &Digest| {
-            let matching = reported.iter().filter(|(_, earlier)| earlier.id() == id);
-            matching.count()
+        // The fingerprint omits the succession keys, and without them old identities could certify a fork.
+        let count_reports = |candidate: &Self| {
+            let is_same = |earlier: &Self| {
+                earlier.id() == candidate.id()
+                    && (candidate.nodes().iter()).all(|node| {
+                        earlier.get_succession_key(node) == candidate.get_succession_key(node)
+                    })
+            };
+            reported
+                .iter()
+                .filter(|(_, earlier)| is_same(earlier))
+                .count()
         };
-        let agreed = (reported.iter())
-            .find(|(_, earlier)| count_reports(earlier.id()) >= self.weak_quorum());
+        let agreed =
+            (reported.iter()).find(|(_, earlier)| count_reports(earlier) >= self.weak_quorum());
         let Some((same, predecessor)) = agreed else {
             return self.clone();
         };

@@ -204,3 +204,17 @@ fn predecessor_needs_the_reports_of_a_weak_quorum() {
         list_ids(&honest)
     );
 }
+
+#[test]
+fn one_reporter_cannot_strip_the_succession_keys_of_a_predecessor() {
+    let [first, second, _] = create_generations();
+    let honest = second.committee.continue_chain(&first.committee);
+    let expected = first.committee.get_succession_key(NodeId(1));
+    let stripped = first.change_file(|file| {
+        (file.members.iter_mut()).for_each(|member| member.succession_key = None);
+    });
+    let forged = second.committee.continue_chain(&stripped.committee);
+    let chain = (second.committee).adopt_predecessors(&[forged, honest.clone(), honest]);
+    let predecessor = chain.predecessor().unwrap();
+    assert_eq!(predecessor.get_succession_key(NodeId(1)), expected);
+}
