@@ -15,7 +15,7 @@ use tally_protocol::{
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
 use super::key::KeyArgument;
-use super::relist::RelistArguments;
+use super::relist::{RelistArguments, record_selection};
 use super::revoked::{RevokedAwards, RevokedWinner};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
@@ -314,6 +314,8 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
+            let selection = list_lane_ids(manifest, &relisted_lanes);
+            record_selection(&arguments.key.key_path, &manifest.get_digest(), &selection)?;
             let publication = awards.create_publication(&published.checkpoint.statement);
             progress.set_text("posting the notices");
             nodes = post_notices(&client, id, &publication).await?;

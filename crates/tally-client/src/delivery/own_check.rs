@@ -1,4 +1,4 @@
-//! Checks one node's word that bids can never count. Without that, the client has to upload them to
+//! Checks one node's report that bids can never count. Without that, the client has to upload them to
 //! a weak quorum, and every one of those nodes has to check them.
 
 use std::sync::Arc;
