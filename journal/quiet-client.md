@@ -57,3 +57,27 @@ Counted as the 69 mechanisms of 0.2.0 were, 53 remain. The aim was 23.
 
 The named constants in the client's `delivery`, `health` and `watch` and the replica's `ingress` and `mempool` went from 121 to 88.
 Screening accounts for five of the first row. Without it, a flood of invalid proofs would again cost every node.
+
+## Results on separate machines
+
+One run each, with 800,000 bids of 40,000 separate clients on 21 nodes with 2 vCPUs. *Before* and *after* are the builds on either side of the review's
+fixes. Each cell has the timely bids that were lost, the seconds to the result, the bytes sent over the payload, and the connections of a page.
+
+| Load | [0.2.0](overload-baseline.md), lost | Before | After |
+|---|---|---|---|
+| Four bursts of 10 s at 12,000 to 20,000 bids/s | 181,835 | 0; 27; 1.32; 4.7 | 0; 14; 1.31; 3.7 |
+| Bursts, and 8 nodes starved of CPU | 135,516 | 364, and 102 without a verdict; 89; 1.71; 10.0 | 2,730, **held**, and 21 without a verdict; 64; 1.78; 10.1 |
+| Bursts, and 7 nodes that restart repeatedly | 164,346 | 122; 87; 1.95; 12.7 | 3,368, **held**; 88; 2.39; 16.7 |
+| All die at −44 s; 13 restart at once, and 8 at +8 s | 16,705 | 0; 36; 1.15; 3.7 | |
+| The brief's load on links of 175 Mbit/s | 117,424 | | 26; 11; 1.13; 2.6 |
+| An 11/10 split from −120 to +12 s | | 0; 97; 1.58; 10.8 | |
+
+The collapse is gone, but the second and third rows are not solved. The machines differed between the two builds, so the first row's gain may be theirs.
+
+- **Shortening the intervals at the deadline probably made those two rows worse.** With 350,000 bids waiting, every waiting page asks up to seven nodes in the last
+  seconds, which is when new uploads need the nodes. Nodes now notice that and hold the result, but a hold is the second-best outcome. I kept the rule, because without it
+  censors lose bids with no hold. I did not measure it by itself. The next thing to try is to have those questions done some 10 s before the deadline, or a
+  signed statement of backlog from a weak quorum, which censors cannot forge.
+- Before, the lost bids of the second row were all from the last 14 s. I suspect that both nodes that held them were starved, and missed the drain's cap.
+- The 26 bids on capped links were sent 1.2 s before the close, at one moment, and probably queued behind batches.
+- 47,000 bids/s on 8 vCPUs, the outages across the close at full size, and the ten random overloads have not been run on this design.
