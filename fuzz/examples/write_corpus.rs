@@ -21,7 +21,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let key = SigningKey::from_seed(&[1; 32]);
     let answers = Answers {
         items: vec![(ItemId([1; 32]), Answer::Refused(Reason::Late))],
-        refusal: None, storage: None };
+        refusal: None,
+        storage: None,
+    };
     let wrap = |batch| {
         Envelope {
             round: RoundId(1),
