@@ -11,6 +11,9 @@ use tally_protocol::{Committee, NodeId, Timestamp};
 
 use crate::{Heartbeat, MonotonicTime, Now};
 
+/// Two monotonic clocks are taken to drift apart by at most one part in this many.
+const DRIFT_DIVISOR: u32 = 10_000;
+
 /// The clock of a peer, as one heartbeat shows it. Durations are this node's monotonic times.
 struct Sample {
     wall_time: Timestamp,
@@ -20,18 +23,42 @@ struct Sample {
     sent_after: Duration,
     received_at: Duration,
     fresh_until: Duration,
+    /// When it was sent, on the peer's monotonic clock.
+    sent_at: MonotonicTime,
+    /// The same on this node's: `sent_after` and `received_at`, narrowed by the earlier heartbeats.
+    send_bounds: (Duration, Duration),
 }
 
 impl Sample {
+    /// Narrows `send_bounds` to what `previous` allows, so that a queue that has built up since then
+    /// costs no precision. Wall clock steps do not affect this. It does nothing if the two samples
+    /// contradict each other, as after the suspension of a machine.
+    fn narrow_bounds(&mut self, previous: &Self) {
+        let elapsed_us = (self.sent_at.elapsed_us).checked_sub(previous.sent_at.elapsed_us);
+        let is_same_run = self.sent_at.run_id == previous.sent_at.run_id;
+        let Some(elapsed) = elapsed_us
+            .filter(|_| is_same_run)
+            .map(Duration::from_micros)
+        else {
+            return;
+        };
+        let drift = elapsed / DRIFT_DIVISOR;
+        let lower = (self.sent_after).max(previous.send_bounds.0 + elapsed - drift);
+        let upper = (self.received_at).min(previous.send_bounds.1 + elapsed + drift);
+        if lower <= upper {
+            self.send_bounds = (lower, upper);
+        }
+    }
+
     /// Returns the lowest possible present value of the peer's clock.
     fn get_earliest_reading(&self, now: Now) -> Timestamp {
-        self.wall_time + now.monotonic.saturating_sub(self.received_at)
+        self.wall_time + now.monotonic.saturating_sub(self.send_bounds.1)
     }
 
     /// Returns the possible present value of the peer's clock that is closest to this node's. So
     /// network delay, however asymmetric, never looks like a clock offset.
     fn get_reading(&self, now: Now) -> Timestamp {
-        let latest = self.wall_time + now.monotonic.saturating_sub(self.sent_after);
+        let latest = self.wall_time + now.monotonic.saturating_sub(self.send_bounds.0);
         now.wall.clamp(self.get_earliest_reading(now), latest)
     }
 }
@@ -112,13 +139,18 @@ impl Clock {
                 && previous.is_none_or(|sample| sample.sent_after <= *sent_after)
         };
         if let Some(sent_after) = self.read_echo(heartbeat).filter(is_newest) {
-            let sample = Sample {
+            let mut sample = Sample {
                 wall_time: heartbeat.time,
                 corrected_time: heartbeat.corrected_time,
                 sent_after,
                 received_at: now.monotonic,
                 fresh_until: sent_after + max_age,
+                sent_at: heartbeat.sent_at,
+                send_bounds: (sent_after, now.monotonic),
             };
+            if let Some(previous) = self.samples.get(&peer) {
+                sample.narrow_bounds(previous);
+            }
             self.samples.insert(peer, sample);
             let readings = self.list_readings(now, Sample::get_earliest_reading);
             self.floor.update(committee, now, readings);
@@ -319,6 +351,34 @@ mod tests {
             fixture.deliver_heartbeats(-HOUR_MS, &[(13, -HOUR_MS, 0)]).0,
             -HOUR_MS
         );
+    }
+
+    /// Returns the error of a node whose clock is an hour ahead, after heartbeats without delay and
+    /// then heartbeats that take 400 ms each way, which are of the peers' run `run_id`.
+    fn get_error_after_congestion(run_id: u64) -> i64 {
+        let mut fixture = Fixture::new(HOUR_MS);
+        let mut now = create_now(0, HOUR_MS);
+        for (run_id, sent_ms, delay_ms) in [(5, 1_000, 0), (run_id, 11_000, 400)] {
+            let (echoed, sent) = (create_now(sent_ms - delay_ms, 0), create_now(sent_ms, 0));
+            let heartbeat = Heartbeat {
+                sent_at: Clock::new(run_id, sent).get_monotonic_time(sent),
+                echo: Some(fixture.clock.get_monotonic_time(echoed)),
+                time: sent.wall,
+                ..Heartbeat::default()
+            };
+            now = create_now(sent_ms + delay_ms, HOUR_MS);
+            for peer in (2..=21).map(NodeId) {
+                let max_age = Duration::from_secs(2);
+                (fixture.clock).add_sample(&fixture.committee, now, peer, &heartbeat, max_age);
+            }
+        }
+        fixture.clock.get_time(&fixture.committee, now).0 as i64 - now.wall.0 as i64 + HOUR_MS
+    }
+
+    #[test]
+    fn earlier_heartbeats_of_the_same_run_keep_a_correction_precise_in_a_congestion() {
+        assert_eq!(get_error_after_congestion(5), 1);
+        assert_eq!(get_error_after_congestion(6), 400);
     }
 
     #[test]

@@ -1,10 +1,10 @@
-//! Wrong or misread clocks must not let a late bid count.
+//! Wrong or misread clocks must not let a late bid count, or make a timely one late.
 
 use tally_protocol::NodeId;
-use tally_sim::Milestone::Close;
+use tally_sim::Milestone::{Close, Open, Shares};
 use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
 
-use crate::{create_full_committee, run_to_result};
+use crate::{create_full_committee, end_at, run_to_result};
 
 /// Sets the clocks of each group of nodes back by a minute, between two times relative to the close.
 fn step_clocks_back(scenario: Scenario, steps: &[(&[u8], i64, i64)]) -> Scenario {
@@ -77,5 +77,27 @@ fn heartbeats_that_echo_an_earlier_run_do_not_turn_the_time_back() {
             )
             .with_fault(Close.offset_by(-850), resumption, Fault::Pause(pause));
         run_to_result(&scenario);
+    }
+}
+
+/// From seeds 422 and 1221. Node 1 keeps the right time only through its peers' heartbeats, and the
+/// burst delays each of those by the 300 ms of a link's buffer.
+#[test]
+fn node_with_a_wrong_clock_keeps_the_close_while_the_links_are_full() {
+    for step_ms in [3_600_000, 1_500, -3_600_000] {
+        let mut scenario = Scenario::new(1, 4, 3);
+        scenario.enlarge_first_round();
+        scenario.delay_ms = 0..=2;
+        let links = Fault::LimitedBandwidth {
+            nodes: scenario.nodes(),
+            bytes_per_second: 300_000,
+            buffer_ms: 300,
+        };
+        let (start, end) = (Open.offset_by(0), end_at(Shares));
+        let step = Fault::ClockStep(select_nodes([1]), step_ms);
+        let scenario = (scenario.with_fault(start, end, links)).with_fault(start, end, step);
+        let report = run_to_result(&scenario);
+        assert!(report.max_link_backlog.as_millis() > 300, "{report:?}");
+        assert_eq!(report.timely_refused_as_late_count, 0);
     }
 }
