@@ -5,12 +5,19 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 
 use tally_sim::{Report, Scenario, run_seed};
 use tracing_subscriber::EnvFilter;
+
+/// The allocator of the node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The number of slowest seeds that the summary names.
+const SLOWEST_COUNT: usize = 5;
 
 /// Simulates the scenarios of a range of seeds, and exits with 1 if one violates a promise.
 #[derive(Parser)]
@@ -55,12 +62,16 @@ fn main() -> ExitCode {
     let thread_count = threads
         .or(std::thread::available_parallelism().ok())
         .map_or(1, NonZero::get);
-    let reports = run_seeds(seeds, thread_count);
+    let (mut times, reports): (Vec<_>, Vec<_>) = run_seeds(seeds, thread_count).into_iter().unzip();
     let failure_count = count - reports.len() as u64;
     println!(
         "{count} seeds in {:.1?}: {failure_count} failed",
         start.elapsed()
     );
+    times.sort_unstable();
+    let slowest = times.iter().rev().take(SLOWEST_COUNT);
+    let slowest = Vec::from_iter(slowest.map(|(time, seed)| format!("{seed} ({time:.1?})")));
+    println!("slowest: {}", slowest.join(", "));
     print_coverage(&reports);
     if failure_count == 0 {
         ExitCode::SUCCESS
@@ -93,16 +104,16 @@ fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
     ExitCode::FAILURE
 }
 
-/// Prints each failure as it happens, and returns the reports of the other seeds.
+/// Prints each failure as it happens, and returns the other seeds with their run times and reports.
 ///
 /// It uses no Rayon pool: a worker that waits for an audit would start further seeds on its stack.
-fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Vec<Report> {
+fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Vec<((Duration, u64), Report)> {
     let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().ok()?.next();
     let run_and_print = |seed| {
-        run_seed(seed)
-            .inspect_err(|failure| println!("{failure}"))
-            .ok()
+        let start = Instant::now();
+        let report = run_seed(seed).inspect_err(|failure| println!("{failure}"));
+        Some(((start.elapsed(), seed), report.ok()?))
     };
     let run_worker = || {
         std::iter::from_fn(take_seed)

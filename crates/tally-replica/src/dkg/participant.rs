@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Complaint, KeyShare, create_dealing, open_dealings};
 use tally_protocol::{NodeId, NodeSet, RecordBody, TimeoutPhase};
 
@@ -44,6 +45,8 @@ enum Task {
 #[derive(Default)]
 pub(crate) struct Participant {
     attempt: u32,
+    /// The public key of this attempt's transport secret, which costs a scalar multiplication.
+    transport_key: Option<PointBytes>,
     dealing_start: Option<Duration>,
     started_tasks: Vec<Task>,
     phase_deadlines: BTreeMap<TimeoutPhase, Duration>,
@@ -202,7 +205,9 @@ impl Participant {
         let Some(secret) = secrets.transport_secret() else {
             return secrets.create_transport_secret(context);
         };
-        let key = secret.public_key();
+        let key = *self
+            .transport_key
+            .get_or_insert_with(|| secret.public_key());
         let sequence = match ledger.key_generation.transport_keys.get(&context.node) {
             Some((_, registered)) if *registered == key => return,
             Some((sequence, _)) => sequence.saturating_add(1),

@@ -9,7 +9,7 @@ use tally_crypto::threshold::{
 };
 use tally_history::LaneBounds;
 use tally_protocol::{
-    CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, ItemId, ItemKind,
+    CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, Digest, ItemId, ItemKind,
     LANES_PER_CHUNK, LaneIndex, PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
 };
 use tally_replica::BatchSource;
@@ -35,6 +35,12 @@ impl RoundRecord {
             .iter()
             .filter(move |(bid_lane, _)| *bid_lane == lane);
         bids.map(|(_, id)| &self.items[id])
+    }
+
+    /// Returns the digest of the model's set, once that is closed.
+    pub(super) fn get_closed_set_digest(&self) -> Option<Digest> {
+        let round = self.round.as_ref().filter(|_| self.model.is_closed)?;
+        Some(*(self.closed_set_digest).get_or_init(|| self.build_closed_set(round).digest))
     }
 
     pub(crate) fn build_closed_set(&self, round: &VerifiedRound) -> ClosedSet {
@@ -133,11 +139,9 @@ impl RoundRecord {
             result.verify(round).is_ok(),
             "the result is not certified"
         );
-        let is_model_set =
-            result.certificate.statement.closed_set == self.build_closed_set(round).digest;
         require!(
             Promise::P5,
-            self.model.is_closed && is_model_set,
+            self.get_closed_set_digest() == Some(result.certificate.statement.closed_set),
             "the result is not for the log's closed set"
         );
         for ((index, lane), actual) in (0..).zip(&round.manifest().lanes).zip(&result.lanes) {

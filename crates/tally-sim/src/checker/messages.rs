@@ -269,11 +269,11 @@ impl Checker<'_> {
                 !secrets.is_empty() && secrets == disk.get_latest_secrets(),
                 "its secrets",
             ),
-            (RecordBody::Shares { .. }, Some(round)) => {
-                let digest = record.build_closed_set(round).digest.0;
+            (RecordBody::Shares { .. }, Some(_)) => {
+                let digest = record.get_closed_set_digest().map(|digest| digest.0);
                 (
                     Promise::P3,
-                    secrets.array_windows().any(|bytes| *bytes == digest),
+                    secrets.array_windows().any(|bytes| Some(*bytes) == digest),
                     "the hash of the closed set",
                 )
             }
@@ -346,9 +346,7 @@ impl Checker<'_> {
         round: RoundId,
     ) -> Result<(), Violation> {
         let secrets = host.disk.get_latest_secrets();
-        let record = self.get_round(round);
-        let closed_round = record.round.as_ref().filter(|_| record.model.is_closed);
-        let closed_set = closed_round.map(|round| record.build_closed_set(round).digest.0);
+        let closed_set = (self.get_round(round).get_closed_set_digest()).map(|digest| digest.0);
         let has_closed_set = secrets
             .array_windows()
             .any(|bytes| Some(*bytes) == closed_set);

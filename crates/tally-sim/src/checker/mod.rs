@@ -21,6 +21,7 @@ mod model;
 mod public_archive;
 mod votes;
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,8 +29,8 @@ use std::time::Duration;
 use tally_client::PreparedBid;
 use tally_history::Timeline;
 use tally_protocol::{
-    Certificate, Checkpoint, Committee, ItemId, ItemKind, NodeId, NodeSet, PublishedResult, Reason,
-    RoundId, Signature, Timestamp, VerifiedRound,
+    Certificate, Checkpoint, Committee, Digest, ItemId, ItemKind, NodeId, NodeSet, PublishedResult,
+    Reason, RoundId, Signature, Timestamp, VerifiedRound,
 };
 use tally_replica::{Batch, BatchId, Envelope, Message, RequestId};
 
@@ -85,6 +86,7 @@ pub(crate) struct RoundRecord {
     known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
+    closed_set_digest: OnceCell<Digest>,
     /// The reason for which each node has refused an item since its replica started.
     refusals: BTreeMap<(NodeId, u64, ItemId), Reason>,
     /// When the log first had a quorum of `HoldsShare` records.
