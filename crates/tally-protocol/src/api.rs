@@ -348,6 +348,9 @@ define_json! {
         /// Present if an item is unknown, and the request is or names a submission.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub storage: Option<Storage>,
+        /// Present with `storage` while receipts are slow for everyone: the proof of that, in base64.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub delay: Option<String>,
     }
 }
 
@@ -469,6 +472,7 @@ impl From<&Answers> for AnswersResponse {
             items: items.collect(),
             refusal: answers.refusal.as_ref().map(encode_base64),
             storage: answers.storage,
+            delay: answers.delay.as_ref().map(encode_base64),
         }
     }
 }
@@ -496,6 +500,7 @@ impl TryFrom<AnswersResponse> for Answers {
             items,
             refusal: response.refusal.as_deref().map(decode_base64).transpose()?,
             storage: response.storage,
+            delay: response.delay.as_deref().map(decode_base64).transpose()?,
         })
     }
 }

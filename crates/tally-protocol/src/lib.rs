@@ -26,6 +26,7 @@ mod outcome;
 mod overview;
 mod price;
 mod read_token;
+mod receipt_delay;
 mod record;
 mod record_query;
 mod result;
@@ -64,6 +65,7 @@ pub use outcome::{
 pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_curve_tree};
 pub use price::{Price, PriceError};
 pub use read_token::{ReadRequest, ReadToken};
+pub use receipt_delay::{DelayCertificate, ReceiptDelay};
 pub use record::{Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase};
 pub use record_query::RecordQuery;
 pub use result::{

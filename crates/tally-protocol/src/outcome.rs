@@ -230,4 +230,6 @@ pub struct Answers {
     pub refusal: Option<Signed<Refusal>>,
     /// Whether the node holds the submission, if an item is [`Answer::Unknown`].
     pub storage: Option<crate::api::Storage>,
+    /// Present with `storage` while receipts are slow for everyone.
+    pub delay: Option<crate::DelayCertificate>,
 }

@@ -93,6 +93,7 @@ impl EndedItems<'_> {
         });
         Answers {
             storage: None,
+            delay: None,
             items,
             refusal,
         }

@@ -8,8 +8,8 @@ use tally_crypto::PointBytes;
 use tally_crypto::bid::{Solution, Trail};
 use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
 use tally_protocol::{
-    Certificate, Checkpoint, ItemKind, NodeId, RoundId, RoundStatus, Signature, Signed, Statement,
-    Timestamp,
+    Certificate, Checkpoint, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus, Signature,
+    Signed, Statement, Timestamp,
 };
 
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
@@ -76,6 +76,8 @@ pub struct Heartbeat {
     pub uptime: Option<UptimeReport>,
     /// The sender's view of the round, once it has caught up.
     pub status: Option<Arc<Signed<RoundStatus>>>,
+    /// The sender's receipt delay, if that is unusual.
+    pub receipt_delay: Option<Arc<Signed<ReceiptDelay>>>,
 }
 
 /// "I have not pushed this new batch of mine. Request it."

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::PeerStatus;
-use tally_protocol::{NodeId, NodeSet, RoundId, RoundStatus, Signed};
+use tally_protocol::{NodeId, NodeSet, ReceiptDelay, RoundId, RoundStatus, Signed};
 
 use crate::context::Context;
 use crate::timer::Timer;
@@ -58,6 +58,7 @@ pub(crate) struct OwnState {
     pub credit: u32,
     pub uptime: Option<UptimeReport>,
     pub status: Option<Arc<Signed<RoundStatus>>>,
+    pub receipt_delay: Option<Arc<Signed<ReceiptDelay>>>,
 }
 
 #[derive(Default)]
@@ -155,6 +156,7 @@ impl Peers {
                 is_receiver_live: self.live.contains(node),
                 uptime: state.uptime,
                 status: state.status.clone(),
+                receipt_delay: state.receipt_delay.clone(),
             };
             context.send(node, Message::Heartbeat(heartbeat));
         }

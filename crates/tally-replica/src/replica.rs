@@ -265,6 +265,8 @@ impl Replica {
                 if let Some(status) = &heartbeat.status {
                     self.status_certifier.handle_status(context, peer, status);
                 }
+                let delay = heartbeat.receipt_delay.as_ref();
+                (self.ingress.delay_certifier).handle_measurement(context, peer, delay);
                 self.peers.handle_heartbeat(context, peer, heartbeat)
             }
             Message::Batch(batch) => {
@@ -396,7 +398,10 @@ impl Replica {
                 let status = self.get_round_status();
                 self.status_certifier.update_status(&self.context, status);
             }
+            let delay = self.mempool.get_ordering_delay(now.monotonic)
+                + self.execution.get_delay(now.monotonic);
             let state = OwnState {
+                receipt_delay: (self.ingress.delay_certifier).report_delay(&self.context, delay),
                 height: self.consensus.height(),
                 is_recovering: self.consensus.is_recovering(),
                 has_key_share: self.get_key_share().is_some(),
@@ -470,7 +475,7 @@ impl Replica {
         }
         while let Some(block) = ledger.apply_entries(context) {
             self.ingress.uncounted.mark_counted(&block.batches);
-            execution.add_block(context, mempool, block);
+            execution.add_block(context, mempool, block, context.now.monotonic);
         }
         for kind in [ItemKind::Bid, ItemKind::Claim] {
             if ledger.is_closed(kind) && execution.close(kind) {

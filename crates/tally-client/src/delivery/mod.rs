@@ -5,6 +5,7 @@
 //! | `transfer` | Starts the submissions in order, and routes the responses |
 //! | `uplink` | How many bytes may be unacknowledged |
 //! | `submission` | Which node gets one submission, and which are asked for it |
+//! | `schedule` | When a late verdict makes it ask one more |
 //! | `attempt` | When a request has stalled |
 //! | `items`, `own_check` | Which answers prove a verdict |
 //! | `late` | Whether an item that does not count was on time |
@@ -13,6 +14,7 @@ mod attempt;
 mod items;
 mod late;
 mod own_check;
+mod schedule;
 mod submission;
 mod transfer;
 mod uplink;
@@ -45,6 +47,9 @@ pub struct DeliveryOptions {
     /// When nodes stop admitting these items, on the caller's monotonic clock. It only shortens
     /// timeouts, and the deadline that a [`Watch`](crate::Watch) of the same client knows replaces it.
     pub deadline: Option<Duration>,
+    /// The Unix time in milliseconds minus the caller's monotonic time. Without it, or a `Watch`, the
+    /// transfer cannot tell whether a proof of overload is current, and ignores it.
+    pub clock_offset_ms: Option<i64>,
     /// The node to try first, instead of the client's preferred one.
     pub first_node: Option<NodeId>,
 }
@@ -54,6 +59,7 @@ impl Default for DeliveryOptions {
         Self {
             timeout: Duration::from_secs(120),
             deadline: None,
+            clock_offset_ms: None,
             first_node: None,
         }
     }

@@ -1,12 +1,12 @@
 //! The state machine of one submission. Trouble makes it ask, and only an answer makes it upload.
 //!
-//! 1. Upload to one node. It answers with the verdicts, or after [`FIRST_WAIT`] says that it has
+//! 1. Upload to one node. It answers with the verdicts, or after [`USUAL_DELAY`] says that it has
 //!    stored the submission, and in which batch. Wait there with a long poll.
 //! 2. If no node can have the submission, because each one has failed or declined, upload to the next.
 //! 3. If a node falls silent or the verdict is late, *ask* the next node for the submission. That node
 //!    fetches the batch at once, so no entry node can censor by withholding it.
 //! 4. Upload again only to a node that answers `missing`.
-//! 5. While the verdict is late, ask further nodes at growing intervals, each in place of the last.
+//! 5. While the verdict is late, ask further nodes by the [`AskSchedule`], each in place of the last.
 
 use std::time::Duration;
 
@@ -16,18 +16,14 @@ use tally_protocol::{Answers, Digest, ItemId, NodeId, NodeSet, Submission};
 use super::attempt::{Attempt, Purpose};
 use super::items::{ItemTracker, Refused};
 use super::late::LateCheck;
+use super::schedule::{AskSchedule, USUAL_DELAY};
 use super::transfer::{Context, Pending};
 use super::{Report, Upload};
 use crate::health::{Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL};
 use crate::{Call, RequestId, Response, WARM_NODE_COUNT};
 
-/// How long a node holds an upload before it reports on the storage. Most verdicts take less.
-const FIRST_WAIT: Duration = Duration::from_millis(700);
-/// How long a node that is asked has to fetch the batch. It is long, since `missing` causes an upload.
-const FETCH_WAIT: Duration = Duration::from_secs(4);
-/// The time until the next node is asked. Each costs a handshake and a batch out of order.
-const FIRST_ASK_INTERVAL: Duration = Duration::from_secs(3);
-const ASK_INTERVAL_FACTOR: u32 = 3;
+/// How long a node that is asked has to fetch the batch, unless the committee is overloaded.
+const FETCH_WAIT: Duration = Duration::from_millis(1_500);
 /// The most nodes that are asked at once in place of stalled ones.
 const MAX_PARALLEL_ASKS: usize = 4;
 const POLL_WAIT: Duration = Duration::from_secs(20);
@@ -66,11 +62,7 @@ pub(super) struct Delivery {
     is_over_quota: bool,
     budget: Budget,
     next_poll_at: Duration,
-    /// The nodes that have said that they hold it.
-    reporting: NodeSet,
-    asked_at: Duration,
-    next_ask_at: Duration,
-    ask_interval: Duration,
+    schedule: AskSchedule,
     uploads: Vec<Upload>,
     last_error: Option<String>,
 }
@@ -96,10 +88,7 @@ impl Delivery {
             is_over_quota: false,
             budget: Budget::default(),
             next_poll_at: Duration::ZERO,
-            reporting: NodeSet::default(),
-            asked_at: Duration::ZERO,
-            next_ask_at: Duration::ZERO,
-            ask_interval: FIRST_ASK_INTERVAL,
+            schedule: AskSchedule::default(),
             uploads: Vec::new(),
             last_error: None,
         }
@@ -176,13 +165,13 @@ impl Delivery {
             }
             return true;
         }
-        self.send_polls(context);
         self.ask_nodes(
             context,
             waiting.len(),
             2 * (stalled.len() + self.lagging_count),
             may_ask,
         );
+        self.send_polls(context, may_ask);
         true
     }
 
@@ -193,13 +182,15 @@ impl Delivery {
         self.uploaded.len() < WARM_NODE_COUNT && used != context.health.committee.nodes()
     }
 
-    fn send_polls(&mut self, context: &mut Context) {
+    fn send_polls(&mut self, context: &mut Context, may_ask: bool) {
         let idle = self.polled.difference(self.get_queried_nodes());
         if !idle.is_empty() && context.poll_deadline(self.next_poll_at) {
             self.next_poll_at = context.now + POLL_INTERVAL;
             for node in idle.iter() {
                 let ids = self.tracker.get_unknown_ids();
-                self.start_query(context, node, Purpose::Poll, ids, POLL_WAIT);
+                let wait = self.schedule.get_poll_wait(context, node);
+                let wait = wait.filter(|_| may_ask).unwrap_or(POLL_WAIT).min(POLL_WAIT);
+                self.start_query(context, node, Purpose::Poll, ids, wait);
             }
         }
     }
@@ -221,7 +212,7 @@ impl Delivery {
             true => (2 * signed_count).clamp(1, missing_count + 1),
             false => 1,
         };
-        let is_due = may_ask && context.poll_deadline(self.get_ask_time(context));
+        let is_due = may_ask && context.poll_deadline(self.schedule.next_ask_at);
         let count = match waiting_count {
             0 => expected_count.max(spare_count).min(MAX_PARALLEL_ASKS),
             _ => (expected_count.saturating_sub(waiting_count)).max(usize::from(is_due)),
@@ -232,29 +223,16 @@ impl Delivery {
             };
             if waiting_count >= expected_count {
                 self.end_polls(context);
-                self.next_ask_at = context.now + context.health.add_jitter(self.ask_interval);
-                self.ask_interval =
-                    LONG_ATTEMPT_INTERVAL.min(self.ask_interval * ASK_INTERVAL_FACTOR);
-            } else {
-                self.next_ask_at = self.next_ask_at.max(context.now + FIRST_ASK_INTERVAL);
             }
-            self.asked_at = context.now;
-            context.poll_deadline(self.get_ask_time(context));
-            let (ids, wait) = (
-                self.tracker.get_unknown_ids(),
-                context.limit_wait(FETCH_WAIT),
-            );
+            self.schedule.record_ask(context);
+            context.poll_deadline(self.schedule.next_ask_at);
+            // A slow fetch would end as `missing`, and so cause an upload.
+            let wait = match self.holder.is_some() && self.schedule.is_overloaded() {
+                true => POLL_WAIT / 4,
+                false => context.limit_wait(FETCH_WAIT),
+            };
+            let ids = self.tracker.get_unknown_ids();
             self.start_query(context, node, Purpose::FirstQuery, ids, wait);
-        }
-    }
-
-    /// Returns when a late verdict makes it ask the next node. Until a weak quorum has reported the
-    /// submission, all of those may be censors, so the deadline shortens the interval.
-    fn get_ask_time(&self, context: &Context) -> Duration {
-        let interval = self.next_ask_at.saturating_sub(self.asked_at);
-        match self.reporting.len() < context.health.committee.weak_quorum() {
-            true => self.asked_at + context.limit_wait_since(self.asked_at, interval),
-            false => self.next_ask_at,
         }
     }
 
@@ -333,7 +311,7 @@ impl Delivery {
             answered_after: None,
         });
         context.request_heartbeats(node);
-        let (submission, wait) = (self.submission.clone(), context.limit_wait(FIRST_WAIT));
+        let (submission, wait) = (self.submission.clone(), context.limit_wait(USUAL_DELAY));
         let size = submission.bytes().len();
         let id = context.send_request(
             node,
@@ -341,7 +319,7 @@ impl Delivery {
             Pending::Delivery(self.index),
         );
         let allowance = context.state.uplink.add_flight(context.now, id, node, size);
-        let allowance = allowance.max(2 * context.health.upload_delay) + FIRST_WAIT;
+        let allowance = allowance.max(2 * context.health.upload_delay) + USUAL_DELAY;
         self.add_attempt(context, id, node, Purpose::Upload { allowance, wait });
     }
 
@@ -399,6 +377,7 @@ impl Delivery {
             return false;
         };
         attempt.acknowledged_at = Some(context.now);
+        self.schedule.add_reached(attempt.node);
         if !attempt.is_upload() {
             return false;
         }
@@ -481,6 +460,13 @@ impl Delivery {
     ) -> Result<(), crate::EvidenceError> {
         let node = attempt.node;
         let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
+        self.schedule.add_reached(node);
+        if let Some((certificate, time)) = answers.delay.as_ref().zip(context.get_wall_time())
+            && let Some(delay) = certificate.verify(&context.health.committee, time)
+        {
+            let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
+            self.schedule.add_proven_delay(context, delay, has_batch);
+        }
         let (committee, age) = (&context.health.committee, context.get_age());
         let refused = (self.tracker).add_answers(
             committee,
@@ -501,6 +487,7 @@ impl Delivery {
             Refused::Nothing => {
                 self.handle_storage(context, node, storage);
                 if storage.is_some_and(|storage| storage.is_lagging)
+                    && !self.schedule.is_overloaded()
                     && attempt.purpose != Purpose::Poll
                     && self.lagging_count < context.health.committee.weak_quorum()
                 {
@@ -521,10 +508,9 @@ impl Delivery {
     fn handle_storage(&mut self, context: &mut Context, node: NodeId, storage: Option<Storage>) {
         let Some(storage) = storage.filter(|storage| storage.state == StorageState::Missing) else {
             self.polled.insert(node);
+            self.holder.get_or_insert(node);
             if let Some(storage) = storage {
                 context.health.record_success();
-                self.holder.get_or_insert(node);
-                self.reporting.insert(node);
                 self.batch = storage.batch.or(self.batch);
                 self.is_replicated |= storage.state == StorageState::Replicated;
             }

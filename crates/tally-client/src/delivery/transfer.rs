@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, VerifiedRound};
+use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound};
 
 use super::submission::Delivery;
 use super::uplink::Uplink;
@@ -39,6 +39,7 @@ pub(super) struct SharedState {
     pub is_closing: bool,
     created_at: Duration,
     pub deadline: Option<Duration>,
+    clock_offset_ms: Option<i64>,
     next_wakeup: Option<Duration>,
 }
 
@@ -70,14 +71,15 @@ impl Context<'_> {
 
     /// Shortens `wait` to half of the time to the deadline, so that another attempt can follow.
     pub fn limit_wait(&self, wait: Duration) -> Duration {
-        self.limit_wait_since(self.now, wait)
+        (self.get_time_left()).map_or(wait, |time| wait.min(MIN_WAIT.max(time / 2)))
     }
 
-    /// Does the same for a `wait` that began at `start`.
-    pub fn limit_wait_since(&self, start: Duration, wait: Duration) -> Duration {
-        (self.get_time_left()).map_or(wait, |time| {
-            wait.min(MIN_WAIT.max((time + self.now - start) / 2))
-        })
+    /// Returns the time on the committee's clocks, if a watch or the caller has given one.
+    pub fn get_wall_time(&self) -> Option<Timestamp> {
+        let offset_ms = self.health.clock_offset_ms.or(self.state.clock_offset_ms)?;
+        Some(Timestamp(
+            (self.now.as_millis() as u64).saturating_add_signed(offset_ms),
+        ))
     }
 
     pub fn send_request(&mut self, node: NodeId, call: Call, pending: Pending) -> RequestId {
@@ -143,6 +145,7 @@ impl Transfer {
                 is_closing: false,
                 created_at: now,
                 deadline: options.deadline,
+                clock_offset_ms: options.clock_offset_ms,
                 next_wakeup: Some(now),
             },
             new_verdicts: Vec::new(),

@@ -80,6 +80,7 @@ impl NodeHealth {
             has_timed_out: false,
             upload_delay: Duration::ZERO,
             deadline: None,
+            clock_offset_ms: None,
         }))
     }
 
@@ -149,6 +150,8 @@ pub(crate) struct HealthTable {
     pub upload_delay: Duration,
     /// When nodes stop admitting which items, if a [`Watch`](crate::Watch) knows that.
     pub deadline: Option<(RoundId, ItemKind, Duration)>,
+    /// The committee's time in milliseconds minus the monotonic time, if a `Watch` knows that.
+    pub clock_offset_ms: Option<i64>,
 }
 
 impl HealthTable {

@@ -31,6 +31,7 @@ pub use self::endpoint::{Socket, SocketLayer};
 use self::pool::Pool;
 pub use self::watcher::Watcher;
 use crate::request::parse_error;
+use crate::watch::get_clock_offset_ms;
 use crate::{
     Call, DeliveryOptions, Failure, ItemReport, NodeHealth, Profile, Report, Request, Response,
     Transfer,
@@ -313,13 +314,13 @@ impl Client {
         options: SubmitOptions,
         mut on_verdict: impl FnMut(usize, usize, &ItemReport),
     ) -> Vec<Report> {
-        let convert_time = |time: Timestamp| {
-            (self.now() + Duration::from_millis(time.0))
-                .saturating_sub(Duration::from_millis(get_wall_time().0))
-        };
+        let offset_ms = get_clock_offset_ms(get_wall_time(), self.now());
+        let convert_time =
+            |time: Timestamp| Duration::from_millis(time.0.saturating_add_signed(-offset_ms));
         let delivery_options = DeliveryOptions {
             timeout: options.timeout,
             deadline: options.deadline.map(convert_time),
+            clock_offset_ms: Some(offset_ms),
             first_node: options.first_node,
         };
         let mut transfer =

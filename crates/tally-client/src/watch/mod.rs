@@ -241,6 +241,7 @@ impl Watch {
             Some(time) => Some((ItemKind::Claim, time)),
             None => status.close_time.map(|time| (ItemKind::Bid, time)),
         };
+        health.clock_offset_ms = Some(self.clock_offset_ms);
         health.deadline =
             deadline.map(|(kind, time)| (status.round, kind, self.convert_time(time)));
     }
@@ -445,7 +446,7 @@ impl Watch {
     }
 }
 
-fn get_clock_offset_ms(wall_time: Timestamp, now: Duration) -> i64 {
+pub(crate) fn get_clock_offset_ms(wall_time: Timestamp, now: Duration) -> i64 {
     i64::try_from(wall_time.0).unwrap_or(i64::MAX) - now.as_millis() as i64
 }
 

@@ -56,15 +56,19 @@ fn separate_clients_spread_evenly_and_use_one_connection() {
 
 #[test]
 fn censors_cost_one_more_upload_unless_they_are_asked_in_a_row() {
-    for fault in [Fault::Censoring, Fault::CensoringSilently] {
+    for fault in [
+        Fault::Censoring,
+        Fault::CensoringSilently,
+        Fault::ForgingDelay,
+    ] {
         let [_, scenario] = create_scenarios();
         let run = scenario.with_fault(fault, 6, ms(0)).run();
         assert_eq!(run.count_verdicts(None), 200);
         assert!(run.reports.iter().all(|report| report.uploads.len() <= 2));
-        // Two censors in a row have a probability of 7% and cost 3 s. Three (1.5%) cost 12 s, four (0.3%) 39 s.
+        // Each censor in a row costs 0.7 s. Two have a probability of 7%, and four of 0.3%.
         let latencies = run.get_latencies();
         assert!(
-            latencies[175] < ms(2_000) && latencies[197] < ms(4_500) && latencies[199] < ms(41_000),
+            latencies[175] < ms(2_000) && latencies[199] < ms(3_500),
             "{:?}",
             &latencies[170..]
         );
@@ -98,7 +102,7 @@ fn heartbeats_without_an_acknowledgement_do_not_keep_a_submission() {
 
 #[test]
 fn late_verdict_causes_no_upload_and_few_connections() {
-    for (delay_ms, connection_count) in [(1_500, 2), (6_000, 3), (60_000, 7)] {
+    for (delay_ms, connection_count) in [(1_500, 2), (6_000, 2), (60_000, 2)] {
         let [_, scenario] = create_scenarios();
         let commit_delay = ms(delay_ms);
         let run = Scenario {

@@ -1,6 +1,7 @@
 //! A committee whose keys the tests hold, so that they can sign as any of its nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use curve25519_dalek::RistrettoPoint;
 use rand_chacha::ChaCha20Rng;
@@ -188,6 +189,7 @@ pub fn convert_receipts(receipts: Vec<Receipt>) -> Answers {
         items: receipts.into_iter().map(convert).collect(),
         refusal: None,
         storage: None,
+        delay: None,
     }
 }
 
@@ -209,6 +211,22 @@ pub fn sign_refusal(committee: &Committee, node: NodeId, scope: RefusalScope) ->
     )
 }
 
+/// Returns seven measurements of `delay` at `time`, by the first `signer_count` nodes.
+pub fn sign_delay(
+    committee: &Committee,
+    signer_count: u8,
+    time: Duration,
+    delay: Duration,
+) -> DelayCertificate {
+    let measurement = ReceiptDelay {
+        time: Timestamp(time.as_millis() as u64),
+        delay_ms: delay.as_millis() as u32,
+    };
+    let signers = (1..=signer_count).cycle().take(7).map(NodeId);
+    let sign = |node| Signed::new(committee, node, &get_node_key(node), measurement);
+    DelayCertificate(signers.map(sign).collect())
+}
+
 /// Returns the answers in which `node` refuses all of `ids`.
 pub fn refuse_items(
     committee: &Committee,
@@ -225,6 +243,7 @@ pub fn refuse_items(
         items,
         refusal: Some(sign_refusal(committee, node, scope)),
         storage: None,
+        delay: None,
     }
 }
 

@@ -46,6 +46,7 @@ fn collect_reasons(first_node: NodeId, is_resent: bool, restart_time: Duration) 
                         items: Vec::new(),
                         refusal: None,
                         storage: None,
+                        delay: None,
                     })
                 }
                 _ if node == ENTRY_NODE && std::mem::take(&mut is_lagging) => continue,

@@ -12,8 +12,8 @@ use tally_protocol::api::{
     ApiError, ErrorCode, HEARTBEAT_DURATION, HEARTBEAT_INTERVAL, Storage, StorageState,
 };
 use tally_protocol::{
-    Answer, Answers, Committee, Item, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason,
-    RefusalScope,
+    Answer, Answers, Committee, DelayCertificate, Item, ItemId, ItemKind, LaneIndex, NodeId,
+    NodeSet, Reason, RefusalScope,
 };
 
 use crate::fixture::*;
@@ -48,6 +48,8 @@ pub enum Fault {
     Lagging(Duration),
     /// It drops submissions, and says that a weak quorum has every one that it is asked about.
     Censoring,
+    /// It censors, and shows a delay that only the faulty nodes have signed, or that is long over.
+    ForgingDelay,
     /// It acknowledges requests and sends heartbeats, but never answers.
     CensoringSilently,
     /// It sends heartbeats, but neither acknowledges nor answers anything else.
@@ -151,6 +153,7 @@ impl Scenario {
             event_count: 0,
             arrival_times: HashMap::new(),
             decided_at: HashMap::new(),
+            waits: Vec::new(),
             entry_nodes: HashMap::new(),
             run: Run::default(),
             committee,
@@ -160,6 +163,7 @@ impl Scenario {
                 close: EPOCH + self.close,
                 options: DeliveryOptions {
                     deadline: self.options.deadline.map(|time| EPOCH + time),
+                    clock_offset_ms: Some(0),
                     ..self.options
                 },
                 ..self
@@ -241,6 +245,8 @@ struct Model {
     arrival_times: HashMap<RequestKey, Duration>,
     /// When the verdict on a submission exists, by its first item.
     decided_at: HashMap<ItemId, Duration>,
+    /// The times from each admission to its verdict.
+    waits: Vec<std::ops::Range<Duration>>,
     /// The nodes that have admitted it.
     entry_nodes: HashMap<ItemId, NodeSet>,
     run: Run,
@@ -459,7 +465,7 @@ impl Model {
             .unwrap_or_default()
             .iter();
         let state = match fault {
-            Some(Fault::Censoring) => StorageState::Replicated,
+            Some(Fault::Censoring | Fault::ForgingDelay) => StorageState::Replicated,
             Some(Fault::Isolated) if entry_nodes.any(|entry| entry == node) => StorageState::Stored,
             Some(Fault::Isolated) => StorageState::Missing,
             _ if entry_nodes.any(|entry| is_cut_off(entry) == is_cut_off(node)) => {
@@ -475,11 +481,25 @@ impl Model {
             .count();
         Storage {
             state,
-            batch: None,
+            batch: (state != StorageState::Missing).then_some(tally_protocol::Digest(id.0)),
             is_admitting: now < self.scenario.close,
             has_quorum: !is_cut_off(node) && cut_off_count <= 7,
             is_lagging: matches!(fault, Some(Fault::Isolated | Fault::Lagging(_))),
         }
+    }
+
+    /// Returns the certificate that `node` relays. Nodes measure twice a second, and a heartbeat takes 200 ms.
+    fn certify_delay(&self, now: Duration, node: NodeId) -> Option<DelayCertificate> {
+        let time = ms((now.as_millis() as u64 - 200) / 500 * 500);
+        let waits = self.waits.iter().filter(|wait| wait.contains(&time));
+        let delay = time - waits.map(|wait| wait.start).min().unwrap_or(time);
+        let (signer_count, time, delay) = match self.get_fault(now, node) {
+            Some(Fault::Isolated) => return None,
+            Some(Fault::ForgingDelay) if node.0.is_multiple_of(2) => (6, time, ms(60_000)),
+            Some(Fault::ForgingDelay) => (7, ms(0), ms(8_000)),
+            _ => (7, time, delay),
+        };
+        (delay >= ms(500)).then(|| sign_delay(&self.committee, signer_count, time, delay))
     }
 
     /// Returns the error, if the submission is neither admitted nor waited for.
@@ -492,7 +512,10 @@ impl Model {
         } = self.scenario;
         if matches!(fault, None | Some(Fault::Lagging(_) | Fault::Partitioned)) && now < close {
             let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
-            self.decided_at.entry(id).or_insert(now + delay);
+            self.decided_at.entry(id).or_insert_with(|| {
+                self.waits.push(now..now + delay);
+                now + delay
+            });
         }
         if now < close && (fault == Some(Fault::Isolated) || self.decided_at.contains_key(&id)) {
             self.entry_nodes.entry(id).or_default().insert(node);
@@ -540,6 +563,7 @@ impl Model {
                 items: ids.iter().map(|id| (*id, Answer::Unknown)).collect(),
                 refusal: None,
                 storage: Some(storage),
+                delay: self.certify_delay(now, request.node),
             },
         };
         Some(Response::Answers(answers))

@@ -84,8 +84,8 @@ pub(crate) struct Execution {
     stored_block_ids: Option<Vec<Digest>>,
     /// Present once bidding is open and the stored outcomes are restored.
     state: Option<(Verifier, ClosedSetBuilder)>,
-    /// The blocks that were added before `state`.
-    early_blocks: Vec<OrderedBlock>,
+    /// The blocks that were added before `state`, each with its arrival.
+    early_blocks: Vec<(OrderedBlock, Duration)>,
     /// The blocks with restored outcomes that the ledger has not added yet.
     restored_blocks: VecDeque<RestoredBlock>,
     /// The blocks that count and have no outcomes yet.
@@ -130,6 +130,12 @@ impl Execution {
         self.backlog() > BUSY_ITEMS_PER_WORKER * context.worker_count()
     }
 
+    /// Returns how long the oldest block without outcomes has waited at `now`.
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        (self.early_blocks.first().or(self.blocks.front()))
+            .map_or(Duration::ZERO, |(_, arrival)| now.saturating_sub(*arrival))
+    }
+
     /// Takes every bid of batch `id`, which is being stored, so that they are not verified again.
     pub fn add_screened_bids(&mut self, id: BatchId, bids: Vec<ValidBid>) {
         self.screened_bids.insert(id, bids);
@@ -157,9 +163,15 @@ impl Execution {
         }
     }
 
-    pub fn add_block(&mut self, context: &mut Context, mempool: &Mempool, block: OrderedBlock) {
+    pub fn add_block(
+        &mut self,
+        context: &mut Context,
+        mempool: &Mempool,
+        block: OrderedBlock,
+        arrival: Duration,
+    ) {
         if self.state.is_none() {
-            return self.early_blocks.push(block);
+            return self.early_blocks.push((block, arrival));
         }
         if let Some(restored) = self.restored_blocks.pop_front() {
             let is_stored = context.is_synced(block.ticket)
@@ -185,7 +197,7 @@ impl Execution {
                 self.scheduler.add_batch(context, Input::from_disk(*id));
             }
         }
-        self.blocks.push_back((block, context.now.monotonic));
+        self.blocks.push_back((block, arrival));
     }
 
     /// Notes that every block with items of `kind` has been added, and returns whether that is new.
@@ -305,8 +317,8 @@ impl Execution {
                 (self.outcomes, self.restored_blocks) = (restored.outcomes, restored.blocks);
                 self.receipts.restore(restored.roots, restored.uncertified);
                 self.snapshotter.last_block_id = restored.last_block_id;
-                for block in std::mem::take(&mut self.early_blocks) {
-                    self.add_block(context, mempool, block);
+                for (block, arrival) in std::mem::take(&mut self.early_blocks) {
+                    self.add_block(context, mempool, block, arrival);
                 }
                 self.restored_blocks.shrink_to_fit();
             }

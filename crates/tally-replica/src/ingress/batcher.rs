@@ -13,8 +13,9 @@ use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{Digest, ItemId, ItemKind};
 
 use super::Environment;
+use super::duplicates::Duplicates;
 use super::queue::{Admitted, Position, Queue};
-use super::screening::{LogStatus, Omission, Screened, screen_group};
+use super::screening::{Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
 use crate::job::Output;
 use crate::mempool::Mempool;
@@ -49,6 +50,7 @@ pub(super) struct Batcher {
     job_count: u64,
     /// The batch of each submission that is stored here, from any entry node.
     stored_submissions: BTreeMap<Digest, BatchId>,
+    duplicates: Duplicates,
     omissions: BTreeMap<ItemId, Omission>,
     has_new_omissions: bool,
     omission_log: OmissionLog,
@@ -115,13 +117,17 @@ impl Batcher {
         self.queue.get_size(true).item_count + running_count
     }
 
-    pub fn push_submission(&mut self, now: Duration, mempool: &Mempool, admitted: Admitted) {
-        if self
-            .find_batch(mempool, &admitted.submission.id())
-            .is_none()
-        {
-            self.queue.push_submission(now, admitted);
+    pub fn push_submission(&mut self, environment: &Environment, admitted: Admitted) {
+        let submission = &admitted.submission;
+        if (self.find_batch(environment.mempool, &submission.id())).is_some() {
+            return;
         }
+        let duplicates = submission.items().filter(|(id, item)| {
+            submission.header().kind == ItemKind::Bid
+                && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
+        });
+        let (now, duplicate_count) = (environment.context.now.monotonic, duplicates.count());
+        self.queue.push_submission(now, admitted, duplicate_count);
     }
 
     /// Returns why this node left item `id` out of its batches.
@@ -135,14 +141,16 @@ impl Batcher {
     }
 
     pub fn handle_screened(&mut self, environment: &mut Environment, screened: Screened) {
-        for (carrier, id, omission) in screened.bids {
+        for (carrier, lane, id, omission) in screened.bids {
             self.queue.count_screened_bid(carrier, omission.is_some());
             if let Some(omission) = omission {
-                if matches!(omission, Omission::DuplicateOf(_)) {
+                if matches!(omission, Omission::Duplicate(..)) {
                     self.omission_log.push(id);
                 }
                 self.omissions.insert(id, omission);
                 self.has_new_omissions = true;
+            } else {
+                self.duplicates.add_published(carrier, lane, id);
             }
         }
         let job = self.jobs.remove(&screened.job_number);
@@ -228,34 +236,14 @@ impl Batcher {
         position: Position,
         group: Arc<[Admitted]>,
     ) {
-        let Environment {
-            context,
-            round,
-            execution,
-            ..
-        } = environment;
-        let round = Arc::clone(round.expect("admission needs the round"));
-        let outcomes = &execution.outcomes;
+        let round = Arc::clone(environment.round.expect("admission needs the round"));
         let mut statuses = Vec::new();
-        for Admitted {
-            carrier,
-            submission,
-            ..
-        } in group.iter()
-        {
-            let omits_duplicates =
-                outcomes.get_refused_count(*carrier) >= context.limits().carrier_logged_refusals;
-            statuses.extend(submission.items().map(|(id, item)| {
-                let first = || outcomes.bids.find_on_lane(*carrier, item.lane);
-                match outcomes.find(&id) {
-                    Some(_) => LogStatus::Decided,
-                    None if omits_duplicates => {
-                        first().map_or(LogStatus::Undecided, LogStatus::DuplicateOf)
-                    }
-                    None => LogStatus::Undecided,
-                }
+        for admitted in group.iter() {
+            statuses.extend(admitted.submission.items().map(|(id, item)| {
+                (self.duplicates).classify_bid(environment, admitted.carrier, item.lane, &id)
             }));
         }
+        let context = &mut *environment.context;
         self.job_count += 1;
         let (job_number, started_at) = (self.job_count, context.now.monotonic);
         let job = RunningJob {

@@ -5,6 +5,8 @@
 
 mod admission;
 mod batcher;
+mod delay;
+mod duplicates;
 mod queue;
 mod screening;
 mod service;
@@ -24,6 +26,7 @@ use tally_protocol::{
 
 use self::admission::Admission;
 use self::batcher::Batcher;
+use self::delay::DelayCertifier;
 use self::queue::Admitted;
 use self::screening::Omission;
 pub(crate) use self::screening::Screened;
@@ -80,6 +83,7 @@ pub(crate) struct Ingress {
     batcher: Batcher,
     pub uncounted: UncountedItems,
     pub service: Service,
+    pub delay_certifier: DelayCertifier,
     waiters: BTreeMap<RequestId, Waiter>,
     deadlines: BTreeSet<(Duration, RequestId)>,
     /// What the waiters have last been checked against, besides receipts.
@@ -296,6 +300,7 @@ impl Ingress {
                     items,
                     refusal: Some(refusal),
                     storage: None,
+                    delay: None,
                 }));
             }
         };
@@ -372,7 +377,7 @@ impl Ingress {
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
         if self.admission.admit(&admitted, claim_size) {
-            (self.batcher).push_submission(context.now.monotonic, mempool, admitted);
+            self.batcher.push_submission(environment, admitted);
         }
         Ok(())
     }
@@ -454,10 +459,11 @@ impl Ingress {
             let Some(index) = execution.outcomes.find(id) else {
                 match self.batcher.get_omission(id) {
                     Some(Omission::Invalid(reason)) => return Some(Answer::Refused(reason)),
-                    Some(Omission::DuplicateOf(index)) => {
-                        return execution
-                            .get_receipt(index)
-                            .map(|first| Answer::Duplicate { first });
+                    Some(Omission::Duplicate(carrier, lane)) => {
+                        if let Some(index) = execution.outcomes.bids.find_on_lane(carrier, lane) {
+                            let first = execution.get_receipt(index)?;
+                            return Some(Answer::Duplicate { first });
+                        }
                     }
                     None => {}
                 }
@@ -483,8 +489,11 @@ impl Ingress {
             .iter()
             .map(|id| (*id, get_answer(id).unwrap_or(Answer::Unknown)))
             .collect();
+        let storage =
+            storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown));
         Answers {
-            storage: storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown)),
+            storage,
+            delay: storage.and_then(|_| self.delay_certifier.get_certificate(context)),
             ..sign_answers(context, context.round, waiter.kind, items)
         }
     }
@@ -509,8 +518,11 @@ impl Waiter {
             let Some(index) = execution.outcomes.find(id) else {
                 return match batcher.get_omission(id) {
                     Some(Omission::Invalid(_)) => true,
-                    Some(Omission::DuplicateOf(index)) => {
-                        execution.receipts.get_certificate(index).is_some()
+                    Some(Omission::Duplicate(carrier, lane)) => {
+                        let first = execution.outcomes.bids.find_on_lane(carrier, lane);
+                        first.map_or(is_complete, |index| {
+                            execution.receipts.get_certificate(index).is_some()
+                        })
                     }
                     None => is_complete,
                 };
@@ -562,5 +574,6 @@ fn sign_answers(
         items,
         refusal,
         storage: None,
+        delay: None,
     }
 }

@@ -14,6 +14,8 @@ use crate::Batch;
 
 /// What one item adds to its carrier's virtual clock.
 const ITEM_TIME: Duration = Duration::from_millis(4);
+/// A duplicate counts as this many more items, so that it waits behind the bids that can count.
+const DUPLICATE_COST: usize = 32;
 /// The virtual times of a group are at most this far apart, so that a bulk upload shares no batch
 /// with a small submission.
 const MAX_GROUP_SPAN: Duration = Duration::from_millis(400);
@@ -86,11 +88,11 @@ impl Queue {
         self.entries.keys().next().copied()
     }
 
-    pub fn push_submission(&mut self, now: Duration, admitted: Admitted) {
+    pub fn push_submission(&mut self, now: Duration, admitted: Admitted, duplicate_count: usize) {
         let is_penalized = self.is_penalized(admitted.carrier);
         let carrier = self.carriers.entry(admitted.carrier).or_default();
-        carrier.virtual_time =
-            carrier.virtual_time.max(now) + ITEM_TIME * admitted.submission.items().len() as u32;
+        let cost = admitted.submission.items().len() + DUPLICATE_COST * duplicate_count;
+        carrier.virtual_time = carrier.virtual_time.max(now) + ITEM_TIME * cost as u32;
         self.sequence_number += 1;
         let position = Position {
             is_penalized,

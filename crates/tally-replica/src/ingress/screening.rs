@@ -1,28 +1,28 @@
 //! The job that checks an entry node's submissions, and builds a batch of the bids that can count.
 
 use rand_core::CryptoRng;
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, Reason, ValidBid, VerifiedRound};
+use tally_protocol::{CarrierIndex, ItemId, ItemKind, LaneIndex, Reason, ValidBid, VerifiedRound};
 
 use super::queue::Admitted;
 use crate::Batch;
 
-/// What the executed part of the log says about a bid.
+/// What the log says about a bid, or is going to.
 #[derive(Clone, Copy)]
 pub(super) enum LogStatus {
     /// The log is to decide it.
     Undecided,
     /// It has an outcome.
     Decided,
-    /// The outcome at this index accepted another bid of its carrier on its lane.
-    DuplicateOf(u32),
+    /// Another bid of its carrier on its lane is accepted, or has been published before it.
+    Duplicate,
 }
 
 /// Why this node, which has checked a bid's bytes, knows that the bid never counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Omission {
     Invalid(Reason),
-    /// It is valid, and [`LogStatus::DuplicateOf`] this index.
-    DuplicateOf(u32),
+    /// It is valid, and a [`LogStatus::Duplicate`] of this carrier on this lane.
+    Duplicate(CarrierIndex, LaneIndex),
 }
 
 /// The output of [`screen_group`].
@@ -33,7 +33,7 @@ pub(crate) struct Screened {
     /// One for each item of `batch`.
     pub(super) kept_bids: Vec<ValidBid>,
     /// Each bid that had no outcome, with `None` if it is in `batch`.
-    pub(super) bids: Vec<(CarrierIndex, ItemId, Option<Omission>)>,
+    pub(super) bids: Vec<(CarrierIndex, LaneIndex, ItemId, Option<Omission>)>,
 }
 
 /// Checks the bids of `group`, for each of which `statuses` has an entry. A duplicate's proof is
@@ -60,7 +60,7 @@ pub(super) fn screen_group(
     } in group
     {
         let mut kept_flags = Vec::new();
-        for ((id, _), verdict) in submission.items().zip(&mut verdicts) {
+        for ((id, item), verdict) in submission.items().zip(&mut verdicts) {
             kept_flags.push(matches!(verdict, (Ok(_), LogStatus::Undecided)));
             let omission = match verdict {
                 (_, LogStatus::Decided) => continue,
@@ -68,10 +68,10 @@ pub(super) fn screen_group(
                     kept_bids.push(bid);
                     None
                 }
-                (Ok(_), LogStatus::DuplicateOf(index)) => Some(Omission::DuplicateOf(*index)),
+                (Ok(_), LogStatus::Duplicate) => Some(Omission::Duplicate(*carrier, item.lane)),
                 (Err(reason), _) => Some(Omission::Invalid(reason)),
             };
-            screened_bids.push((*carrier, id, omission));
+            screened_bids.push((*carrier, item.lane, id, omission));
         }
         submissions.extend(submission.retain_items(kept_flags));
     }

@@ -5,8 +5,8 @@ use tally_crypto::bid::{encrypt_bid, forge_bid};
 use tally_crypto::threshold::TransportSecret;
 use tally_protocol::api::OutcomesRequest;
 use tally_protocol::{
-    Carrier, CertifiedRound, Item, Lane, LaneIndex, Manifest, NodeId, NodeSet, RoundKeys,
-    SigningKey, Timestamp,
+    Carrier, CertifiedRound, Item, Lane, LaneIndex, Manifest, NodeId, NodeSet, ReceiptDelay,
+    RoundKeys, SigningKey, Timestamp,
 };
 
 use super::*;
@@ -98,27 +98,23 @@ impl EntryNode {
         })
     }
 
-    fn create_bid(&self, carrier: u8, lane: u32, is_valid: bool) -> Item {
+    fn create_priced_bid(&self, carrier: u8, lane: u32, step: Option<u16>) -> Item {
         let (key, lane) = (derive_carrier_key(carrier), LaneIndex(lane));
         let context = self.round.get_bid_context(&key.public_key(), lane);
-        let (encryption_key, rng) = (self.round.encryption_key(), &mut create_rng());
-        let bytes = if is_valid {
-            encrypt_bid(
-                encryption_key,
-                &key.derive_root_secret(),
-                &context,
-                None,
-                rng,
-            )
-            .expect("no step is needed")
-            .0
-        } else {
-            forge_bid(encryption_key, &context, rng)
-        };
-        Item {
-            lane,
-            bytes: bytes.into(),
+        let (secret, rng) = (key.derive_root_secret(), &mut create_rng());
+        let bid = encrypt_bid(self.round.encryption_key(), &secret, &context, step, rng);
+        let bytes = bid.expect("the round has the step").0.into();
+        Item { lane, bytes }
+    }
+
+    fn create_bid(&self, carrier: u8, lane: u32, is_valid: bool) -> Item {
+        if is_valid {
+            return self.create_priced_bid(carrier, lane, None);
         }
+        let (key, lane) = (derive_carrier_key(carrier).public_key(), LaneIndex(lane));
+        let context = self.round.get_bid_context(&key, lane);
+        let bytes = forge_bid(self.round.encryption_key(), &context, &mut create_rng()).into();
+        Item { lane, bytes }
     }
 
     fn sign_items(&self, carrier: u8, items: &[Item]) -> Submission {
@@ -459,4 +455,55 @@ fn carriers_that_find_no_capacity_or_come_too_late_are_counted_once() {
     entry.node.now.wall = CLOSE_TIME;
     assert_eq!(entry.submit_malformed_bids(1, 1), Some(ErrorCode::Closing));
     assert_eq!(get_state(&entry), (1, true));
+}
+
+#[test]
+fn duplicates_are_omitted_before_the_log_has_decided_the_first_bids() {
+    let mut entry = EntryNode::start();
+    for (step, expected_count) in [(None, 40), (Some(0), 32), (Some(1), 0)] {
+        let items = Vec::from_iter((0..40).map(|lane| entry.create_priced_bid(0, lane, step)));
+        entry.submit_items(0, &items);
+        entry.finish_jobs();
+        let sizes = entry.take_batch_sizes().into_iter();
+        assert_eq!(sizes.map(|size| size.0).sum::<usize>(), expected_count);
+        entry.node.advance_time(50);
+    }
+    // A refusal as a duplicate needs the receipt of the first bid.
+    entry.node.advance_time(5_000);
+    let answers = Vec::from_iter(
+        entry
+            .node
+            .responses
+            .drain(..)
+            .flat_map(|r| r.unwrap().items),
+    );
+    assert!(answers.len() == 120 && answers.iter().all(|item| item.1 == Answer::Unknown));
+}
+
+#[test]
+fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
+    let (mut node, _) = Harness::start_voting();
+    let mut certifier = DelayCertifier::default();
+    let time = node.replica.context.get_time();
+    let get_delay = |certifier: &DelayCertifier, node: &Harness| {
+        let context = &node.replica.context;
+        (certifier.get_certificate(context)?).verify(&node.committee, context.get_time())
+    };
+    // Node 8 relays the measurement of node 7 as its own.
+    for peer in 2..=8 {
+        let delay_ms = u32::MAX;
+        let signed = Arc::new(node.sign(peer.min(7), ReceiptDelay { time, delay_ms }));
+        certifier.handle_measurement(&node.replica.context, NodeId(peer), Some(&signed));
+    }
+    let own = certifier.report_delay(&node.replica.context, Duration::from_millis(499));
+    assert_eq!((own, get_delay(&certifier, &node)), (None, None));
+
+    certifier.report_delay(&node.replica.context, Duration::from_secs(3));
+    for (elapsed_ms, expected_s) in [(2_000, Some(3)), (1_000, Some(2)), (2_000, None)] {
+        node.advance_time(elapsed_ms);
+        assert_eq!(
+            get_delay(&certifier, &node),
+            expected_s.map(Duration::from_secs)
+        );
+    }
 }

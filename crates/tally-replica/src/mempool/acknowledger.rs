@@ -73,6 +73,11 @@ impl Acknowledger {
         self.backlog.retain(|_, (id, _)| id.kind != Some(kind));
     }
 
+    /// Returns when the oldest unordered batch was synced.
+    pub fn get_oldest_sync_time(&self) -> Option<Duration> {
+        self.backlog.values().next().map(|(_, time)| *time)
+    }
+
     /// Returns a key that sorts batches by the time of their sync, and unsynced ones last.
     pub fn get_age_rank(&self, id: &BatchId) -> u64 {
         self.sequence_numbers.get(id).copied().unwrap_or(u64::MAX)

@@ -134,6 +134,11 @@ impl Mempool {
         find_nth_highest(times, context.committee().weak_quorum())
     }
 
+    /// Returns how long the oldest synced batch that is not ordered has waited at `now`.
+    pub fn get_ordering_delay(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.acknowledger.get_oldest_sync_time().unwrap_or(now))
+    }
+
     /// Returns whether a batch of `kind` that this node has heard of may not be ordered yet.
     pub fn has_unordered(&self, kind: ItemKind) -> bool {
         self.availability.has_unordered(kind) || self.dropped_kind == Some(kind)

@@ -53,6 +53,7 @@ impl Behaviour for FalseOmission {
                 scope,
             })),
             storage: None,
+            delay: None,
         })
     }
 }

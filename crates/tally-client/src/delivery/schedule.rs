@@ -1,0 +1,82 @@
+//! When a late verdict makes a delivery ask one more node (journal/delay-certificate.md).
+//!
+//! Nodes that say that they hold a submission may be censors, or the committee may be overloaded.
+//! Questions escape the former and worsen the latter. So they follow each other quickly, unless a
+//! [`DelayCertificate`](tally_protocol::DelayCertificate) proves that receipts are slow for everyone.
+
+use std::time::Duration;
+
+use tally_protocol::{NodeId, NodeSet};
+
+use super::transfer::Context;
+use crate::health::LONG_ATTEMPT_INTERVAL;
+
+/// Most verdicts take less than this.
+pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
+/// A verdict is late after this multiple of the proven delay.
+const DELAY_FACTOR: u32 = 2;
+/// What a busy node may add to the round trip of a poll.
+const POLL_MARGIN: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Default)]
+pub(super) struct AskSchedule {
+    /// The nodes that have responded. A weak quorum of them includes an honest one.
+    reached: NodeSet,
+    /// The longest delay that a certificate has shown.
+    proven_delay: Duration,
+    /// When the first and the last node were asked.
+    ask_times: Option<(Duration, Duration)>,
+    pub next_ask_at: Duration,
+}
+
+impl AskSchedule {
+    pub fn add_reached(&mut self, node: NodeId) {
+        self.reached.insert(node);
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.proven_delay >= USUAL_DELAY
+    }
+
+    /// Returns whether a further node could still rescue a censored submission.
+    fn is_censorable(&self, context: &Context) -> bool {
+        self.reached.len() < context.health.committee.weak_quorum()
+            && (context.state.deadline).is_none_or(|deadline| context.now < deadline)
+    }
+
+    /// Notes a proven `delay`. The first question gives the submission a second holder, so it waits only
+    /// for a node that `has_batch` to name, and only briefly.
+    pub fn add_proven_delay(&mut self, context: &mut Context, delay: Duration, has_batch: bool) {
+        self.proven_delay = self.proven_delay.max(delay);
+        let interval = context.health.add_jitter(delay * DELAY_FACTOR);
+        self.next_ask_at = match self.ask_times {
+            Some((_, last_time)) => self.next_ask_at.max(last_time + interval),
+            None if has_batch => context.now,
+            None if self.next_ask_at.is_zero() => context.now + interval.min(3 * USUAL_DELAY),
+            None => self.next_ask_at,
+        };
+    }
+
+    /// Notes that a node is asked now.
+    pub fn record_ask(&mut self, context: &mut Context) {
+        let now = context.now;
+        let first_time = self.ask_times.map_or(now, |(time, _)| time);
+        self.ask_times = Some((first_time, now));
+        self.next_ask_at = now
+            + match self.is_censorable(context) {
+                true => context.limit_wait(USUAL_DELAY),
+                false => (context.health).add_jitter(
+                    ((now - first_time).max(USUAL_DELAY * 2) * DELAY_FACTOR)
+                        .min(LONG_ATTEMPT_INTERVAL),
+                ),
+            };
+        self.add_proven_delay(context, self.proven_delay, true);
+    }
+
+    /// Returns the wait of a poll at `node` whose reply brings a new certificate before the next question.
+    pub fn get_poll_wait(&self, context: &Context, node: NodeId) -> Option<Duration> {
+        let reply_time = context.now + context.health.get_round_trip(node) + POLL_MARGIN;
+        let wait = self.next_ask_at.checked_sub(reply_time);
+        (self.is_censorable(context)).then(|| wait.unwrap_or(USUAL_DELAY))
+    }
+}

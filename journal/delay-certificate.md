@@ -1,0 +1,46 @@
+# Telling an overload from censorship
+
+## Problem
+
+A client whose receipt is late has two explanations. Its nodes may be censors that claim to hold the submission, and then it must
+try further nodes before the close. Or everyone is waiting, and then each further node costs a handshake and a fetch out of order,
+just when new uploads need the CPU. [The quiet client](quiet-client.md) had one schedule for both, and each setting lost bids:
+
+| Schedule | Censors | Overload |
+|---|---|---|
+| 0.7, 3, 9 and 27 s | Two in a row made any bid of the last 6 s late, and four cost 39 s | 122 and 364 bids lost in the two runs with faults |
+| The same, shrinking towards the deadline | None late with 3 s left | Every waiting page asks seven nodes in the last seconds: 2,730 and 3,368 lost, and 172 to 529 in a restart, a flood or bulk uploads |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The node says that it is busy | A censor says the same. |
+| A certificate that a weak quorum stores the batch | It proves the most. But in an overload no such certificate exists yet, since busy nodes leave batches at their origins. |
+| Ask all seven some 10 s before the deadline | Not built. It moves the storm, and does nothing for later bids. |
+| **A weak quorum signs its own receipt delay** | Built. It costs a node two signatures and up to 40 verifications a second, and only while receipts are slow. |
+
+Censors cannot forge it, because one of seven signers is honest. Without it, the client now asks every 0.7 s. With it, the client
+gives the submission a second holder and then waits twice the delay. Its long poll ends shortly before the next question is due, so that
+the reply can renew the certificate.
+
+What it gives up: in a real overload, two censors in a row are escaped only after twice the delay. Six censors can also borrow the delay of
+one slow honest node. The threat model says so.
+
+A flood of valid duplicates had a second cause. A node recognized a duplicate only once the log had decided the first bid, and the flood
+itself delayed that. A node now also remembers the lanes of the bids that it has published.
+
+## Results
+
+In the committee model, the worst of 200 submissions against six censors takes under 3.5 s, where it took 39 s. A receipt delay of 60 s costs 2
+connections, where it cost 7.
+
+On separate machines, one run each, with both changes. Each cell has the timely bids that were lost, and the p99 of small submissions.
+
+| Load | Before | After |
+|---|---|---|
+| A flood of valid duplicates | 200; 31 s | 0; 32 s |
+| A flood of proofs that are slow to isolate | Had not ended after 110 s | 0; 11 s |
+| Bulk uploads | 529; 4.7 s | 0; 3.2 s |
+
+I had expected the duplicates' latency to fall too. It did not, so something else let the flood reach every node.
