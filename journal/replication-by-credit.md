@@ -48,6 +48,9 @@ nodes fetched and verified 9,100 a second.
 A review found that six peers could fill a node's window with offers that they never delivered, which left each honest peer one request a round trip.
 A holder now takes no more of the window than it has lately delivered.
 
+The smallest credit was a constant, 320 KiB, which is no bound on a slow link. In the simulator, links of 250 kB/s had a queue of 1.6 to 3.6 s over eight seeds,
+and the test's own seed had passed by chance. Half the constant, without any push that exceeds it, gave 1.6 to 3.8 s. The mean size of a batch gives 1.1 to 1.8 s.
+
 ## Where the time goes with separate clients
 
 At 10,000 offered bids/s on 2 vCPUs, in percent of a vCPU: workers 53, the tunnel 34, the host's share (steal) 27, the API 17, the replica 16, peers 9,

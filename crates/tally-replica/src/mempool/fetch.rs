@@ -115,7 +115,7 @@ impl Fetcher {
             return 0;
         }
         let share = self.window.size() / CREDIT_DIVISOR;
-        u32::try_from(share.max(2 * Batch::FULL_SIZE)).unwrap_or(u32::MAX)
+        u32::try_from(share.max(self.mean_size).max(1)).unwrap_or(u32::MAX)
     }
 
     /// Returns whether batch `id` has been announced or required, and has not arrived.

@@ -89,7 +89,7 @@ fn messages_and_stored_records_keep_their_encoding() {
             get_digest(&records.collect::<Vec<_>>()).to_string()
         ],
         [
-            "c820807eae5ff3be2c3e7403fe59b6e515d43f7e3189459bc27518b7e45e1448",
+            "52aafae575abc0eaf2cf45f16a85231b1d524bdf8ecc179c57d7cfca522a4f53",
             "7691a5b098b7af74db96f649fe975ce917733f53f3bb003334ab36eef77fd62f"
         ]
     );
