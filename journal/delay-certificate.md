@@ -44,3 +44,6 @@ On separate machines, one run each, with both changes. Each cell has the timely 
 | Bulk uploads | 529; 4.7 s | 0; 3.2 s |
 
 I had expected the duplicates' latency to fall too. It did not, so something else let the flood reach every node.
+
+In the simulator's burst on full links, clients send 1.2 times their payload, where they sent 1.5. The backlog then drained in 8 s, and the test
+requires 10 s to show that there was one. So its burst is now larger, and its bound on the bytes is 1.3 in place of 2.

@@ -258,19 +258,20 @@ fn burst_above_the_capacity_of_the_workers_loses_no_bid_and_keeps_clients_quiet(
     );
 }
 
-/// A node whose link is full cannot fetch a batch in time, answers `missing`, and gets a copy. So
-/// clients send about 1.5 times their payload here, and miss the target of 1.3 (`journal/simulated-clients.md`).
 #[test]
 fn burst_above_the_capacity_of_the_links_loses_no_bid() {
     let mut scenario = create_crowd(1);
-    scenario.rounds[0].lane_count = 5;
+    scenario.rounds[0].lane_count = 6;
     let links = Fault::LimitedBandwidth {
         nodes: scenario.nodes(),
         bytes_per_second: 100_000,
         buffer_ms: 300,
     };
     let report = run_burst(scenario, links, Duration::from_millis(600));
-    assert!(report.sent_size < 2 * report.payload_size, "{report:?}");
+    assert!(
+        report.sent_size * 10 <= report.payload_size * 13,
+        "{report:?}"
+    );
 }
 
 /// Asserts that every carrier's watch accepts one status for which `is_expected` holds, at most 5 s
