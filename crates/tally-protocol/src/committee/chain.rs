@@ -93,6 +93,42 @@ pub struct ForkError {
     pub conflicting: Digest,
 }
 
+/// Returns the first of `values` that occurs at least `min_count` times.
+fn find_agreed<T: PartialEq>(
+    values: impl Iterator<Item = T> + Clone,
+    min_count: usize,
+) -> Option<T> {
+    let count_equal = |value: &T| values.clone().filter(|other| other == value).count();
+    values.clone().find(|value| count_equal(value) >= min_count)
+}
+
+/// Returns the committee, without its chain, of which each field is in `min_count` of `reports`. Names
+/// and addresses can differ between honest nodes, and stay empty if too few agree.
+fn merge_reports(reports: &[&Committee], min_count: usize) -> Option<Committee> {
+    let id = find_agreed(reports.iter().map(|report| report.id), min_count)?;
+    let files = (reports.iter().filter(|report| report.id == id)).map(|report| report.file());
+    let mut file = files.clone().next()?.clone();
+    for (index, member) in file.members.iter_mut().enumerate() {
+        let entries = files.clone().map(|file| &file.members[index]);
+        let find_text = |get_text: fn(&Member) -> &String| {
+            let text = find_agreed(entries.clone().map(get_text), min_count);
+            text.cloned().unwrap_or_default()
+        };
+        let certificates = entries.clone().map(|entry| &entry.api_certificate);
+        let succession_keys = entries.clone().map(|entry| entry.succession_key);
+        *member = Member {
+            name: find_text(|entry| &entry.name),
+            public_key: member.public_key,
+            peer_address: find_text(|entry| &entry.peer_address),
+            api_url: find_text(|entry| &entry.api_url),
+            api_certificate: find_agreed(certificates, min_count).cloned().flatten(),
+            // Without its succession key, a node's old identity could certify a fork.
+            succession_key: find_agreed(succession_keys, min_count)?,
+        };
+    }
+    Committee::new(file).ok()
+}
+
 impl Committee {
     /// Where a node serves its chain.
     pub const API_PATH: &str = "/v1/committee";
@@ -191,40 +227,25 @@ impl Committee {
         }
     }
 
-    /// Returns this chain with each earlier committee that a weak quorum of its nodes reports.
-    /// `reports` has at most one chain per node.
+    /// Returns this chain with each earlier committee that a weak quorum of its nodes reports, and
+    /// the successions that verify against them. `reports` has at most one chain per node.
     #[must_use]
     pub fn adopt_predecessors(&self, reports: &[Self]) -> Self {
         let earliest = self.get_earliest();
-        let reported: Vec<_> = (reports.iter())
-            .filter_map(|chain| chain.find_committee(earliest.id()))
-            .filter_map(|same| Some((same, same.predecessor()?)))
-            .collect();
-        // The fingerprint omits the succession keys, and without them old identities could certify a fork.
-        let count_reports = |candidate: &Self| {
-            let is_same = |earlier: &Self| {
-                earlier.id() == candidate.id()
-                    && (candidate.nodes().iter()).all(|node| {
-                        earlier.get_succession_key(node) == candidate.get_succession_key(node)
-                    })
-            };
-            reported
-                .iter()
-                .filter(|(_, earlier)| is_same(earlier))
-                .count()
-        };
-        let agreed =
-            (reported.iter()).find(|(_, earlier)| count_reports(earlier) >= self.weak_quorum());
-        let Some((same, predecessor)) = agreed else {
+        let links = (reports.iter()).filter_map(|chain| chain.find_committee(earliest.id()));
+        let reported: Vec<_> = links.clone().filter_map(Self::predecessor).collect();
+        let Some(predecessor) = merge_reports(&reported, self.weak_quorum()) else {
             return self.clone();
         };
-        // The predecessor's own chain is not verified yet.
+        let is_valid = |succession: &Arc<Succession>| {
+            (succession.verify(&predecessor)).is_ok_and(|successor| successor.id == earliest.id)
+        };
         let link = Self {
-            predecessor: Some(Arc::new(Self {
-                predecessor: None,
-                ..(*predecessor).clone()
-            })),
-            ..(*same).clone()
+            succession: links
+                .filter_map(|link| link.succession.clone())
+                .find(is_valid),
+            predecessor: Some(Arc::new(predecessor)),
+            ..earliest.clone()
         };
         self.continue_chain(&link).adopt_predecessors(reports)
     }

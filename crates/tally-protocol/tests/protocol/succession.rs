@@ -218,3 +218,62 @@ fn one_reporter_cannot_strip_the_succession_keys_of_a_predecessor() {
     let predecessor = chain.predecessor().unwrap();
     assert_eq!(predecessor.get_succession_key(NodeId(1)), expected);
 }
+
+#[test]
+fn one_reporter_cannot_choose_the_names_or_addresses_of_a_predecessor() {
+    let [first, second, _] = create_generations();
+    let create_report = |change: fn(&mut Member)| {
+        let mut file = first.committee.file().clone();
+        change(&mut file.members[0]);
+        (second.committee).continue_chain(&Committee::new(file).unwrap())
+    };
+    let honest = create_report(|_| {});
+    let moved = create_report(|member| member.api_url = "https://moved.example".to_owned());
+    let forged = create_report(|member| {
+        member.name = "Forged".to_owned();
+        member.peer_address = "forged.example:1".to_owned();
+        member.api_url = "https://forged.example".to_owned();
+        member.api_certificate = Some("forged".to_owned());
+    });
+    let adopt_members = |reports: [&Committee; 3]| {
+        let chain = second
+            .committee
+            .adopt_predecessors(&reports.map(Committee::clone));
+        let stored = Committee::from_toml(&chain.to_toml()).unwrap();
+        stored.predecessor().unwrap().file().members.clone()
+    };
+    let mut expected = first.committee.file().members.clone();
+    assert_eq!(adopt_members([&forged, &honest, &honest]), expected);
+    expected[0].api_url.clear();
+    assert_eq!(adopt_members([&forged, &honest, &moved]), expected);
+}
+
+#[test]
+fn reported_succession_is_adopted_only_if_it_verifies() {
+    let [first, second, third] = create_generations();
+    let honest = second.append_to_chain(&third, &first.append_to_chain(&second, &first.committee));
+    let replace_successions = |replacement: &Succession| {
+        let successions = honest.list_chain().filter_map(Committee::succession);
+        let text = successions.fold(honest.to_toml(), |text, succession| {
+            text.replace(
+                &api::encode_base64(succession),
+                &api::encode_base64(replacement),
+            )
+        });
+        Committee::from_toml(&text).unwrap()
+    };
+    let list_successions = |chain: &Committee| {
+        Vec::from_iter(chain.list_chain().map(|entry| entry.succession().cloned()))
+    };
+    let unsigned = Succession {
+        signatures: Vec::new(),
+        ..second.certify_successor(&third)
+    };
+    let for_another_committee = second.certify_successor(&Firms::new([6, 7, 8, 9], 40, 9));
+    for forged in [&unsigned, &for_another_committee].map(replace_successions) {
+        let chain = (third.committee).adopt_predecessors(&[forged.clone(), honest.clone()]);
+        assert_eq!(list_successions(&chain), list_successions(&honest));
+        let chain = (third.committee).adopt_predecessors(&[forged.clone(), forged]);
+        assert_eq!(list_successions(&chain), [None, None, None]);
+    }
+}
