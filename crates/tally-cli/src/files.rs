@@ -53,7 +53,7 @@ pub fn write_file(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> anyhow::Result<()> {
-    replace_file(path, false, write)
+    write_atomically(path, WriteMode::Replace, write)
 }
 
 /// As [`write_file`], but only the owner can read a regular file, even while it is written.
@@ -61,14 +61,30 @@ pub fn write_private_file(
     path: &Path,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> anyhow::Result<()> {
-    replace_file(path, true, write)
+    write_atomically(path, WriteMode::ReplacePrivate, write)
 }
 
-fn replace_file(
+/// As [`write_private_file`], but fails if a regular file exists at `path`.
+pub fn create_private_file(
     path: &Path,
-    is_private: bool,
     write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> anyhow::Result<()> {
+    write_atomically(path, WriteMode::CreatePrivate, write)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteMode {
+    Replace,
+    ReplacePrivate,
+    CreatePrivate,
+}
+
+fn write_atomically(
+    path: &Path,
+    mode: WriteMode,
+    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
+) -> anyhow::Result<()> {
+    let is_private = mode != WriteMode::Replace;
     let write_buffered = |file: &File| {
         let mut writer = BufWriter::new(file);
         write(&mut writer).and_then(|()| writer.flush())
@@ -94,7 +110,10 @@ fn replace_file(
         }
         write_buffered(temporary.as_file())?;
         temporary.as_file().sync_all()?;
-        temporary.persist(&target)?;
+        match mode {
+            WriteMode::CreatePrivate => temporary.persist_noclobber(&target)?,
+            WriteMode::Replace | WriteMode::ReplacePrivate => temporary.persist(&target)?,
+        };
         if cfg!(unix) {
             File::open(directory)?.sync_all()
         } else {
@@ -119,6 +138,7 @@ mod tests {
                 .and(Err(io::Error::other("disk full")))
         };
         assert!(write_file(&path, fail).is_err());
+        assert!(create_private_file(&path, |output| output.write_all(b"new")).is_err());
         assert_eq!(read_file(&path, 3).unwrap(), b"old");
         assert!(read_file(&path, 2).is_err());
         assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);

@@ -15,7 +15,7 @@ use tally_protocol::{
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
 use super::key::KeyArgument;
-use super::relist::{RelistArguments, record_selection};
+use super::relist::RelistArguments;
 use super::revoked::{RevokedAwards, RevokedWinner};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
@@ -293,7 +293,8 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             .get_openings(&round, &published.checkpoint.statement)
             .await;
         let openings = openings.ok().map(|signed| signed.statement);
-        let relisted_lanes = (arguments.relist).apply(manifest, &mut awards, openings.as_ref())?;
+        let (relist, key_path) = (&arguments.relist, &arguments.key.key_path);
+        let selection = relist.apply(manifest, &mut awards, openings.as_ref(), key_path)?;
         let lane_awards = awards.list_lane_awards();
         let rows = list_awards(manifest, &summaries, &lane_awards);
         let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
@@ -314,8 +315,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
-            let selection = list_lane_ids(manifest, &relisted_lanes);
-            record_selection(&arguments.key.key_path, &manifest.get_digest(), &selection)?;
+            selection.save(manifest)?;
             let publication = awards.create_publication(&published.checkpoint.statement);
             progress.set_text("posting the notices");
             nodes = post_notices(&client, id, &publication).await?;
@@ -328,7 +328,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "awarded_count": lane_awards.iter().map(|award| award.winners.len()).sum::<usize>(),
             "shortfall": lane_awards.iter().map(|award| u64::from(award.shortfall)).sum::<u64>(),
             "unfilled_lane_count": unfilled_lanes.len(),
-            "relisted_lanes": list_lane_ids(manifest, &relisted_lanes),
+            "relisted_lanes": list_lane_ids(manifest, &selection.lanes),
             "notice_count": notice_count,
             "nodes": nodes.iter().collect::<Vec<_>>(),
             "short_lanes": shortfalls.lanes,

@@ -1,13 +1,15 @@
 //! The options of `tally exchange award` that award a short lane to nobody.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tally_client::Awards;
-use tally_protocol::{Digest, LaneIndex, LaneOpenings, Manifest};
+use tally_protocol::{LaneIndex, LaneOpenings, Manifest};
 
-use crate::files::{read_file, write_private_file};
-use crate::round::{find_lanes, format_lanes};
+use crate::files::{create_private_file, read_file};
+use crate::round::{find_lanes, format_lanes, list_lane_ids};
+
+const MAX_SELECTION_FILE_SIZE: u64 = 16 << 20;
 
 #[derive(clap::Args)]
 pub struct RelistArguments {
@@ -20,71 +22,78 @@ pub struct RelistArguments {
     relist_all: bool,
 }
 
+/// The lanes that one run re-lists.
+///
+/// The exchange must sign only one selection for a round. A failed upload can leave notices on a node,
+/// which could serve them with the openings of another selection.
+pub struct Selection {
+    pub lanes: Vec<LaneIndex>,
+    /// Where to store it, unless it is already final or no lane is short.
+    unsaved_path: Option<PathBuf>,
+}
+
 impl RelistArguments {
-    /// Re-lists the selected lanes in `awards`, and returns them. Once the awards are `published`,
-    /// their selection stands.
+    /// Re-lists the selected lanes in `awards`. A selection that is `published`, or stored beside
+    /// `key_path`, is final.
     pub fn apply(
         &self,
         manifest: &Manifest,
         awards: &mut Awards,
         published: Option<&LaneOpenings>,
-    ) -> anyhow::Result<Vec<LaneIndex>> {
+        key_path: &Path,
+    ) -> anyhow::Result<Selection> {
+        let short_lanes = awards.list_short_lanes();
+        let path = key_path.with_added_extension(format!("relisted-{}", manifest.get_digest()));
+        let final_lanes = match published {
+            Some(openings) => Some(openings.relisted_lanes.keys().copied().collect()),
+            None => read_selection(manifest, &path)
+                .with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let unsaved_path = (final_lanes.is_none() && !short_lanes.is_empty()).then_some(path);
         let mut lanes = match self.relist_all {
-            true => awards.list_short_lanes(),
+            true => short_lanes,
             false => find_lanes(manifest, &self.relist)?,
         };
-        if let Some(published) = published {
-            let published_lanes: Vec<_> = published.relisted_lanes.keys().copied().collect();
+        if let Some(final_lanes) = final_lanes {
             ensure!(
-                lanes.is_empty() || lanes == published_lanes,
-                "the awards are already published, with these lanes re-listed: [{}]",
-                format_lanes(manifest, &published_lanes)
+                lanes.is_empty() || lanes == final_lanes,
+                "the awards are already {}, with these lanes re-listed: [{}]; omit --relist and --relist-all",
+                if published.is_some() {
+                    "published"
+                } else {
+                    "signed"
+                },
+                format_lanes(manifest, &final_lanes)
             );
-            lanes = published_lanes;
+            lanes = final_lanes;
         }
         awards.relist_lanes(&lanes)?;
-        Ok(lanes)
+        Ok(Selection {
+            lanes,
+            unsaved_path,
+        })
     }
 }
 
-/// Stores the `selection` of re-listed lanes beside the key, or refuses it if an earlier run stored
-/// another. A failed upload can leave signed notices on a node, which could mix two selections.
-pub fn record_selection(
-    key_path: &Path,
-    manifest_digest: &Digest,
-    selection: &[&str],
-) -> anyhow::Result<()> {
-    let path = key_path.with_added_extension(format!("relisted-{manifest_digest}"));
-    if path.try_exists()? {
-        let stored: Vec<String> = serde_json::from_slice(&read_file(&path, 16 << 20)?)
-            .with_context(|| format!("cannot read {}", path.display()))?;
-        ensure!(
-            stored == selection,
-            "an earlier run has signed these awards with the re-listed lanes {stored:?}: select the same lanes"
-        );
-        return Ok(());
+fn read_selection(manifest: &Manifest, path: &Path) -> anyhow::Result<Option<Vec<LaneIndex>>> {
+    if !path.try_exists()? {
+        return Ok(None);
     }
-    let bytes = serde_json::to_vec(selection)?;
-    let result = write_private_file(&path, |file| file.write_all(&bytes));
-    // With a read-only directory no run can re-list, so the empty selection is the only one.
-    result.or_else(|error| selection.is_empty().then_some(()).ok_or(error))
+    let ids: Vec<String> = serde_json::from_slice(&read_file(path, MAX_SELECTION_FILE_SIZE)?)?;
+    find_lanes(manifest, &ids).map(Some)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn second_selection_for_one_round_is_refused() {
-        let directory = tempfile::tempdir().unwrap();
-        let key_path = directory.path().join("exchange.key");
-        let (first_round, second_round) = (Digest([1; 32]), Digest([2; 32]));
-        let selection = ["SHORT"];
-        record_selection(&key_path, &first_round, &[]).unwrap();
-        record_selection(&key_path, &first_round, &[]).unwrap();
-        assert!(record_selection(&key_path, &first_round, &selection).is_err());
-        record_selection(&key_path, &second_round, &selection).unwrap();
-        let error = record_selection(&key_path, &second_round, &[]).unwrap_err();
-        assert!(error.to_string().contains("SHORT"), "{error}");
+impl Selection {
+    /// Makes the selection final, which must precede the first upload. Fails if a concurrent run has
+    /// stored one.
+    pub fn save(&self, manifest: &Manifest) -> anyhow::Result<()> {
+        let Some(path) = &self.unsaved_path else {
+            return Ok(());
+        };
+        let bytes = serde_json::to_vec(&list_lane_ids(manifest, &self.lanes))?;
+        create_private_file(path, |file| file.write_all(&bytes)).context(
+            "no notice was posted, since the selection of re-listed lanes must first be stored \
+             beside --key; for a key in a read-only directory, pass a symbolic link to it",
+        )
     }
 }

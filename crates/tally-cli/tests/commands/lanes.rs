@@ -61,6 +61,25 @@ fn claim_without_the_floor_bidder(options: &str) -> Workspace {
     workspace
 }
 
+/// Checks, before the awards are posted, the file `name` that an interrupted run leaves.
+fn assert_selection_is_stored_first(workspace: &Workspace, name: &str) {
+    let path = workspace.get_path(name);
+    #[cfg(unix)]
+    {
+        // A dangling link fails the write also for root.
+        std::os::unix::fs::symlink("missing", &path).expect("the directory is writable");
+        workspace.assert_output("exchange award", 2, "no notice was posted");
+        std::fs::remove_file(&path).expect("the directory is writable");
+    }
+    workspace.write_file(name, r#"["KEPT"]"#);
+    let line = "exchange award --relist SHORT --output refused.csv";
+    workspace.assert_output(line, 2, "already signed");
+    assert!(!workspace.get_path("refused.csv").exists());
+    let report = workspace.run_json("exchange award --dry-run", 0);
+    assert_eq!(report["relisted_lanes"], json!(["KEPT"]));
+    std::fs::remove_file(path).expect("the directory is writable");
+}
+
 #[test]
 fn short_lane_is_relisted_whole_with_a_proof_that_its_bidders_check() {
     let workspace = claim_without_the_floor_bidder(" --award-rule cheapest-first");
@@ -71,7 +90,11 @@ fn short_lane_is_relisted_whole_with_a_proof_that_its_bidders_check() {
     );
     let report = workspace.run_json("exchange award --relist-all --dry-run", 0);
     assert_eq!(report["relisted_lanes"], json!(["SHORT", "KEPT"]));
+    let (_, round) = Runtime::new().unwrap().block_on(connect_client(&workspace));
+    let selection_name = format!("exchange.key.relisted-{}", round.manifest().get_digest());
+    assert_selection_is_stored_first(&workspace, &selection_name);
     workspace.run_command("exchange award --relist SHORT", 0);
+    assert_eq!(workspace.read_text(&selection_name), r#"["SHORT"]"#);
 
     let report = workspace.run_json("carrier awards --directory B", 0);
     assert_eq!(
