@@ -94,7 +94,7 @@ export class Monitor extends Observable {
   get phase(): RoundPhase | undefined {
     const { progress, cancelledRounds } = this.overview;
     const round = this.selectedRound;
-    if (this.ending) return this.ending.closeTime === undefined ? "cancelled" : "completed";
+    if (this.ending) return this.ending.cancellationText ? "cancelled" : "completed";
     if (!progress || round === undefined) return undefined;
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";

@@ -136,6 +136,10 @@ test("an extension and a cancellation reach a page from its one node", async () 
     assert.doesNotMatch(text, /is complete|Bids accepted\s+0/);
   }
   assert.equal(polledOrigins.size, originCount);
+
+  const newPage = await openPage(browser, committee.pageUrl);
+  await waitForText(newPage, `Bidding was to close on ${closeText}. The exchange's reason: storm`);
+  await newPage.close();
 });
 
 test("a hold reaches an open page", async () => {

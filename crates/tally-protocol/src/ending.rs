@@ -1,5 +1,7 @@
 //! How a round ended, for a reader that does not download its archive (protocol.md, section 10.2).
 
+use std::iter::once;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
@@ -15,8 +17,9 @@ pub struct PublishedEnding {
     pub checkpoint: Certificate<Checkpoint>,
     /// The proposal that the checkpoint names, if the round was cancelled.
     pub cancellation: Option<Proposal>,
-    /// Otherwise, the seals that closed the set of bids.
-    pub seals: Vec<Signed<Record>>,
+    /// The seals that closed the set of bids, or in a cancelled round the latest extension and then
+    /// its approvals.
+    pub close_records: Vec<Signed<Record>>,
 }
 
 /// How a round ended.
@@ -28,7 +31,12 @@ pub enum RoundEnding {
         close_time: Timestamp,
     },
     /// It was cancelled or voided.
-    Cancelled(Cancellation),
+    Cancelled {
+        /// How and why.
+        cancellation: Cancellation,
+        /// The close of bidding, if the node has shown an extension.
+        extended_close_time: Option<Timestamp>,
+    },
 }
 
 /// The end of a round without a result.
@@ -108,6 +116,37 @@ fn get_sealed_close(record: &Record) -> Option<Timestamp> {
     (kind == ItemKind::Bid).then_some(deadline)
 }
 
+fn get_proposal(record: &Signed<Record>) -> Option<&Proposal> {
+    match &record.statement.body {
+        RecordBody::Propose(signed) => Some(&signed.proposal),
+        _ => None,
+    }
+}
+
+/// Returns the close that `record` proposes as an extension, and the body of an approval of it.
+fn get_extension(
+    committee: &Committee,
+    record: &Signed<Record>,
+) -> Option<(Timestamp, RecordBody)> {
+    let proposal = get_proposal(record)?;
+    let Motion::Extend { close_time } = proposal.motion else {
+        return None;
+    };
+    let approval = RecordBody::Approve(proposal.get_digest(committee));
+    Some((close_time, approval))
+}
+
+/// Returns the latest extension among `records`, and then its approvals.
+fn select_extension(committee: &Committee, records: &[&Signed<Record>]) -> Vec<Signed<Record>> {
+    let extensions =
+        (records.iter()).filter_map(|record| Some((*record, get_extension(committee, record)?)));
+    let Some((proposal, (_, approval))) = extensions.max_by_key(|(_, (time, _))| *time) else {
+        return Vec::new();
+    };
+    let approvals = (records.iter().copied()).filter(|record| record.statement.body == approval);
+    once(proposal).chain(approvals).cloned().collect()
+}
+
 impl PublishedEnding {
     /// Selects the evidence from the setup `records` of the round's archive.
     pub fn new<'a>(
@@ -115,26 +154,44 @@ impl PublishedEnding {
         checkpoint: Certificate<Checkpoint>,
         records: impl IntoIterator<Item = &'a Signed<Record>>,
     ) -> Self {
-        let (mut cancellation, mut seals) = (None, Vec::new());
-        for record in records {
-            match (
-                &record.statement.body,
-                checkpoint.statement.conclusion.get_cancellation(),
-            ) {
-                (RecordBody::Propose(signed), Some(digest))
-                    if signed.proposal.get_digest(committee) == digest =>
-                {
-                    cancellation = Some(signed.proposal.clone());
-                }
-                _ if get_sealed_close(&record.statement).is_some() => seals.push(record.clone()),
-                _ => {}
-            }
-        }
+        let committee = committee.get_round_committee(checkpoint.statement.round);
+        let mut records = Vec::from_iter(records);
+        let Some(digest) = checkpoint.statement.conclusion.get_cancellation() else {
+            records.retain(|record| get_sealed_close(&record.statement).is_some());
+            return Self {
+                checkpoint,
+                cancellation: None,
+                close_records: records.into_iter().cloned().collect(),
+            };
+        };
+        let mut proposals = records.iter().filter_map(|record| get_proposal(record));
+        let cancellation = proposals.find(|proposal| proposal.get_digest(committee) == digest);
         Self {
             checkpoint,
-            cancellation,
-            seals,
+            cancellation: cancellation.cloned(),
+            close_records: select_extension(committee, &records),
         }
+    }
+
+    /// Fails unless a quorum has signed close records of the round that satisfy `is_evidence`.
+    fn verify_quorum(
+        &self,
+        committee: &Committee,
+        part_name: &'static str,
+        is_evidence: impl Fn(&Record) -> bool,
+    ) -> Result<(), EndingError> {
+        let mut signers = NodeSet::default();
+        for record in self.close_records.iter().take(committee.node_count() + 1) {
+            record.verify(committee)?;
+            let statement = &record.statement;
+            if statement.round == self.checkpoint.statement.round && is_evidence(statement) {
+                signers.insert(record.signer);
+            }
+        }
+        let has_quorum = signers.len() >= committee.threshold();
+        has_quorum
+            .then_some(())
+            .ok_or(EndingError::Missing(part_name))
     }
 
     /// Checks that the committee ended `round` in this way.
@@ -157,22 +214,22 @@ impl PublishedEnding {
             if let Conclusion::VoidedLate { defaulters, .. } = conclusion {
                 cancellation.defaulters = defaulters;
             }
-            return Ok(RoundEnding::Cancelled(cancellation));
-        }
-        let close_time = self
-            .seals
-            .first()
-            .and_then(|seal| get_sealed_close(&seal.statement));
-        let mut signers = NodeSet::default();
-        for seal in self.seals.iter().take(committee.node_count()) {
-            seal.verify(committee)?;
-            if seal.statement.round == round && get_sealed_close(&seal.statement) == close_time {
-                signers.insert(seal.signer);
+            let first_record = self.close_records.first();
+            let extension = first_record.and_then(|record| get_extension(committee, record));
+            if let Some((_, approval)) = &extension {
+                self.verify_quorum(committee, "extension", |record| record.body == *approval)?;
             }
+            return Ok(RoundEnding::Cancelled {
+                cancellation,
+                extended_close_time: extension.map(|(close_time, _)| close_time),
+            });
         }
-        let close_time = close_time.filter(|_| signers.len() >= committee.threshold());
-        Ok(RoundEnding::Completed {
-            close_time: close_time.ok_or(EndingError::Missing("seals"))?,
-        })
+        let close_time = (self.close_records.first())
+            .and_then(|seal| get_sealed_close(&seal.statement))
+            .ok_or(EndingError::Missing("seals"))?;
+        self.verify_quorum(committee, "seals", |record| {
+            get_sealed_close(record) == Some(close_time)
+        })?;
+        Ok(RoundEnding::Completed { close_time })
     }
 }

@@ -28,7 +28,7 @@ define_views! {
         nodes: Vec<NodeView>,
     }
 
-    /// How a round ended. It has either `close_time` or the other fields.
+    /// How a round ended. A cancelled one has `close_time` only if it was extended.
     pub struct EndingView {
         /// A Unix time that includes extensions.
         #[serde(skip_serializing_if = "Option::is_none")]
@@ -98,11 +98,14 @@ impl Network {
     pub fn decode_ending(&self, round: f64, bytes: &[u8]) -> Result<Ts<EndingView>, JsError> {
         let (close_time, cancellation) =
             match decode_ending(&self.committee, RoundId(round as u64), bytes)? {
-                RoundEnding::Completed { close_time } => (Some(close_time.0 as f64), None),
-                RoundEnding::Cancelled(cancellation) => (None, Some(cancellation)),
+                RoundEnding::Completed { close_time } => (Some(close_time), None),
+                RoundEnding::Cancelled {
+                    cancellation,
+                    extended_close_time,
+                } => (extended_close_time, Some(cancellation)),
             };
         Ok(EndingView {
-            close_time,
+            close_time: close_time.map(|time| time.0 as f64),
             cancellation_text: (cancellation.as_ref())
                 .map(|cancellation| format!("The round {}.", cancellation.describe())),
             cancellation_reason: cancellation.map(|cancellation| cancellation.reason),

@@ -78,9 +78,10 @@ impl Session {
     pub fn describe_ending(&self) -> String {
         let bytes = self.directory.read_ending(&self.round).unwrap_or_default();
         match decode_ending(self.client.committee(), self.round.id(), &bytes) {
-            Ok(RoundEnding::Cancelled(ending)) if ending.kind != CancellationKind::Cancel => {
-                ending.describe()
-            }
+            Ok(RoundEnding::Cancelled {
+                cancellation: ending,
+                ..
+            }) if ending.kind != CancellationKind::Cancel => ending.describe(),
             _ => "was cancelled".to_owned(),
         }
     }

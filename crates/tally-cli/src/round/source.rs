@@ -167,7 +167,7 @@ fn report_cancellation(round: RoundId) -> anyhow::Error {
 pub async fn explain_cancellation(client: &Client, round: RoundId) -> anyhow::Error {
     let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
     match client.get_document(round, "ending", None, decode).await {
-        Ok(RoundEnding::Cancelled(cancellation)) => report_certified(round, &cancellation),
+        Ok(RoundEnding::Cancelled { cancellation, .. }) => report_certified(round, &cancellation),
         _ => report_cancellation(round),
     }
 }

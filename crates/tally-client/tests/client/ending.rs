@@ -34,19 +34,85 @@ fn cancellation_is_the_one_that_the_checkpoint_names() {
             },
         ),
         cancellation: Some(create_proposal("storm")),
-        seals: Vec::new(),
+        close_records: Vec::new(),
     };
     assert_eq!(
         verify_ending(&ending, ROUND),
-        Some(RoundEnding::Cancelled(Cancellation {
-            kind: CancellationKind::Cancel,
-            reason: "storm".to_owned(),
-            defaulters: NodeSet::default(),
-        }))
+        Some(RoundEnding::Cancelled {
+            cancellation: Cancellation {
+                kind: CancellationKind::Cancel,
+                reason: "storm".to_owned(),
+                defaulters: NodeSet::default(),
+            },
+            extended_close_time: None
+        })
     );
     assert_eq!(verify_ending(&ending, RoundId(2)), None);
     ending.cancellation = Some(create_proposal("Send your prices by mail."));
     assert_eq!(verify_ending(&ending, ROUND), None);
+}
+
+#[test]
+fn cancelled_round_has_the_latest_extension_that_a_quorum_approved() {
+    let committee = create_offline_committee();
+    let sign_record = |node, body| {
+        let record = Record { round: ROUND, body };
+        Signed::new(&committee, node, &get_node_key(node), record)
+    };
+    let adopt_motion = |motion| {
+        let proposal = Proposal {
+            round: ROUND,
+            motion,
+        };
+        let digest = proposal.get_digest(&committee);
+        let signature = get_node_key(NodeId(1)).sign(&digest);
+        let body = RecordBody::Propose(SignedProposal {
+            proposal,
+            signature,
+        });
+        let mut records = vec![sign_record(NodeId(1), body)];
+        let nodes = committee.nodes().iter().take(committee.threshold());
+        records.extend(nodes.map(|node| sign_record(node, RecordBody::Approve(digest))));
+        (digest, records)
+    };
+    let adopt_extension = |time| {
+        adopt_motion(Motion::Extend {
+            close_time: Timestamp(time),
+        })
+        .1
+    };
+    let (digest, cancellation) = adopt_motion(Motion::Cancel {
+        reason: "storm".to_owned(),
+    });
+    let conclusion = Conclusion::Cancelled(digest);
+    let checkpoint = certify(
+        &committee,
+        Checkpoint {
+            round: ROUND,
+            conclusion,
+        },
+    );
+    let records = [adopt_extension(5), adopt_extension(7), cancellation].concat();
+    let ending = PublishedEnding::new(&committee, checkpoint, &records);
+    let Some(RoundEnding::Cancelled {
+        extended_close_time,
+        ..
+    }) = verify_ending(&ending, ROUND)
+    else {
+        panic!("the ending is not a valid cancellation");
+    };
+    assert_eq!(extended_close_time, Some(Timestamp(7)));
+
+    let unapproved_proposal = adopt_extension(9).remove(0);
+    let repeated_approval = ending.close_records[2].clone();
+    for (index, record) in [unapproved_proposal, repeated_approval]
+        .into_iter()
+        .enumerate()
+    {
+        let mut forged = ending.clone();
+        forged.close_records[index] = record;
+        assert_eq!(verify_ending(&forged, ROUND), None, "record {index}");
+    }
 }
 
 #[test]
@@ -68,9 +134,10 @@ fn late_void_says_that_any_node_may_know_the_result() {
         let ending = PublishedEnding {
             checkpoint: certify(&committee, Checkpoint { round, conclusion }),
             cancellation: Some(proposal.clone()),
-            seals: Vec::new(),
+            close_records: Vec::new(),
         };
-        let Some(RoundEnding::Cancelled(cancellation)) = verify_ending(&ending, ROUND) else {
+        let Some(RoundEnding::Cancelled { cancellation, .. }) = verify_ending(&ending, ROUND)
+        else {
             panic!("{conclusion:?} is not a cancellation");
         };
         let text = cancellation.describe();
@@ -126,7 +193,7 @@ fn close_needs_the_seals_of_a_quorum_for_one_deadline() {
         create_seal(node, RoundId(2), CLOSE_TIME),
         create_seal(node, ROUND, Timestamp(1)),
     ] {
-        ending.seals[1] = seal;
+        ending.close_records[1] = seal;
         assert_eq!(verify_ending(&ending, ROUND), None);
     }
 }
