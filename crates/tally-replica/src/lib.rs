@@ -45,6 +45,7 @@ mod outbox;
 mod peers;
 mod public_archive;
 mod replica;
+mod resolver;
 mod status;
 mod status_certifier;
 mod timer;
@@ -68,6 +69,7 @@ pub use message::{
 };
 pub use public_archive::{CiphertextIndexer, CiphertextRun};
 pub use replica::Replica;
+pub use resolver::Resolver;
 pub use tally_crypto::Backend;
 
 // The test harness names this crate as an integration test does.

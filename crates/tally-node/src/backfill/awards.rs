@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use rand_core::Rng;
 use tally_protocol::api::EndedRound;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
@@ -18,7 +17,6 @@ use super::client::{Client, STATE_TIMEOUT};
 use super::protocol::{Query, REPLY_SIZE, Reply};
 use crate::clock::get_wall_time;
 use crate::storage::AwardStore;
-use crate::workers::SYSTEM_RNG;
 
 /// What this node knows of the awards that it lacks.
 #[derive(Default)]
@@ -119,19 +117,11 @@ impl Client {
         // A peer that fails is not asked for further rounds, so it costs at most one timeout.
         let mut failed = NodeSet::default();
         for (round, peers) in offers.into_iter().rev() {
-            let mut sources: Vec<_> = peers.difference(failed).iter().collect();
-            sources.sort_by_cached_key(|_| { SYSTEM_RNG }.next_u32());
-            for peer in sources {
-                let Err(error) = self.restore_awards(round, peer) else {
-                    tracing::info!(%round, %peer, "restored a round's awards");
-                    break;
-                };
-                if self.is_stopping() {
-                    return;
-                }
-                tracing::warn!(%round, %peer, error = format!("{error:#}"), "cannot restore a round's awards");
-                failed.insert(peer);
-            }
+            self.try_sources(round, "awards", peers.difference(failed), |peer| {
+                (self.restore_awards(round, peer))
+                    .inspect(|()| tracing::info!(%round, %peer, "restored a round's awards"))
+                    .inspect_err(|_| _ = failed.insert(peer))
+            });
         }
         inventory.awards.lock().has_quorum_read |=
             reporters.len() + 1 >= inventory.committee.threshold();

@@ -1,6 +1,7 @@
 //! Finds the archives that this node lacks, and the peers that have them.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,7 +11,7 @@ use parking_lot::Mutex;
 use rand_core::Rng;
 use tally_protocol::encoding::{encode, hash};
 use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
-use tally_replica::Message;
+use tally_replica::{Message, Resolver};
 
 use super::protocol::{ArchiveState, Query, Reply, Request};
 use super::{Inventory, SendMessage};
@@ -20,6 +21,8 @@ use crate::workers::SYSTEM_RNG;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a peer is asked last after a failed transfer.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(3600);
 /// The pause after a pass. Once a quorum has answered, it doubles up to the maximum.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
@@ -28,10 +31,14 @@ const CLOSE_MARGIN: Duration = Duration::from_secs(300);
 
 pub(super) struct Client {
     pub inventory: Arc<Inventory>,
+    pub node: NodeId,
     pub peers: NodeSet,
     pub send_message: SendMessage,
     pub replies: Receiver<(NodeId, Vec<u8>)>,
     pub awaited: Arc<Mutex<(u64, NodeSet)>>,
+    pub resolver: Mutex<Resolver<()>>,
+    /// The origin of the resolver's times.
+    pub started_at: Instant,
 }
 
 impl Inventory {
@@ -128,7 +135,7 @@ impl Client {
         Ok(())
     }
 
-    pub fn is_stopping(&self) -> bool {
+    fn is_stopping(&self) -> bool {
         self.sleep(Duration::ZERO).is_err()
     }
 
@@ -174,6 +181,38 @@ impl Client {
             .1)
     }
 
+    /// Returns `sources` in the order in which to ask them.
+    pub fn rank_peers(&self, sources: NodeSet) -> Vec<NodeId> {
+        (self.resolver.lock()).rank_peers(self.node, self.started_at.elapsed(), sources)
+    }
+
+    /// Runs `transfer` with one of `sources` after another, and returns whether it has succeeded.
+    pub fn try_sources(
+        &self,
+        round: RoundId,
+        part_name: &str,
+        sources: NodeSet,
+        mut transfer: impl FnMut(NodeId) -> Result<()>,
+    ) -> bool {
+        let peers = self.rank_peers(sources).into_iter();
+        for peer in peers.take_while(|_| !self.is_stopping()) {
+            // Each reply of the transfer has its own timeout.
+            self.resolver.lock().start_request(peer, (), Duration::MAX);
+            let result = transfer(peer);
+            let backoff_end =
+                (result.is_err()).then(|| self.started_at.elapsed() + FAILURE_BACKOFF);
+            self.resolver.lock().end_request(peer, backoff_end);
+            match result {
+                Ok(()) => return true,
+                Err(_) if self.is_stopping() => {}
+                Err(error) => {
+                    tracing::warn!(%round, %peer, error = format!("{error:#}"), "cannot restore a round's {part_name}")
+                }
+            }
+        }
+        false
+    }
+
     /// Tries each peer that has the archive of `round`, and returns the new state.
     fn backfill_round(&self, round: RoundId) -> ArchiveState {
         let (mut offers, mut expired_count, mut missing_count) = (Vec::new(), 0, 0);
@@ -194,33 +233,19 @@ impl Client {
         let end_time = offers
             .get(offers.len() / 2)
             .map_or(Timestamp(0), |offer| offer.0.min(get_wall_time()));
-        // The most common content comes first, and the random order spreads the load.
-        let mut sources = offers.clone();
-        sources.sort_by_cached_key(|(_, content, _)| {
-            (
-                Reverse(offers.iter().filter(|offer| offer.1 == *content).count()),
-                { SYSTEM_RNG }.next_u32(),
-            )
-        });
-        let mut sources: Vec<_> = sources.into_iter().map(|(.., peer)| peer).collect();
-        for _ in 0..sources.len() {
-            let peer = sources[0];
-            match self.restore_archive(round, &sources, end_time) {
-                Ok(byte_count) => {
-                    tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
-                    self.inventory.states.lock().remove(&round);
-                    self.inventory.inspect_round(round);
-                    return self
-                        .inventory
-                        .get_state(round)
-                        .unwrap_or(ArchiveState::Missing);
-                }
-                Err(_) if self.is_stopping() => break,
-                Err(error) => {
-                    tracing::warn!(%round, %peer, error = format!("{error:#}"), "cannot restore an archive")
-                }
-            }
-            sources.rotate_left(1);
+        let sources = offers.iter().map(|(.., peer)| *peer).collect();
+        let mut sources_by_content = BTreeMap::<_, NodeSet>::new();
+        for (_, content, peer) in offers {
+            sources_by_content.entry(content).or_default().insert(peer);
+        }
+        let mut groups = Vec::from_iter(sources_by_content.into_values());
+        groups.sort_by_key(|group| Reverse(group.len()));
+        let restore_archive = |peer| self.restore_archive(round, peer, sources, end_time);
+        let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
+        if groups.into_iter().any(try_group) {
+            self.inventory.states.lock().remove(&round);
+            self.inventory.inspect_round(round);
+            return (self.inventory.get_state(round)).unwrap_or(ArchiveState::Missing);
         }
         if expired_count >= self.inventory.committee.weak_quorum() {
             ArchiveState::Expired

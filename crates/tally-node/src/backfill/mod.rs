@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Sender, bounded, unbounded};
@@ -138,10 +138,13 @@ impl Backfill {
             (bounded(MAX_QUEUED_REQUESTS), unbounded());
         let client = Client {
             inventory: inventory.clone(),
+            node,
             peers: inventory.committee.nodes().difference(node.into()),
             send_message: send_message.clone(),
             replies: reply_receiver,
             awaited: Arc::default(),
+            resolver: Mutex::default(),
+            started_at: Instant::now(),
         };
         let (awaited, inventory) = (client.awaited.clone(), inventory.clone());
         let threads = vec![

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_protocol::{Certificate, Checkpoint, NodeId, RoundId, Timestamp};
+use tally_protocol::{Certificate, Checkpoint, NodeId, NodeSet, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, Batch, BatchSource, StoredOutcomes};
 
 use super::client::Client;
@@ -16,16 +16,18 @@ use crate::storage::{BatchIndex, Restoration, RoundFiles};
 const MAX_PLAN_SIZE: usize = 256 << 20;
 
 impl Client {
-    /// Restores the archive that the first of `sources` lays out, and returns the bytes of batches fetched.
+    /// Restores the archive that `peer` lays out, with whatever that lacks from the other `sources`.
     pub fn restore_archive(
         &self,
         round: RoundId,
-        sources: &[NodeId],
+        peer: NodeId,
+        sources: NodeSet,
         end_time: Timestamp,
-    ) -> Result<u64> {
-        let (plan, checkpoint) = self.fetch_plan(round, sources[0], Query::Plan)?;
+    ) -> Result<()> {
+        let (plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan)?;
+        let sources = [vec![peer], self.rank_peers(sources.difference(peer.into()))].concat();
         let mut restoration = self.inventory.storage.start_restoration(round)?;
-        let byte_count = self.fetch_batches(round, sources, &plan, &mut restoration)?;
+        let byte_count = self.fetch_batches(round, &sources, &plan, &mut restoration)?;
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
         let has_receipts = |files: RoundFiles| {
             StoredOutcomes::load(&files, &plan)
@@ -41,7 +43,8 @@ impl Client {
             }
         }
         restoration.finish(&plan, checkpoint, end_time)?;
-        Ok(byte_count)
+        tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
+        Ok(())
     }
 
     /// Returns a plan that matches the certified checkpoint of `round`.

@@ -9,6 +9,7 @@ use super::chain::Chain;
 use crate::Message;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::resolver::Resolver;
 use crate::timer::Timer;
 
 /// A peer that is one block ahead for less than this has just received the same votes earlier.
@@ -22,18 +23,15 @@ const PAUSE_PER_BLOCK: Duration = Duration::from_micros(200);
 pub(super) struct CatchUp {
     /// This node's height, and when a peer was first seen to be past it.
     lag: Option<(u64, Duration)>,
-    /// The peer that was asked last. Every request goes to the next one, so none can stall this node.
-    last_peer: NodeId,
+    resolver: Resolver<()>,
     /// The height in each peer's latest unanswered request.
     peer_requests: BTreeMap<NodeId, u64>,
     next_replies: BTreeMap<NodeId, Duration>,
-    /// When the unanswered request was sent.
-    requested_at: Option<Duration>,
 }
 
 impl CatchUp {
-    pub fn handle_progress(&mut self) {
-        self.requested_at = None;
+    pub fn handle_progress(&mut self, context: &Context) {
+        self.resolver.cancel_requests(context.peers());
     }
 
     pub fn handle_request(&mut self, peer: NodeId, height: u64) {
@@ -56,23 +54,25 @@ impl CatchUp {
         let ahead = peers
             .select(|heartbeat| heartbeat.height > height)
             .intersection(peers.live());
-        let Some(peer) = ahead.iter().min_by_key(|peer| *peer <= self.last_peer) else {
+        if ahead.is_empty() {
             return;
-        };
+        }
         self.lag.take_if(|(lag_height, _)| *lag_height != height);
-        let (_, since) = *self.lag.get_or_insert((height, context.now.monotonic));
+        let now = context.now.monotonic;
+        let (_, since) = *self.lag.get_or_insert((height, now));
         let is_far_behind = !peers
             .select(|heartbeat| heartbeat.height > height + 1)
             .is_empty();
-        let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 2;
+        // A large reply often outlasts the timeout, so a backoff would favour peers with small replies.
+        let next_deadline = self.resolver.expire_requests(now, Duration::ZERO);
+        context.poll_deadline(Timer::CatchUpRequest, next_deadline);
         if (is_far_behind || context.poll_deadline(Timer::CatchUpRequest, since + LAG_TOLERANCE))
-            && self
-                .requested_at
-                .is_none_or(|time| context.poll_deadline(Timer::CatchUpRequest, time + timeout))
+            && self.resolver.is_idle()
+            && let [peer, ..] = self.resolver.rank_peers(context.node, now, ahead)[..]
         {
-            self.last_peer = peer;
-            self.requested_at = Some(context.now.monotonic);
-            context.schedule(Timer::CatchUpRequest, timeout);
+            let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 2;
+            let deadline = context.schedule(Timer::CatchUpRequest, timeout);
+            self.resolver.start_request(peer, (), deadline);
             context.send(peer, Message::GetCommit(height));
         }
     }

@@ -157,7 +157,7 @@ impl Consensus {
             && is_valid_commit(context.committee(), context.round, &commit.certificate)
         {
             self.commit(context, mempool, commit);
-            self.catch_up.handle_progress();
+            self.catch_up.handle_progress(context);
         }
     }
 

@@ -21,10 +21,13 @@ use crate::context::Context;
 use crate::job::Output;
 use crate::ledger::FinalKeys;
 use crate::peers::Peers;
+use crate::resolver::Resolver;
 use crate::timer::Timer;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Outlasts the attempts in which the other silent helpers are found.
+const TIMEOUT_BACKOFF: Duration = Duration::from_secs(3600);
 
 pub(crate) enum RepairOutput {
     Contributed(RepairRequest, Option<Vec<u8>>),
@@ -35,7 +38,6 @@ struct Attempt {
     request: RepairRequest,
     secret: TransportSecret,
     contributions: BTreeMap<u8, Vec<u8>>,
-    deadline: Duration,
 }
 
 #[derive(Default)]
@@ -45,7 +47,7 @@ pub(crate) struct Repair {
     next_attempt: Duration,
     pub culprits: NodeSet,
     disputes: Vec<(u8, u8)>,
-    timeout_counts: BTreeMap<u8, u32>,
+    resolver: Resolver<()>,
     /// The peers for which a contribution is being computed.
     requesters: NodeSet,
 }
@@ -86,9 +88,9 @@ impl Repair {
     ) {
         if let Some(attempt) = &mut self.attempt
             && attempt.request.transport_key == transport_key
-            && attempt.request.helpers.contains(&peer.0)
+            && self.resolver.end_request(peer, None).is_some()
         {
-            attempt.contributions.entry(peer.0).or_insert(contribution);
+            attempt.contributions.insert(peer.0, contribution);
         }
     }
 
@@ -143,12 +145,13 @@ impl Repair {
 
     /// Runs attempts. The caller has found that this node lacks its share of `keys`.
     pub fn run_attempts(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
-        let is_over = |attempt: &mut Attempt| {
-            attempt.contributions.len() == attempt.request.helpers.len()
-                || context.poll_deadline(Timer::ShareRepairTimeout, attempt.deadline)
-        };
-        if let Some(attempt) = self.attempt.take_if(is_over) {
-            self.finish_attempt(context, keys, attempt);
+        let now = context.now.monotonic;
+        let next_deadline = self.resolver.expire_requests(now, TIMEOUT_BACKOFF);
+        context.poll_deadline(Timer::ShareRepairTimeout, next_deadline);
+        if let Some(attempt) = self.attempt.take_if(|_| self.resolver.is_idle())
+            && attempt.contributions.len() == attempt.request.helpers.len()
+        {
+            self.combine_contributions(context, keys, attempt);
         }
         if self.attempt.is_some()
             || self.is_combining
@@ -160,12 +163,9 @@ impl Repair {
         let holders = peers
             .select(|heartbeat| heartbeat.has_key_share)
             .intersection(peers.live());
-        let mut candidates: Vec<_> = holders
-            .difference(self.culprits)
-            .iter()
-            .map(|node| node.0)
-            .collect();
-        candidates.sort_by_key(|node| self.timeout_counts.get(node));
+        let ranked =
+            (self.resolver).rank_peers(context.node, now, holders.difference(self.culprits));
+        let candidates = Vec::from_iter(ranked.iter().map(|node| node.0));
         let threshold = context.committee().threshold() as u8;
         let Some(helpers) = choose_repair_helpers(&candidates, &self.disputes, threshold) else {
             return;
@@ -180,6 +180,11 @@ impl Repair {
                 transport_key,
             },
         );
+        let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
+        let deadline = context.schedule(Timer::ShareRepairTimeout, timeout);
+        for helper in nodes.iter() {
+            self.resolver.start_request(helper, (), deadline);
+        }
         self.attempt = Some(Attempt {
             request: RepairRequest {
                 node: context.node.0,
@@ -188,30 +193,15 @@ impl Repair {
             },
             secret,
             contributions: BTreeMap::new(),
-            deadline: context.schedule(
-                Timer::ShareRepairTimeout,
-                BASE_TIMEOUT + peers.quorum_round_trip() * 4,
-            ),
         });
     }
 
-    fn finish_attempt(&mut self, context: &mut Context, keys: &FinalKeys, attempt: Attempt) {
+    fn combine_contributions(&mut self, context: &mut Context, keys: &FinalKeys, attempt: Attempt) {
         let Attempt {
             request,
             secret,
             contributions,
-            ..
         } = attempt;
-        if contributions.len() < request.helpers.len() {
-            for helper in request
-                .helpers
-                .iter()
-                .filter(|helper| !contributions.contains_key(helper))
-            {
-                *self.timeout_counts.entry(*helper).or_default() += 1;
-            }
-            return;
-        }
         self.is_combining = true;
         let (key_set, dealers) = (keys.key_set.clone(), keys.statement.dealers);
         context.run_job("combine_repair", move |_, _| {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::NodeId;
 
 use super::{CertifiedOutcomes, ExecutionOutput};
 use crate::Message;
@@ -15,6 +15,7 @@ use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::job::Output;
 use crate::peers::Peers;
+use crate::resolver::Resolver;
 use crate::timer::Timer;
 
 /// How long a block waits for its own verification before it is imported.
@@ -23,7 +24,7 @@ pub(super) const DELAY: Duration = Duration::from_millis(300);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a peer is not asked again after it has supplied nothing.
 const EMPTY_BACKOFF: Duration = Duration::from_millis(500);
-/// The same after it has not replied. Its range held up every later one.
+/// The same after it has not replied. Its range delayed every later one.
 const TIMEOUT_BACKOFF: Duration = Duration::from_secs(3);
 const BASE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_REQUEST_COUNT: usize = 10;
@@ -45,16 +46,11 @@ struct Request {
     /// The indices of its blocks among those whose items count, and the height of each.
     indices: Range<u32>,
     heights: Vec<u64>,
-    /// `None` once the reply is being checked.
-    deadline: Option<Duration>,
 }
 
 #[derive(Default)]
 pub(crate) struct Importer {
-    requests: BTreeMap<NodeId, Request>,
-    last_peer: Option<NodeId>,
-    /// The time before which each peer is not asked.
-    backoffs: BTreeMap<NodeId, Duration>,
+    resolver: Resolver<Request>,
     next_request: Duration,
     /// By index, the blocks whose outcomes match their valid certificate.
     checked: BTreeMap<u32, CertifiedOutcomes>,
@@ -86,15 +82,10 @@ impl Importer {
         blocks: &WaitingBlocks,
     ) {
         self.checked.extract_if(..start, |_, _| true).for_each(drop);
-        self.requests.retain(|peer, request| {
-            let is_late = |deadline| context.poll_deadline(Timer::OutcomeRequestTimeout, deadline);
-            let has_timed_out = request.deadline.is_some_and(is_late);
-            if has_timed_out {
-                self.backoffs
-                    .insert(*peer, context.now.monotonic + TIMEOUT_BACKOFF);
-            }
-            !has_timed_out && (request.deadline.is_none() || peers.live().contains(*peer))
-        });
+        let now = context.now.monotonic;
+        let next_deadline = self.resolver.expire_requests(now, TIMEOUT_BACKOFF);
+        context.poll_deadline(Timer::OutcomeRequestTimeout, next_deadline);
+        (self.resolver).cancel_requests(context.peers().difference(peers.live()));
         let (max_request_count, start_time) = match blocks.front() {
             None => return,
             Some(_) if blocks.len() >= FAR_BEHIND_BLOCK_COUNT => {
@@ -102,9 +93,12 @@ impl Importer {
             }
             Some((_, arrival)) => (1, self.next_request.max(*arrival + DELAY)),
         };
-        while self.requests.len() < max_request_count
+        while self.resolver.iterate_requests().len() < max_request_count
             && context.poll_deadline(Timer::OutcomeRequest, start_time)
-            && let Some(peer) = self.select_peer(context, peers.get_voters())
+            && let [peer, ..] = self
+                .resolver
+                .rank_peers(context.node, now, peers.get_voters())[..]
+            && context.poll_deadline(Timer::OutcomeRequest, self.resolver.get_backoff_end(peer))
             && let Some(indices) = self.find_unrequested(start, blocks)
         {
             let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
@@ -112,24 +106,11 @@ impl Importer {
             let request = Request {
                 heights: indices.clone().map(get_height).collect(),
                 indices: indices.clone(),
-                deadline: Some(context.schedule(Timer::OutcomeRequestTimeout, timeout)),
             };
-            self.requests.insert(peer, request);
-            self.last_peer = Some(peer);
+            let deadline = context.schedule(Timer::OutcomeRequestTimeout, timeout);
+            self.resolver.start_request(peer, request, deadline);
             context.send(peer, Message::GetOutcomes(indices));
         }
-    }
-
-    fn select_peer(&self, context: &mut Context, voters: NodeSet) -> Option<NodeId> {
-        // Nodes that return together start at different peers.
-        let last_peer = self.last_peer.unwrap_or(context.node);
-        let is_available = |peer: &NodeId| {
-            !self.requests.contains_key(peer)
-                && (self.backoffs.get(peer))
-                    .is_none_or(|end| context.poll_deadline(Timer::OutcomeRequest, *end))
-        };
-        let available = voters.iter().filter(is_available);
-        available.min_by_key(|peer| *peer <= last_peer)
     }
 
     /// Returns the first range of the window that is neither checked nor requested.
@@ -137,7 +118,8 @@ impl Importer {
         let (mut range, mut range_batch_count, mut window_batch_count) = (None::<Range<u32>>, 0, 0);
         for ((block, _), index) in blocks.iter().take(WINDOW_BLOCK_COUNT).zip(start..) {
             let is_covered = self.checked.contains_key(&index)
-                || (self.requests.values()).any(|request| request.indices.contains(&index));
+                || (self.resolver.iterate_requests())
+                    .any(|request| request.indices.contains(&index));
             match &range {
                 None if window_batch_count >= WINDOW_BATCH_COUNT => break,
                 None if is_covered => window_batch_count += block.batches.len(),
@@ -165,18 +147,15 @@ impl Importer {
         start: u32,
         blocks: Vec<CertifiedOutcomes>,
     ) {
-        let request = self.requests.get_mut(&peer);
-        let Some(request) =
-            request.filter(|request| request.indices.start == start && request.deadline.is_some())
-        else {
+        let is_match = |request: &Request| request.indices.start == start;
+        let Some(request) = self.resolver.accept_reply(peer, is_match) else {
             return;
         };
         if blocks.is_empty() {
             return self.handle_checked(context, peer, blocks);
         }
-        request.deadline = None;
         let (committee, round) = (context.committee().clone(), context.round);
-        let heights = std::mem::take(&mut request.heights);
+        let heights = request.heights.clone();
         context.run_job("check_outcomes", move |_, _| {
             // This node's log says which height is next, so a peer cannot leave a block out.
             let valid = blocks
@@ -198,12 +177,12 @@ impl Importer {
         peer: NodeId,
         blocks: Vec<CertifiedOutcomes>,
     ) {
-        let Some(request) = self.requests.remove(&peer) else {
+        let now = context.now.monotonic;
+        let backoff_end = blocks.is_empty().then_some(now + EMPTY_BACKOFF);
+        let Some(request) = self.resolver.end_request(peer, backoff_end) else {
             return;
         };
-        let now = context.now.monotonic;
         if blocks.is_empty() {
-            self.backoffs.insert(peer, now + EMPTY_BACKOFF);
             self.next_request = now + RETRY_DELAY;
         } else if blocks.len() >= FAR_BEHIND_BLOCK_COUNT {
             self.last_bulk_reply = now;
@@ -245,16 +224,16 @@ mod tests {
     fn request_all(importer: &mut Importer, blocks: &WaitingBlocks) -> Vec<Range<u32>> {
         let mut ranges = Vec::new();
         while let Some(indices) = importer.find_unrequested(100, blocks) {
-            let peer = (1..)
-                .map(NodeId)
-                .find(|peer| !importer.requests.contains_key(peer));
+            let candidates = (1..=20).map(NodeId).collect();
+            let peer = (importer.resolver).rank_peers(NodeId(21), Duration::ZERO, candidates)[0];
             ranges.push(indices.clone());
             let request = Request {
                 indices,
                 heights: Vec::new(),
-                deadline: None,
             };
-            importer.requests.insert(peer.unwrap(), request);
+            importer
+                .resolver
+                .start_request(peer, request, Duration::MAX);
         }
         ranges
     }
@@ -266,7 +245,7 @@ mod tests {
             let starts = (0..16).map(|number| 100 + number * range_length);
             let expected = Vec::from_iter(starts.map(|start| start..start + range_length));
             assert_eq!(request_all(&mut importer, &blocks), expected);
-            importer.requests.remove(&NodeId(3));
+            importer.resolver.end_request(NodeId(3), None);
             assert_eq!(request_all(&mut importer, &blocks), expected[2..3]);
         }
     }
