@@ -4,10 +4,14 @@ import struct
 
 import pytest
 
-from tally_verifier.crypto.awards import AwardKeys, verify_declaration
+from tally_verifier.crypto.awards import (
+    AwardKeys,
+    verify_declaration,
+    verify_loss,
+    verify_shortfall,
+)
 from tally_verifier.crypto.bids import BidKeys
 from tally_verifier.crypto.layout import Layout
-from tally_verifier.crypto.one_of_many import derive_generators
 from tally_verifier.crypto.ristretto import GENERATOR, FieldReader, decode_point, encode_points
 from tally_verifier.crypto.transcript import Transcript
 from tally_verifier.errors import InvalidProofError
@@ -37,38 +41,6 @@ def assert_equality_proof(transcript, pairs, proof):
     challenge = int.from_bytes(proof[:16], "little")
     response = FieldReader(proof[16:], 1).read_scalar()
     transcript.append(*((response * base - challenge * image).encoding for base, image in pairs))
-    assert transcript.derive_coefficients("challenge", 1) == [challenge]
-
-
-def assert_loss_proof(keys, lane, context, sums, proof):
-    """awards.md 4.3."""
-    demand, supply = lane["demand"], lane["supply"]
-    excess_width, cheaper_width = (supply - demand - 1).bit_length(), (demand - 1).bit_length()
-    terms = [(excess_width, 1, 0)]
-    if keys.is_cheapest_first:
-        terms += [(excess_width, 0, 1), (cheaper_width, -1, 2**32 - 1), (cheaper_width, 2**32, 0)]
-    weights = [(left << bit, right << bit) for width, left, right in terms for bit in range(width)]
-    challenge = int.from_bytes(proof[:16], "little")
-    reader = FieldReader(proof[16:], 3 + len(weights))
-    (bit_commitment,) = reader.read_points(1)
-    blinding, secret, *responses = reader.read_scalars(2 + len(weights))
-    mask_commitment = blinding * GENERATOR - challenge * bit_commitment
-    for index, response in enumerate(responses):
-        first, second = derive_generators()[2 * index : 2 * index + 2]
-        mask_commitment += response * first + response * (challenge - response) * second
-    commitments = [
-        bit_commitment,
-        mask_commitment,
-        secret * GENERATOR - challenge * keys.answer_key,
-    ]
-    for index in range(1 + keys.is_cheapest_first):
-        ephemeral, masked = FieldReader(sums[index], 2).read_points(2)
-        value = sum(pair[index] * each for pair, each in zip(weights, responses, strict=True))
-        value += challenge * (demand + index)
-        commitments.append(secret * ephemeral + value * GENERATOR - challenge * masked)
-    bounds = struct.pack("<I", demand), struct.pack("<I", supply)
-    transcript = Transcript("tally v2 loss", keys.digest, context, *bounds, b"".join(sums))
-    transcript.append(*(point.encoding for point in commitments))
     assert transcript.derive_coefficients("challenge", 1) == [challenge]
 
 
@@ -111,6 +83,21 @@ def test_total_opens_to_the_counts(lane):
     )
 
 
+def test_shortfall_proof_is_valid_for_its_statement_only(lane):
+    keys, context = build_keys(lane), bytes.fromhex(VECTORS["lane_context"])
+    demand, (total, proof) = lane["short_demand"], parse_fields(lane, "total", "shortfall_proof")
+    verify_shortfall(keys, context, demand, total, proof)
+    partial_sum = bytes.fromhex(lane["declarers"][-1]["ahead"])
+    for arguments in [
+        (bytes(32), demand, total, proof),
+        (context, demand - 1, total, proof),
+        (context, demand, partial_sum, proof),
+        (context, demand, total, proof[:-32] + proof[-64:-32]),
+    ]:
+        with pytest.raises(InvalidProofError):
+            verify_shortfall(keys, *arguments)
+
+
 def test_disclosures_open_the_notices(lane):
     keys, total = build_keys(lane), bytes.fromhex(lane["total"])
     for each in lane["declarers"]:
@@ -133,6 +120,13 @@ def test_disclosures_open_the_notices(lane):
         tag, *body = (left ^ right for left, right in zip(sealed, keystream, strict=True))
         assert DECISIONS[tag] == each["decision"]
         if each["decision"] == "outranked":
-            assert_loss_proof(keys, lane, context, [ahead, total], bytes(body))
+            bounds = lane["demand"], lane["supply"]
+            verify_loss(keys, context, bounds, [ahead, total], bytes(body))
         else:
             assert not any(body)
+
+        transcript = Transcript("tally v2 notice", *items, answer + ahead + total, shared_secret)
+        relisted = bytes.fromhex(each["relisted_notice"])
+        tag, *body = (left ^ right for left, right in zip(relisted, keystream, strict=True))
+        assert tag == 4 + transcript.derive_bytes("tag")[0] % 2
+        assert not any(body)

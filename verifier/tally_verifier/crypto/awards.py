@@ -1,11 +1,11 @@
-"""The award keys and the proof of a declaration (awards.md 1 to 3)."""
+"""The award keys, declarations, and the proofs of a loss and a shortfall (awards.md 1 to 4)."""
 
 import struct
 
 from ..errors import InvalidProofError, require
 from .bids import BidKeys, Ciphertext, fold_elements
-from .one_of_many import Statement, verify_proof
-from .ristretto import IDENTITY, FieldReader, Point, encode_points
+from .one_of_many import Statement, derive_generators, verify_proof
+from .ristretto import GENERATOR, IDENTITY, FieldReader, Point, encode_points
 from .transcript import Transcript
 
 CIPHERTEXT_SIZE = 64
@@ -70,3 +70,63 @@ def verify_declaration(
     if ephemeral != bid.ephemeral:
         raise InvalidProofError("the declaration's R is not that of the bid")
     return Ciphertext(ephemeral, [masked_answer])
+
+
+def _verify_sum_proof(
+    keys: AwardKeys,
+    transcript: Transcript,
+    numbers: list[tuple[int, tuple[int, ...]]],
+    sums: list[tuple[bytes, int]],
+    proof: bytes,
+) -> None:
+    """awards.md 4.3. `numbers` has each maximum and its `c_i`, and `sums` each constant term."""
+    weights = [
+        [coefficient << bit for coefficient in coefficients]
+        for maximum, coefficients in numbers
+        for bit in range(maximum.bit_length())
+    ]
+    challenge = int.from_bytes(proof[:16], "little")
+    reader = FieldReader(proof[16:], 3 + len(weights))
+    (bit_commitment,) = reader.read_points(1)
+    blinding, secret, *responses = reader.read_scalars(2 + len(weights))
+    mask_commitment = blinding * GENERATOR - challenge * bit_commitment
+    for index, response in enumerate(responses):
+        first, second = derive_generators()[2 * index : 2 * index + 2]
+        mask_commitment += response * first + response * (challenge - response) * second
+    key_commitment = secret * GENERATOR - challenge * keys.answer_key
+    transcript.append(bit_commitment.encoding, mask_commitment.encoding, key_commitment.encoding)
+    for index, (ciphertext, constant) in enumerate(sums):
+        ephemeral, masked = FieldReader(ciphertext, 2).read_points(2)
+        value = challenge * constant
+        value += sum(row[index] * each for row, each in zip(weights, responses, strict=True))
+        transcript.append((secret * ephemeral + value * GENERATOR - challenge * masked).encoding)
+    if transcript.derive_coefficients("challenge", 1) != [challenge]:
+        raise InvalidProofError("the challenge does not match the commitments")
+
+
+def verify_loss(
+    keys: AwardKeys, context: bytes, bounds: tuple[int, int], sums: list[bytes], proof: bytes
+) -> None:
+    """awards.md 4.3. `bounds` are the demand and the supply, and `sums` are `ahead` and `total`."""
+    (demand, supply), (ahead, total) = bounds, sums
+    numbers: list[tuple[int, tuple[int, ...]]] = [(supply - demand - 1, (1, 0))]
+    equations = [(ahead, demand)]
+    if keys.is_cheapest_first:
+        numbers.append((supply - demand - 1, (0, 1)))
+        numbers += [(demand - 1, (-1, _CHEAPER - 1)), (demand - 1, (_CHEAPER, 0))]
+        equations.append((total, demand + 1))
+    encoded_bounds = (struct.pack("<I", bound) for bound in bounds)
+    transcript = Transcript("tally v2 loss", keys.digest, context, *encoded_bounds, ahead + total)
+    _verify_sum_proof(keys, transcript, numbers, equations, proof)
+
+
+def verify_shortfall(
+    keys: AwardKeys, lane_context: bytes, demand: int, total: bytes, proof: bytes
+) -> None:
+    """awards.md 4.4. Raises `MalformedError` or `InvalidProofError`."""
+    numbers: list[tuple[int, tuple[int, ...]]] = [(demand - 1, (-1,))]
+    if keys.is_cheapest_first:
+        numbers.append((demand - 1, (_CHEAPER - 1,)))
+    items = keys.digest, lane_context, struct.pack("<I", demand), total
+    transcript = Transcript("tally v3 shortfall", *items)
+    _verify_sum_proof(keys, transcript, numbers, [(total, demand - 1)], proof)

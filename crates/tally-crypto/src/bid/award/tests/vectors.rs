@@ -13,6 +13,8 @@ const BOUNDS: LaneBounds = LaneBounds {
     demand: 2,
     supply: 5,
 };
+/// A demand above the four declarers that would haul.
+const SHORT_DEMAND: u32 = 7;
 const CLEARING_STEP: u16 = 5;
 
 #[test]
@@ -62,11 +64,18 @@ fn describe_lane(mut round: TestRound) -> Value {
                 Decision::Relisted => "relisted",
             },
             "notice": hex::encode(round.seal_notice(&position, decisions[rank], counts)),
+            "relisted_notice": hex::encode(round.seal_notice(&position, Decision::Relisted, counts)),
             "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),
         })
     };
     let (total, counts) = (positions[0].total, round.count_answers(&lane, 0)[1]);
     let opening = open_total(&round.key, &round.secret, &LANE_CONTEXT, &total, counts).unwrap();
+    let shortfall = Shortfall {
+        key: &round.key,
+        context: LANE_CONTEXT,
+        demand: SHORT_DEMAND,
+        total,
+    };
     json!({
         "step_count": round.key.layout.step_count(),
         "steps_per_element": round.key.layout.steps_per_element(),
@@ -80,5 +89,7 @@ fn describe_lane(mut round: TestRound) -> Value {
         "declarers": lane.iter().enumerate().map(describe_declarer).collect::<Vec<_>>(),
         "total": hex::encode(total.as_flattened()),
         "opening": hex::encode(opening),
+        "short_demand": SHORT_DEMAND,
+        "shortfall_proof": hex::encode(shortfall.prove(&round.secret, counts).unwrap()),
     })
 }
