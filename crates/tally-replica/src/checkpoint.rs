@@ -181,8 +181,11 @@ fn start_final_plan(context: &mut Context, execution: &Execution, plan: &Archive
         plan.claims = execution.outcomes.get_sorted_claims();
     }
     context.run_job("plan_archive", move |source, _| {
-        if has_declarations && let Err(missing) = plan.collect_declarations(&bids, source) {
-            return Output::FinalPlan(Err(missing));
+        if has_declarations {
+            match bids.collect_declarations(&plan.claim_batches, source) {
+                Ok(declarations) => plan.declarations = Some(declarations),
+                Err(missing) => return Output::FinalPlan(Err(missing)),
+            }
         }
         let conclusion = plan.get_conclusion().expect("the plan is complete");
         Output::FinalPlan(Ok((conclusion.into(), encode_versioned(&plan).into())))

@@ -11,7 +11,7 @@ use tally_protocol::{
 };
 use zeroize::Zeroizing;
 
-use crate::{ArchivePlan, Batch, BatchId, Envelope, Job, JobOutput};
+use crate::{ArchivePlan, Batch, BatchId, CacheWrite, Envelope, Job, JobOutput};
 
 /// The host's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -69,29 +69,6 @@ impl Write {
     }
 }
 
-/// A change to data that the replica can compute again. The host may lose it, but must never return it
-/// altered.
-#[derive(Clone)]
-pub enum CacheWrite {
-    /// Appends to the outcome log.
-    Outcomes(Bytes),
-    /// Stores the certificate of the block with this index. All have the same length.
-    Certificate(u32, Bytes),
-    /// Replaces the snapshot of the totals. It is useless without the earlier writes.
-    Snapshot(Bytes),
-}
-
-/// What [`BatchSource::read_cache`] reads.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CacheKey {
-    /// Every [`CacheWrite::Outcomes`], in order. A replica reads them once, before its first write.
-    Outcomes,
-    /// One [`CacheWrite::Certificate`].
-    Certificate(u32),
-    /// The last [`CacheWrite::Snapshot`].
-    Snapshot,
-}
-
 /// What earlier runs stored. All of it must be durable; any of it may be old or missing.
 #[derive(Clone, Default)]
 pub struct StoredState {
@@ -126,22 +103,6 @@ pub fn get_current_round(
     next_round
         .unwrap_or_default()
         .max(committee.file().first_round)
-}
-
-/// Reads batches whose writes are synced, and the caches.
-pub trait BatchSource {
-    /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
-    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>>;
-
-    /// Returns a part of the batch's [bytes](Batch::bytes), which the caller has to check.
-    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
-        Some(self.read_batch(id)?.bytes().get(range)?.to_vec())
-    }
-
-    /// Returns the intact records under `key`. A source need not have any.
-    fn read_cache(&self, _key: CacheKey) -> Vec<Bytes> {
-        Vec::new()
-    }
 }
 
 /// The host's name for a client's request.

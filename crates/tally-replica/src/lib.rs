@@ -19,6 +19,7 @@
 mod approval;
 mod archive_plan;
 mod batch;
+mod certified_outcomes;
 mod checkpoint;
 mod clock;
 mod close;
@@ -26,6 +27,7 @@ mod close_view;
 mod commands;
 mod config;
 mod consensus;
+mod consensus_types;
 mod context;
 mod decryption;
 mod dkg;
@@ -43,33 +45,35 @@ mod mempool;
 mod message;
 mod outbox;
 mod peers;
-mod public_archive;
 mod replica;
 mod resolver;
+mod source;
 mod status;
 mod status_certifier;
 mod timer;
 
-pub use archive_plan::{AcceptedItems, ArchivePiece, ArchivePlan, read_accepted_items};
+pub use archive_plan::{
+    AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, read_accepted_items,
+};
 pub use batch::{Batch, BatchContent, BatchId};
+pub use certified_outcomes::CertifiedOutcomes;
 pub use config::{Config, Limits, Policy};
-pub use consensus::{
+pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
 pub use decryption::SearchLimits;
 pub use ended::{EndedItems, ReceivedItems};
-pub use execution::{CertifiedOutcomes, StoredOutcomes};
+pub use execution::StoredOutcomes;
 pub use host::{
-    Action, BatchSource, CacheKey, CacheWrite, Directory, Event, Now, Request, RequestId,
-    StoredState, Write, get_current_round,
+    Action, Directory, Event, Now, Request, RequestId, StoredState, Write, get_current_round,
 };
 pub use job::{Job, JobOutput};
 pub use message::{
     Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, Offer, UptimeReport,
 };
-pub use public_archive::{CiphertextIndexer, CiphertextRun};
 pub use replica::Replica;
 pub use resolver::Resolver;
+pub use source::{BatchSource, CacheKey, CacheWrite};
 pub use tally_crypto::Backend;
 
 // The test harness names this crate as an integration test does.

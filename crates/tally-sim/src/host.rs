@@ -63,7 +63,7 @@ pub(crate) struct Host {
     pub(crate) inbox: Vec<Event>,
     poll_time: Option<Duration>,
     is_syncing: [bool; 2],
-    /// The jobs that a [`Fault::JobBacklog`] holds up.
+    /// The jobs that a [`Fault::JobBacklog`] delays.
     backlog: Vec<Job>,
 }
 
@@ -166,7 +166,7 @@ impl Simulation<'_> {
         self.schedule_poll(node, time);
     }
 
-    /// Continues whatever an ended fault held up.
+    /// Continues whatever an ended fault delayed.
     pub(crate) fn resume_host(&mut self, node: NodeId) {
         for job in std::mem::take(&mut self.host_mut(node).backlog) {
             self.start_job(node, job);

@@ -8,9 +8,9 @@ use tally_client::{
     decode_roster_entry, decode_totals, decode_whole_round,
 };
 use tally_protocol::{
-    CarrierIndex, Format, Lane, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus,
-    LaneSummary, Price, PublicKey, PublishedResult, PublishedTotals, ResultOverview, RosterEntry,
-    VerifiedRound, count_awards, draw_awards,
+    CarrierIndex, Lane, LaneAward, LaneCount, LaneIndex, LaneResult, LaneStatus, LaneSummary,
+    Price, PublicKey, PublishedResult, PublishedTotals, ResultOverview, RosterEntry, VerifiedRound,
+    count_awards, draw_awards,
 };
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -172,7 +172,7 @@ impl Round {
             carrier_count: manifest.carriers.len(),
             award_rule: manifest.award_rule.description(),
             bidder_list: manifest.bidder_list.description(),
-            has_public_claims: manifest.format == Format::V1,
+            has_public_claims: self.verified.has_public_claims(),
         };
         Ok(view.into_ts()?)
     }

@@ -10,7 +10,6 @@ mod engine;
 mod malachite;
 mod recovery;
 mod timeouts;
-mod types;
 mod wal;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,10 +23,10 @@ use self::catch_up::CatchUp;
 use self::chain::{Chain, is_valid_commit};
 use self::engine::{Engine, Environment};
 use self::recovery::Recovery;
-pub use self::types::{
+use self::wal::{Record, Wal, verify_view};
+use crate::consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-use self::wal::{Record, Wal, verify_view};
 use crate::context::{Context, WriteTicket};
 use crate::mempool::Mempool;
 use crate::peers::Peers;

@@ -6,13 +6,15 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::award::{DeclarationInput, fold_bids, verify_declarations};
+use tally_crypto::bid::award::{
+    DeclarationInput, fold_bids, get_declared_ciphertext, verify_declarations,
+};
 use tally_protocol::{
-    CarrierIndex, Digest, LaneIndex, Outcome, PublishedResult, Reason, VerifiedRound,
-    derive_blinding,
+    CarrierIndex, DeclarationSummary, Declarations, Digest, LaneIndex, Outcome, PublishedResult,
+    Ranking, Reason, VerifiedRound, derive_blinding,
 };
 
-use crate::{AcceptedItems, BatchId, BatchSource};
+use crate::{AcceptedItems, BatchId, BatchSource, read_accepted_items};
 
 /// Where the accepted bid of a carrier on a lane is stored.
 struct BidLocation {
@@ -69,8 +71,32 @@ impl ClosedBids {
         }
     }
 
+    /// Reads and ranks the declarations in `claim_batches`. It fails with the id of a batch that is
+    /// missing or unreadable.
+    pub fn collect_declarations(
+        &self,
+        claim_batches: &[AcceptedItems],
+        source: &dyn BatchSource,
+    ) -> Result<(DeclarationSummary, Arc<Declarations>), BatchId> {
+        let mut answers = Vec::new();
+        for items in claim_batches {
+            for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
+                let carrier = self.round.find_carrier(&submission.header.carrier);
+                answers.extend(submission.items.iter().flatten().map(|(lane, bytes)| {
+                    let fields = carrier.zip(get_declared_ciphertext(bytes));
+                    let (carrier, answer) = fields.expect("an accepted declaration is valid");
+                    (*lane, carrier, answer)
+                }));
+            }
+        }
+        let declarations =
+            Declarations::new(&self.result, self.blinding, self.list_bids(), answers);
+        let summary = Ranking::new(&self.round, &declarations).summarize();
+        Ok((summary, Arc::new(declarations)))
+    }
+
     /// Returns the lane and carrier of every bid.
-    pub fn list_bids(&self) -> impl Iterator<Item = (LaneIndex, CarrierIndex)> {
+    fn list_bids(&self) -> impl Iterator<Item = (LaneIndex, CarrierIndex)> {
         (self.locations.iter()).map(|location| (location.slot.1, location.slot.0))
     }
 

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, Outcome};
 
+use super::ExecutionOutput;
 use super::receipts::Receipts;
 use super::stored::{count_exported_blocks, read_certificate};
-use super::{CertifiedOutcomes, ExecutionOutput};
-use crate::Message;
 use crate::context::Context;
 use crate::job::Output;
 use crate::timer::Timer;
+use crate::{CertifiedOutcomes, Message};
 
 /// The pause after a reply to one peer, for each outcome in it. It bounds what a peer's requests cost.
 const PAUSE_PER_OUTCOME: Duration = Duration::from_micros(10);

@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use tally_protocol::NodeId;
 
-use super::{CertifiedOutcomes, ExecutionOutput};
-use crate::Message;
+use super::ExecutionOutput;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::job::Output;
 use crate::peers::Peers;
 use crate::resolver::Resolver;
 use crate::timer::Timer;
+use crate::{CertifiedOutcomes, Message};
 
 /// How long a block waits for its own verification before it is imported.
 pub(super) const DELAY: Duration = Duration::from_millis(300);

@@ -44,7 +44,7 @@ use self::receipts::Receipts;
 use self::restore::{Restored, RestoredBlock, Snapshotter};
 use self::scheduler::Scheduler;
 use self::stored::OutcomeRecord;
-pub use self::stored::{CertifiedOutcomes, StoredOutcomes};
+pub use self::stored::StoredOutcomes;
 pub(crate) use self::totals::{TotalError, Totals};
 pub(crate) use self::verify::Verdicts;
 use self::verify::{Input, Verifier};
@@ -53,7 +53,7 @@ use crate::context::Context;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{Action, Batch, BatchId, CacheWrite};
+use crate::{Action, Batch, BatchId, CacheWrite, CertifiedOutcomes};
 
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.

@@ -14,7 +14,8 @@ use tally_protocol::{
 };
 
 use super::ExecutionOutput;
-use super::stored::{Roots, build_tree, get_tree_root, read_certificate};
+use super::stored::{Roots, read_certificate};
+use crate::certified_outcomes::{build_tree, get_tree_root};
 use crate::context::Context;
 use crate::job::Output;
 use crate::timer::Timer;

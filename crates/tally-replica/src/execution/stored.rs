@@ -1,4 +1,4 @@
-//! Outcomes as they are stored and passed between nodes (`docs/spec/storage.md`, "Caches").
+//! Outcomes as they are stored (`docs/spec/storage.md`, "Caches").
 
 use std::io;
 use std::ops::Range;
@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
-use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{
-    Answer, CarrierIndex, Certificate, Committee, Digest, ItemId, ItemKind, Outcome, OutcomeRoot,
-    Receipt, RoundId,
+    Answer, CarrierIndex, Certificate, Digest, ItemId, ItemKind, Outcome, OutcomeRoot, Receipt,
 };
 
 use super::outcomes::Outcomes;
+use crate::certified_outcomes::{CertifiedOutcomes, build_tree};
 use crate::{AcceptedItems, ArchivePlan, BatchSource, CacheKey, CacheWrite};
 
 /// A reply takes no further block once it has this many outcomes.
@@ -20,28 +19,7 @@ const MAX_EXPORTED_OUTCOMES: u32 = 65_536;
 /// The bytes of an encoded [`OutcomeRecord`] up to the end of its `index`.
 const INDEX_END: usize = 5;
 
-/// Every outcome of one block, and the quorum's signatures on them.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CertifiedOutcomes {
-    /// The certified root.
-    pub certificate: Certificate<OutcomeRoot>,
-    /// Its leaves.
-    pub outcomes: Vec<Outcome>,
-}
-
 impl CertifiedOutcomes {
-    /// The largest number of blocks in one message.
-    pub const MAX_BLOCKS: usize = 256;
-
-    /// Returns whether `committee` certified exactly these outcomes for a block of `round`.
-    pub fn is_valid(&self, committee: &Committee, round: RoundId) -> bool {
-        let statement = &self.certificate.statement;
-        statement.round == round
-            && statement.leaf_count as usize == self.outcomes.len()
-            && self.certificate.verify(committee).is_ok()
-            && statement.root == get_tree_root(&build_tree(&self.outcomes))
-    }
-
     /// Returns the writes that store this as the block at `index` of a round that has ended.
     pub fn into_writes(self, index: u32) -> [CacheWrite; 2] {
         let certificate = encode_versioned(&self.certificate).into();
@@ -149,16 +127,6 @@ pub(super) fn read_certificate(
     let bytes = source.read_cache(CacheKey::Certificate(index)).pop()?;
     let certificate: Certificate<OutcomeRoot> = decode_versioned(&bytes).ok()?;
     (certificate.statement == *root).then_some(certificate)
-}
-
-pub(super) fn build_tree(outcomes: &[Outcome]) -> MerkleTree {
-    MerkleTree::new(outcomes.iter().map(Outcome::get_leaf).collect())
-}
-
-/// A block of repeated items has no outcome. Its root is zero, and is certified like any other, so
-/// that an importer can tell it from a gap.
-pub(super) fn get_tree_root(tree: &MerkleTree) -> Digest {
-    tree.root().unwrap_or(Digest([0; 32]))
 }
 
 /// Returns how many of the blocks with `roots` go into one message.
@@ -309,7 +277,7 @@ impl StoredOutcomes {
 
 #[cfg(test)]
 mod tests {
-    use tally_protocol::LaneIndex;
+    use tally_protocol::{LaneIndex, RoundId};
 
     use super::*;
 

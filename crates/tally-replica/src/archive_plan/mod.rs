@@ -1,18 +1,18 @@
 //! The layout of a round's archive. The bulk stays in the batch store and is never copied.
 
+mod public;
+
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_crypto::bid::award::get_declared_ciphertext;
 use tally_protocol::archive::{ArchivedSubmission, Entry, get_magic};
 use tally_protocol::{
     BidderList, Certificate, CertifiedRound, Checkpoint, Claim, Conclusion, DeclarationSummary,
-    Declarations, Format, PublishedResult, Ranking,
+    Declarations, Format, PublishedResult,
 };
 
-use crate::execution::ClosedBids;
-use crate::public_archive::CiphertextRun;
+pub use self::public::{CiphertextIndexer, CiphertextRun};
 use crate::{BatchId, BatchSource};
 
 /// A batch of submissions, and for each of its items whether it was accepted there.
@@ -99,31 +99,6 @@ impl ArchivePlan {
                 declarations: self.declarations.as_ref()?.0,
             },
         })
-    }
-
-    /// Reads and ranks the declarations in `claim_batches`. It fails with the id of a batch that is
-    /// missing or unreadable.
-    pub(crate) fn collect_declarations(
-        &mut self,
-        bids: &ClosedBids,
-        source: &dyn BatchSource,
-    ) -> Result<(), BatchId> {
-        let mut answers = Vec::new();
-        for items in &self.claim_batches {
-            for submission in read_accepted_items(items, source).map_err(|_| items.0)? {
-                let carrier = bids.round.find_carrier(&submission.header.carrier);
-                answers.extend(submission.items.iter().flatten().map(|(lane, bytes)| {
-                    let fields = carrier.zip(get_declared_ciphertext(bytes));
-                    let (carrier, answer) = fields.expect("an accepted declaration is valid");
-                    (*lane, carrier, answer)
-                }));
-            }
-        }
-        let declarations =
-            Declarations::new(&bids.result, bids.blinding, bids.list_bids(), answers);
-        let summary = Ranking::new(&bids.round, &declarations).summarize();
-        self.declarations = Some((summary, Arc::new(declarations)));
-        Ok(())
     }
 
     fn get_clearing_steps(&self) -> Option<Entry> {

@@ -12,8 +12,8 @@ use tally_protocol::{
     Certificate, Checkpoint, ClosedSetBuilder, Digest, LaneIndex, Ranking, VerifiedRound,
 };
 
-use crate::archive_plan::read_batch;
-use crate::{ArchivePiece, ArchivePlan, BatchId, BatchSource};
+use super::{ArchivePiece, ArchivePlan, read_batch};
+use crate::{BatchId, BatchSource};
 
 /// The number of ciphertexts in one entry, which is about 300 kB.
 const RUN_LENGTH: usize = 128;

@@ -1,0 +1,46 @@
+//! What jobs read from the disk: batches and caches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{Batch, BatchId};
+
+/// Reads batches whose writes are synced, and the caches.
+pub trait BatchSource {
+    /// Returns the batch, or `None` if it is missing, unreadable or does not hash to `id`.
+    fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>>;
+
+    /// Returns a part of the batch's [bytes](Batch::bytes), which the caller has to check.
+    fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
+        Some(self.read_batch(id)?.bytes().get(range)?.to_vec())
+    }
+
+    /// Returns the intact records under `key`. A source need not have any.
+    fn read_cache(&self, _key: CacheKey) -> Vec<Bytes> {
+        Vec::new()
+    }
+}
+
+/// A change to data that the replica can compute again. The host may lose it, but must never return it
+/// altered.
+#[derive(Clone)]
+pub enum CacheWrite {
+    /// Appends to the outcome log.
+    Outcomes(Bytes),
+    /// Stores the certificate of the block with this index. All have the same length.
+    Certificate(u32, Bytes),
+    /// Replaces the snapshot of the totals. It is useless without the earlier writes.
+    Snapshot(Bytes),
+}
+
+/// What [`BatchSource::read_cache`] reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CacheKey {
+    /// Every [`CacheWrite::Outcomes`], in order. A replica reads them once, before its first write.
+    Outcomes,
+    /// One [`CacheWrite::Certificate`].
+    Certificate(u32),
+    /// The last [`CacheWrite::Snapshot`].
+    Snapshot,
+}
