@@ -2,6 +2,9 @@
 # Functions with which the steps install what they need.
 
 target_directory=${CARGO_TARGET_DIR:-$PWD/target}
+# How many test committees run at once. They mostly wait for real deadlines, but must not miss one.
+# shellcheck disable=SC2034
+committee_concurrency=$((($(nproc) + 7) / 8))
 
 # Installs the Debian packages $2... unless the program $1 exists.
 install_program() {

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import http from "node:http";
 import https from "node:https";
-import { createServer } from "node:net";
+import { type Server, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { json } from "node:stream/consumers";
@@ -38,20 +38,30 @@ interface Node {
   process?: ChildProcess;
 }
 
-/** Returns unused ports below the ephemeral range, which no outgoing connection can take meanwhile. */
-export async function findFreePorts(count: number): Promise<number[]> {
-  const ports = new Set<number>();
-  while (ports.size < count) {
-    const port = 10_000 + Math.floor(Math.random() * 6_000);
-    const server = createServer().listen(port, "127.0.0.1");
-    const isFree = await once(server, "listening").then(
-      () => true,
-      () => false,
-    );
+/** Returns a server on `port`, or `undefined` if the port is in use. */
+function bindPort(port: number): Promise<Server | undefined> {
+  const server = createServer().listen(port, "127.0.0.1");
+  return once(server, "listening").then(
+    () => server,
+    () => undefined,
+  );
+}
+
+/**
+ * Returns unused ports below the ephemeral range, which no outgoing connection can take meanwhile.
+ * Each is even, and a listener on the next port reserves it against concurrent test files.
+ */
+export async function reservePorts(count: number): Promise<number[]> {
+  const ports: number[] = [];
+  while (ports.length < count) {
+    const port = 10_000 + 2 * Math.floor(Math.random() * 3_000);
+    const reservation = (await bindPort(port + 1))?.unref();
+    const server = reservation && (await bindPort(port));
+    if (!server) continue;
     await new Promise((resolve) => server.close(resolve));
-    if (isFree) ports.add(port);
+    ports.push(port);
   }
-  return [...ports];
+  return ports;
 }
 
 export async function waitUntil(
@@ -82,7 +92,7 @@ export class Committee {
     const hasTls = scheme === "https";
     if (hasTls)
       await promisify(execFile)("openssl", CERTIFICATE_COMMAND.split(" "), { cwd: this.directory });
-    const ports = await findFreePorts(2 * nodeCount);
+    const ports = await reservePorts(2 * nodeCount);
     for (let index = 0; index < nodeCount; index++) {
       const [peerAddress, apiAddress] = ports.splice(0, 2).map((port) => `127.0.0.1:${port}`) as [
         string,

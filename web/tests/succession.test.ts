@@ -19,7 +19,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee, findFreePorts, waitUntil } from "./committee";
+import { Committee, reservePorts, waitUntil } from "./committee";
 
 const LANES = `lane_id,origin,destination,min_price,price_step,demand
 WON,Reno,Boise,1000,10,1
@@ -79,7 +79,7 @@ async function replaceCommittee(round: number, keyFile: string): Promise<void> {
 
 before(async () => {
   await committee.start(4);
-  const addresses = (await findFreePorts(7)).map((port) => `127.0.0.1:${port}`);
+  const addresses = (await reservePorts(7)).map((port) => `127.0.0.1:${port}`);
   const [peerAddress = "", apiAddress = ""] = addresses.splice(0, 2);
   const settings = {
     committee: "committee.toml",

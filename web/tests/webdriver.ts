@@ -4,7 +4,7 @@
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
 
-import { findFreePorts, waitUntil } from "./committee";
+import { reservePorts, waitUntil } from "./committee";
 
 const ELEMENT_KEY = "element-6066-11e4-a52e-4f735466cecf";
 
@@ -13,7 +13,7 @@ export class WebDriver {
   #process: ChildProcess | undefined;
 
   async start(program: string, capabilities: object): Promise<void> {
-    const [port = 0] = await findFreePorts(1);
+    const [port = 0] = await reservePorts(1);
     this.#url = `http://127.0.0.1:${port}`;
     this.#process = spawn(program, [`--port=${port}`], { stdio: "ignore" });
     await once(this.#process, "spawn");
