@@ -1,5 +1,5 @@
 //! The proof that receipts are slow for everyone, by which a client tells an overload from censorship
-//! (protocol.md, section 10.4).
+//! (protocol.md, section 10.5).
 
 use std::time::Duration;
 

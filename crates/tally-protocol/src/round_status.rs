@@ -1,5 +1,5 @@
 //! How far the committee is, and the certificate with which one node can relay that
-//! (protocol.md, section 10.3).
+//! (protocol.md, section 10.4).
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! Collects the signatures of a weak quorum on the round's status, so that a client learns of an
-//! extension, a hold or a cancellation from one node (protocol.md, section 10.3).
+//! extension, a hold or a cancellation from one node (protocol.md, section 10.4).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

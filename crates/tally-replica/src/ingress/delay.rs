@@ -1,5 +1,5 @@
 //! Signs this node's receipt delay, and combines it with its peers' into a certificate for clients
-//! (protocol.md, section 10.4).
+//! (protocol.md, section 10.5).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
