@@ -97,14 +97,12 @@ impl Checkpointer {
             records: ledger.get_transcript(),
             ..ArchivePlan::default()
         };
-        if let (None, Some(result)) = (&self.plan, &decryption.result) {
-            let (bids, shares) = (
-                execution.outcomes.bids.get_batches(),
-                decryption.get_share_records(),
-            );
+        if let (None, Some(result)) = (&self.plan, &decryption.result)
+            && decryption.is_finished()
+        {
             let plan = ArchivePlan {
-                bids,
-                shares,
+                bids: execution.outcomes.bids.get_batches(),
+                shares: decryption.get_share_records(),
                 result: Some(result.clone()),
                 ..create_plan()
             };

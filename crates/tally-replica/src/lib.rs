@@ -61,7 +61,7 @@ pub use config::{Config, Limits, Policy};
 pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-pub use decryption::SearchLimits;
+pub use decryption::{ChunkReport, SearchLimits};
 pub use ended::{EndedItems, ReceivedItems};
 pub use execution::StoredOutcomes;
 pub use host::{

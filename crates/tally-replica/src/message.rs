@@ -12,6 +12,7 @@ use tally_protocol::{
     Signed, Statement, Timestamp,
 };
 
+use crate::decryption::ChunkReport;
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
 
 /// A close of bidding or of claims.
@@ -169,6 +170,10 @@ pub enum Message {
     BackfillReply(Vec<u8>),
     /// See [`Offer`].
     Offer(Offer),
+    /// See [`ChunkReport`].
+    ChunkReport(ChunkReport),
+    /// The sender's share set for the check of the reported plaintexts.
+    CheckShares(Vec<u8>),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.
@@ -205,6 +210,7 @@ impl Envelope {
             Message::Batch(_)
             | Message::RecoveryReport(_)
             | Message::Trails(_)
+            | Message::ChunkReport(_)
             | Message::Outcomes { .. }
             | Message::BackfillReply(_) => true,
             Message::Commit(commit) => commit.blocks.len() > 1,

@@ -163,7 +163,8 @@ impl Replica {
         self.decryption.result.clone().or_else(stored)
     }
 
-    /// Returns the layout of the archive up to the result, once that is certified.
+    /// Returns the layout of the archive up to the result, once that is certified and this node has
+    /// verified the shares of every chunk.
     pub fn get_archive_plan(&self) -> Option<Arc<ArchivePlan>> {
         self.checkpointer.plan.clone()
     }
@@ -330,6 +331,8 @@ impl Replica {
             Message::Solutions(solutions) => {
                 self.decryption.search.handle_solutions(peer, solutions)
             }
+            Message::ChunkReport(report) => self.decryption.add_report(context, peer, report),
+            Message::CheckShares(shares) => self.decryption.reports.add_check_shares(peer, shares),
             Message::Checkpoint(_) | Message::BackfillRequest(_) | Message::BackfillReply(_) => {}
         }
     }
@@ -523,16 +526,11 @@ impl Replica {
             ledger.is_cancelled(),
         ) {
             execution.process_blocks(context, mempool, peers, round, decryption.result.as_ref());
-            if self.is_ready && decryption.result.is_none() {
-                decryption
-                    .partial
+            if self.is_ready && !decryption.is_finished() {
+                let share = (decryption.partial)
                     .produce_shares(context, peers, ledger, keys, execution, secrets);
-                decryption.produce_result(
-                    context,
-                    round,
-                    keys,
-                    ledger.may_endorse_result(context.node),
-                );
+                decryption.decrypt_chunks(context, peers, round, keys, share);
+                decryption.produce_result(context, round, ledger.may_endorse_result(context.node));
                 if decryption.has_decrypted(context.node) {
                     self.share_monitor.handle_decryption(context, ledger);
                 }

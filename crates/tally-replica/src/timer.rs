@@ -83,6 +83,8 @@ pub(crate) enum Timer {
 
     /// Partial decryptions are drafted for the bids accepted so far.
     DecryptionDraft,
+    /// The check of reported plaintexts is overdue, and this node decrypts those chunks itself.
+    PlaintextCheck,
     /// A certified round ends although some live nodes have not finished their archive.
     Linger,
 }

@@ -124,6 +124,7 @@ impl Simulation<'_> {
                 SearchLimits {
                     max_local_candidates: 0,
                     walk_count: 1,
+                    min_divided_chunk_count: 1,
                 }
             } else {
                 SearchLimits::default()

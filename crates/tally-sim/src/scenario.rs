@@ -33,6 +33,7 @@ pub struct Scenario {
     /// Whether the nodes cache no batch, and their quotas hold only a few.
     pub has_tight_limits: bool,
     /// Whether every element with a bid counts as hard, so that the nodes search for it together.
+    /// The nodes then also exchange reports in a round of one chunk.
     pub has_shared_search: bool,
     /// The nodes on the portable backend. The others use the fastest of the processor.
     pub portable_nodes: NodeSet,

@@ -28,7 +28,10 @@ mod total;
 mod verify;
 
 pub use claim::verify_claim;
-pub use decode::{CollisionSearch, DecodeError, Decoder, LanePlaintext, Solution, Trail, Walks};
+pub use decode::{
+    CollisionSearch, DecodeError, Decoder, LanePlaintext, ReportedElement, ReportedPlaintext,
+    Solution, Trail, Walks,
+};
 pub use encrypt::{BidSecret, SecretError, StepError, encrypt_bid};
 pub use forgery::forge_bid;
 pub use key::{EncryptionKey, KeyError};

@@ -129,7 +129,7 @@ pub fn decrypt_totals(
 }
 
 /// Decompresses the points at `field_range` of every total, whose lengths were checked.
-fn parse_totals(
+pub(super) fn parse_totals(
     keys: &PublicKeySet,
     totals: &[EncodedTotal],
     field_range: Range<usize>,

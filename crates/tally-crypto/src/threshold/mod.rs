@@ -25,6 +25,7 @@ mod fields;
 mod helper_selection;
 mod keys;
 mod parameters;
+mod plaintext_check;
 mod polynomial;
 mod repair;
 mod sampling;
@@ -40,6 +41,7 @@ pub use error::{MessageFault, ThresholdError};
 pub use helper_selection::choose_repair_helpers;
 pub use keys::{KeyShare, PublicKeySet};
 pub use parameters::{DkgParameters, MAX_NODES};
+pub use plaintext_check::{FoldedChunk, PlaintextCheck};
 pub use repair::{
     RepairFaults, RepairRequest, combine_repair_contributions, create_repair_contribution,
 };

@@ -13,18 +13,18 @@ use crate::fixture::{
 };
 use crate::reference::{compute_lagrange_coefficient, decode_point};
 
-const CONTEXT: Context = [2; 32];
+pub const CONTEXT: Context = [2; 32];
 
 /// A committee with two lane totals at 3 steps per element.
-struct Round {
-    committee: Committee,
-    decoder: Decoder,
-    totals: Vec<EncodedTotal>,
-    histograms: Vec<Vec<u32>>,
+pub struct Round {
+    pub committee: Committee,
+    pub decoder: Decoder,
+    pub totals: Vec<EncodedTotal>,
+    pub histograms: Vec<Vec<u32>>,
 }
 
 impl Round {
-    fn new(committee: Committee) -> Self {
+    pub fn new(committee: Committee) -> Self {
         let step_count = (3 * committee.parameters.element_count as u16).min(256);
         let layout = BidLayout::new(step_count, 3, 10).unwrap();
         let key = EncryptionKey::new(layout, &committee.keys.encryption_keys()).unwrap();
@@ -66,7 +66,7 @@ impl Round {
         }
     }
 
-    fn create_shares(&self, nodes: impl IntoIterator<Item = u8>) -> Vec<(u8, Vec<u8>)> {
+    pub fn create_shares(&self, nodes: impl IntoIterator<Item = u8>) -> Vec<(u8, Vec<u8>)> {
         let create = |node| {
             let (keys, share) = (&self.committee.keys, self.committee.get_share(node));
             (
@@ -98,7 +98,7 @@ impl Round {
         })
     }
 
-    fn decrypt(&self, shares: &[(u8, Vec<u8>)]) -> Result<Decryption, ThresholdError> {
+    pub fn decrypt(&self, shares: &[(u8, Vec<u8>)]) -> Result<Decryption, ThresholdError> {
         let shares = borrow_messages(shares);
         self.compare_backends(|keys| {
             decrypt_totals(keys, &self.decoder, &CONTEXT, &self.totals, &shares)

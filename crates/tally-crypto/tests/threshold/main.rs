@@ -4,6 +4,7 @@
 mod decryption;
 mod fixture;
 mod key_generation;
+mod plaintext_check;
 mod reference;
 mod repair;
 mod vectors;

@@ -143,16 +143,23 @@ impl Api {
 
     async fn load_current_archive(&self, round: RoundId) -> HttpResult<Option<Archive>> {
         let call = self.inbox.call(Priority::High, move |current| {
-            let plan = current.replica.get_archive_plan();
-            plan.filter(|_| current.batches.round == round)
-                .zip(Some(current.batches.clone()))
+            let has_result = current.replica.get_result().is_some();
+            (has_result && current.batches.round == round)
+                .then(|| (current.replica.get_archive_plan(), current.batches.clone()))
         });
-        let source = call.await?.map(|(plan, batches)| Source {
+        let Some((plan, batches)) = call.await? else {
+            return Ok(None);
+        };
+        let plan = plan.ok_or_else(|| {
+            let message = format!("this node is verifying the decryption shares of round {round}");
+            HttpError::new(ErrorCode::Overloaded, message)
+        })?;
+        let source = Source {
             plan,
             checkpoint: None,
             batches,
-        });
-        Ok(run_blocking(|| source.map(Archive::create_full)).await)
+        };
+        Ok(Some(run_blocking(|| Archive::create_full(source)).await))
     }
 
     async fn get_full_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {

@@ -3,42 +3,62 @@
 //!
 //! Shares and endorsements prove themselves and any valid quorum of them gives the same result, so
 //! they are used as soon as they are synced. The log only makes sure that every node gets them.
+//!
+//! Each node first decrypts a part of the chunks, and takes the others from its peers' [`Reports`].
+//! It decrypts those too after the result, to find valid records for its archive.
 
 mod partial;
+mod reports;
 mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tally_crypto::Context as ShareContext;
-use tally_crypto::bid::Decoder;
-use tally_crypto::threshold::{self, EncodedTotal, PublicKeySet, ThresholdError, decrypt_totals};
+use tally_crypto::bid::{Decoder, LanePlaintext, ReportedPlaintext};
+use tally_crypto::threshold::{
+    self, EncodedTotal, KeyShare, PublicKeySet, ThresholdError, decrypt_totals,
+};
 use tally_protocol::{
     ClosedSet, Digest, LANES_PER_CHUNK, LaneResult, Manifest, NodeId, NodeSet, PublishedResult,
     Record, RecordBody, ResultSummary, Signed, VerifiedRound,
 };
 
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
+pub use self::reports::ChunkReport;
+use self::reports::{ReportOutput, Reports};
 pub use self::search::SearchLimits;
 use self::search::SharedSearch;
 use crate::context::Context;
-use crate::mempool::Mempool;
-
 use crate::job::Output;
 use crate::ledger::{Endorsements, FinalKeys};
+use crate::mempool::Mempool;
+use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{BatchId, BatchSource};
 
 const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK);
+/// How long the workers stay free for the check of the reports.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) struct DecryptionOutput {
-    chunk: usize,
-    result: Result<Plaintext, Failure>,
+pub(crate) enum DecryptionOutput {
+    /// The outcome for the chunk at this index.
+    Chunk(usize, Result<(Plaintext, ReportedPlaintext), Failure>),
+    Report(ReportOutput),
+}
+
+/// What a job needs to decrypt totals.
+#[derive(Clone)]
+pub(crate) struct RoundKeys {
+    key_set: Arc<PublicKeySet>,
+    decoder: Arc<Decoder>,
 }
 
 /// The plaintext of a chunk, and the records that it was combined from.
 type Plaintext = (threshold::Decryption, Vec<BatchId>);
 
-enum Failure {
+pub(crate) enum Failure {
     Unreadable(BatchId),
     InvalidShares(Vec<(NodeId, BatchId)>),
     Undecodable(ThresholdError),
@@ -68,7 +88,12 @@ impl Chunk {
 pub(crate) struct Decryption {
     pub partial: PartialDecryption,
     pub search: SharedSearch,
-    decoder: Option<Arc<Decoder>>,
+    pub reports: Reports,
+    keys: Option<RoundKeys>,
+    /// When this node starts to decrypt the chunks that have reports, if there is no result.
+    check_deadline: Option<Duration>,
+    /// Known once the search has started.
+    seed: Option<Digest>,
     chunks: BTreeMap<usize, Chunk>,
     running_job_count: usize,
     pub faulty_nodes: NodeSet,
@@ -84,13 +109,16 @@ impl Decryption {
     pub fn add_record(&mut self, context: &Context, id: BatchId, record: &Signed<Record>) {
         match &record.statement.body {
             RecordBody::Shares { chunk, .. } if (*chunk as usize) < MAX_CHUNKS => {
+                let index = *chunk as usize;
                 if record.signer == context.node {
-                    self.partial.released_chunks.insert(*chunk as usize);
+                    self.partial.released_chunks.insert(index);
                 }
-                let chunk = self.chunks.entry(*chunk as usize).or_default();
+                let chunk = self.chunks.entry(index).or_default();
                 if !chunk.candidates.contains(&(record.signer, id)) {
                     chunk.candidates.push((record.signer, id));
                 }
+                self.reports
+                    .adopt_plaintext(context, index, &chunk.candidates);
             }
             RecordBody::EndorseResult {
                 summary, signature, ..
@@ -100,6 +128,43 @@ impl Decryption {
             }
             _ => {}
         }
+    }
+
+    pub fn add_report(&mut self, context: &Context, peer: NodeId, report: ChunkReport) {
+        let index = report.chunk as usize;
+        self.reports.add_report(context, peer, report);
+        if let Some(chunk) = self.chunks.get(&index) {
+            self.reports
+                .adopt_plaintext(context, index, &chunk.candidates);
+        }
+        self.record_false_reporters(index);
+    }
+
+    fn record_false_reporters(&mut self, index: usize) {
+        for node in self.reports.find_false_reporters(index) {
+            if self.faulty_nodes.insert(node) {
+                tracing::warn!(%node, chunk = index, "a peer has reported a wrong plaintext");
+            }
+        }
+    }
+
+    /// Returns whether the result is certified, and this node has decrypted every chunk itself.
+    pub fn is_finished(&self) -> bool {
+        self.result.is_some() && self.list_own_plaintexts().is_some()
+    }
+
+    /// Returns the plaintexts of the closed set, once this node has decrypted every chunk itself.
+    fn list_own_plaintexts(&self) -> Option<impl Iterator<Item = &threshold::Decryption>> {
+        let chunk_count = self.partial.closed_set()?.chunks.len();
+        let plaintexts = (self.chunks.range(..chunk_count))
+            .filter_map(|(_, chunk)| Some(&chunk.plaintext.as_ref()?.0));
+        (plaintexts.clone().count() == chunk_count).then_some(plaintexts)
+    }
+
+    /// Returns whether the closed set has enough chunks for the nodes to exchange reports.
+    fn is_divided(&self, context: &Context) -> bool {
+        let min_chunk_count = context.limits().search.min_divided_chunk_count;
+        (self.partial.closed_set()).is_some_and(|set| set.chunks.len() >= min_chunk_count)
     }
 
     /// Returns whether this node, which is `node`, has decrypted the totals in this run or an earlier one.
@@ -130,20 +195,36 @@ impl Decryption {
 
     pub fn handle_output(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         mempool: &mut Mempool,
         output: DecryptionOutput,
     ) {
+        let (index, result) = match output {
+            DecryptionOutput::Chunk(index, result) => (index, result),
+            DecryptionOutput::Report(output) => return self.reports.handle_output(context, output),
+        };
         self.running_job_count -= 1;
-        let chunk = self.chunks.entry(output.chunk).or_default();
+        let is_divided = self.is_divided(context);
+        let chunk = self.chunks.entry(index).or_default();
         chunk.is_running = false;
-        match output.result {
-            Ok(plaintext) => chunk.plaintext = Some(plaintext),
+        match result {
+            Ok((plaintext, reported)) => {
+                let report = ChunkReport {
+                    chunk: index as u32,
+                    records: plaintext.1.clone(),
+                    plaintext: Arc::new(reported),
+                };
+                chunk.plaintext = Some(plaintext);
+                if is_divided {
+                    self.reports.publish_report(context, report);
+                    self.record_false_reporters(index);
+                }
+            }
             // The record becomes a candidate again if a peer has it. None may have this node's own.
             Err(Failure::Unreadable(id)) => {
                 mempool.handle_unreadable(context, id);
                 if chunk.candidates.contains(&(context.node, id)) {
-                    self.partial.released_chunks.remove(&output.chunk);
+                    self.partial.released_chunks.remove(&index);
                 }
                 chunk.candidates.retain(|(_, candidate)| *candidate != id);
             }
@@ -152,12 +233,12 @@ impl Decryption {
                     .candidates
                     .retain(|candidate| !invalid.contains(candidate));
                 for (node, _) in invalid {
-                    tracing::warn!(%node, chunk = output.chunk, "skipping invalid decryption shares");
+                    tracing::warn!(%node, chunk = index, "skipping invalid decryption shares");
                     self.faulty_nodes.insert(node);
                 }
             }
             Err(Failure::Undecodable(error)) => {
-                report_undecodable(&format_args!("chunk {}: {error}", output.chunk));
+                report_undecodable(&format_args!("chunk {index}: {error}"));
                 chunk.is_running = true;
             }
         }
@@ -167,16 +248,9 @@ impl Decryption {
         &mut self,
         context: &mut Context,
         round: &VerifiedRound,
-        keys: &FinalKeys,
         may_endorse: bool,
     ) {
-        let Some(set) = self.partial.closed_set().cloned() else {
-            return;
-        };
-        if self.own_result.is_none() {
-            self.start_jobs(context, round, &keys.key_set, &set);
-            self.compute_result(context, round, &set);
-        }
+        self.compute_result(context, round);
         if let Some((summary, _)) = self.own_result
             && may_endorse
             && !std::mem::replace(&mut self.has_endorsed, true)
@@ -202,79 +276,135 @@ impl Decryption {
         }
     }
 
-    /// Uses the workers that this node's own shares, which every peer may be waiting for, leave idle.
-    fn start_jobs(
+    /// Starts the jobs that decrypt the closed set. `share` is the output of
+    /// [`PartialDecryption::produce_shares`].
+    pub fn decrypt_chunks(
         &mut self,
         context: &mut Context,
+        peers: &Peers,
         round: &VerifiedRound,
-        key_set: &Arc<PublicKeySet>,
-        set: &ClosedSet,
+        keys: &FinalKeys,
+        share: Option<Arc<KeyShare>>,
     ) {
-        let threshold = context.committee().threshold();
-        let decoder = self.decoder.get_or_insert_with(|| {
-            let decoder = Decoder::with_backend(round.layout(), key_set.get_backend());
-            Arc::new(decoder.with_candidate_limit(context.limits().search.max_local_candidates))
-        });
-        for (&index, chunk) in self.chunks.range_mut(..set.chunks.len()) {
+        let Some(set) = self.partial.closed_set().cloned() else {
+            return;
+        };
+        let create_keys = || {
+            let decoder = Decoder::with_backend(round.layout(), keys.key_set.get_backend())
+                .with_candidate_limit(context.limits().search.max_local_candidates);
+            RoundKeys {
+                key_set: keys.key_set.clone(),
+                decoder: Arc::new(decoder),
+            }
+        };
+        let keys = self.keys.get_or_insert_with(create_keys).clone();
+        if self.is_divided(context) && self.result.is_none() {
+            (self.reports).start_jobs(context, &keys, &set, &self.partial, share);
+        }
+        for index in self.order_chunks(context, peers, set.chunks.len()) {
+            // This node's own shares, which every peer may be waiting for, come first.
             if self.running_job_count + self.partial.running_job_count >= context.worker_count() {
                 return;
             }
-            if chunk.is_running || chunk.plaintext.is_some() {
-                continue;
-            }
-            let mut candidates = chunk.choose_candidates(self.faulty_nodes);
-            candidates.truncate(threshold);
-            let Some(totals) = self
-                .partial
-                .get_totals(index)
-                .filter(|_| candidates.len() == threshold)
-            else {
-                continue;
-            };
-            let (key_set, decoder, share_context) = (
-                key_set.clone(),
-                decoder.clone(),
-                set.get_share_context(index as u32),
-            );
-            context.run_job("decrypt_totals", move |source, _| {
-                let result = decrypt_chunk(
-                    &key_set,
-                    &decoder,
-                    &share_context,
-                    &totals,
-                    &candidates,
-                    source,
-                );
-                Output::Decryption(DecryptionOutput {
-                    chunk: index,
-                    result,
-                })
-            });
-            chunk.is_running = true;
-            self.running_job_count += 1;
+            self.start_chunk(context, &keys, &set, index);
         }
     }
 
-    /// Computes the result once every chunk is decrypted from synced shares.
-    fn compute_result(&mut self, context: &mut Context, round: &VerifiedRound, set: &ClosedSet) {
-        let decryptions = (0..set.chunks.len())
-            .map(|index| Some(&self.chunks.get(&index)?.plaintext.as_ref()?.0));
-        let Some(decryptions) = decryptions.collect::<Option<Vec<_>>>() else {
-            return;
-        };
-        if !self.search.is_started()
-            && let Some(decoder) = &self.decoder
-        {
-            let lanes = decryptions.iter().flat_map(|decryption| &decryption.lanes);
-            self.search.start(decoder, lanes.cloned().collect());
+    /// Lists the chunks that are worth decrypting now, most urgent first.
+    fn order_chunks(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        chunk_count: usize,
+    ) -> Vec<usize> {
+        let (mut unreported, reported): (Vec<_>, Vec<_>) = (0..chunk_count)
+            .partition(|&index| !self.is_divided(context) || !self.reports.has_plaintext(index));
+        let nodes = peers.live().union(context.node.into());
+        let position = nodes.iter().filter(|node| *node < context.node).count();
+        let weak_quorum = context.committee().weak_quorum();
+        unreported
+            .sort_by_key(|&index| get_assignment_rank(index, position, nodes.len(), weak_quorum));
+        if unreported.is_empty() {
+            let deadline =
+                *(self.check_deadline).get_or_insert(context.now.monotonic + CHECK_TIMEOUT);
+            if self.endorsements.certificate().is_some()
+                || self.seed.is_none() && context.poll_deadline(Timer::PlaintextCheck, deadline)
+            {
+                return reported;
+            }
         }
-        let Some(histograms) = self.search.poll_histograms(context) else {
+        unreported
+    }
+
+    fn start_chunk(
+        &mut self,
+        context: &mut Context,
+        keys: &RoundKeys,
+        set: &ClosedSet,
+        index: usize,
+    ) {
+        let threshold = context.committee().threshold();
+        let chunk = self.chunks.entry(index).or_default();
+        if chunk.is_running || chunk.plaintext.is_some() || chunk.candidates.len() < threshold {
+            return;
+        }
+        let mut candidates = chunk.choose_candidates(self.faulty_nodes);
+        candidates.truncate(threshold);
+        let totals = self.partial.get_totals(index);
+        let Some(totals) = totals.filter(|_| candidates.len() == threshold) else {
             return;
         };
-        let lanes = set.clear_lanes(round.manifest(), histograms);
-        let summary = set.summarize(context.round, &lanes, Digest(decryptions[0].seed));
-        self.own_result = Some((summary, lanes));
+        let (keys, share_context) = (keys.clone(), set.get_share_context(index as u32));
+        context.run_job("decrypt_totals", move |source, _| {
+            let result = decrypt_chunk(&keys, &share_context, &totals, &candidates, source);
+            Output::Decryption(DecryptionOutput::Chunk(index, result))
+        });
+        chunk.is_running = true;
+        self.running_job_count += 1;
     }
+
+    /// Computes the result once every chunk is decrypted from synced shares, or checked.
+    fn compute_result(&mut self, context: &mut Context, round: &VerifiedRound) {
+        let (Some(set), Some(keys)) = (self.partial.closed_set(), &self.keys) else {
+            return;
+        };
+        if self.seed.is_none()
+            && let Some((lanes, seed)) = self.get_plaintext()
+        {
+            self.search.start(&keys.decoder, lanes);
+            self.seed = Some(Digest(seed));
+        }
+        if let (Some(seed), Some(histograms)) = (self.seed, self.search.poll_histograms(context)) {
+            let lanes = set.clear_lanes(round.manifest(), histograms);
+            self.own_result = Some((set.summarize(context.round, &lanes, seed), lanes));
+        }
+    }
+
+    /// Returns the lanes of all chunks, and the seed.
+    fn get_plaintext(&self) -> Option<(Vec<LanePlaintext>, [u8; 32])> {
+        let Some(plaintexts) = self.list_own_plaintexts() else {
+            let (lanes, seed) = self.reports.get_checked_lanes()?;
+            return Some((lanes.cloned().collect(), seed));
+        };
+        let mut plaintexts = plaintexts.peekable();
+        let seed = plaintexts.peek()?.seed;
+        Some((
+            plaintexts.flat_map(|chunk| chunk.lanes.clone()).collect(),
+            seed,
+        ))
+    }
+}
+
+/// Returns 0 if the chunk at `index` is assigned to the node at `position` among `node_count` live
+/// ones, and otherwise the node's rank among the substitutes. Each chunk has `weak_quorum` nodes.
+fn get_assignment_rank(
+    index: usize,
+    position: usize,
+    node_count: usize,
+    weak_quorum: usize,
+) -> usize {
+    let offset = (position + node_count - index * weak_quorum % node_count) % node_count;
+    (offset + 1).saturating_sub(weak_quorum)
 }
 
 /// Valid shares of a sum of valid bids always decode. Otherwise, publishing nothing is safe.
@@ -283,13 +413,12 @@ fn report_undecodable(error: &dyn std::fmt::Display) {
 }
 
 fn decrypt_chunk(
-    key_set: &PublicKeySet,
-    decoder: &Decoder,
+    RoundKeys { key_set, decoder }: &RoundKeys,
     context: &ShareContext,
     totals: &[EncodedTotal],
     candidates: &[(NodeId, BatchId)],
     source: &dyn BatchSource,
-) -> Result<Plaintext, Failure> {
+) -> Result<(Plaintext, ReportedPlaintext), Failure> {
     let ids: Vec<_> = candidates.iter().map(|(_, id)| *id).collect();
     let read_record = |id: &BatchId| {
         source
@@ -317,5 +446,27 @@ fn decrypt_chunk(
             error => Failure::Undecodable(error),
         },
     )?;
-    Ok((decryption, ids))
+    let reported = decoder.report_lanes(&decryption.lanes);
+    Ok(((decryption, ids), reported))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_chunk_is_assigned_to_a_weak_quorum_and_nodes_have_equal_loads() {
+        for (node_count, expected_chunk_count) in [(21, 8), (14, 12)] {
+            let is_assigned =
+                |index, position| get_assignment_rank(index, position, node_count, 7) == 0;
+            for index in 0..24 {
+                let positions = (0..node_count).filter(|&position| is_assigned(index, position));
+                assert_eq!(positions.count(), 7);
+            }
+            for position in 0..node_count {
+                let indices = (0..24).filter(|&index| is_assigned(index, position));
+                assert_eq!(indices.count(), expected_chunk_count);
+            }
+        }
+    }
 }

@@ -137,6 +137,7 @@ impl PartialDecryption {
         }
     }
 
+    /// Returns the key share while shares of the closed set may leave.
     pub fn produce_shares(
         &mut self,
         context: &mut Context,
@@ -145,13 +146,13 @@ impl PartialDecryption {
         keys: &FinalKeys,
         execution: &Execution,
         secrets: &mut Secrets,
-    ) {
+    ) -> Option<Arc<KeyShare>> {
         self.update_draft(context, ledger, execution);
         let share = secrets.get_key_share(keys.statement.dealers).cloned();
         let sealed_set =
             (share.as_ref()).and_then(|_| self.gate.poll_release(context, peers, ledger));
         let (Some(draft), None) = (&mut self.draft, self.mismatched_lane) else {
-            return;
+            return None;
         };
         let may_release = self.is_closed
             && sealed_set
@@ -183,6 +184,7 @@ impl PartialDecryption {
             chunk.is_running = true;
             self.running_job_count += 1;
         }
+        share.filter(|_| may_release)
     }
 
     /// Makes sure that the draft, if any, is for exactly the bids accepted and the lanes withdrawn so far.

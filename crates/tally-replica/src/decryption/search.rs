@@ -27,6 +27,8 @@ pub struct SearchLimits {
     pub max_local_candidates: u64,
     /// The number of walks in a job.
     pub walk_count: usize,
+    /// The fewest chunks that the nodes divide among themselves.
+    pub min_divided_chunk_count: usize,
 }
 
 impl Default for SearchLimits {
@@ -34,6 +36,7 @@ impl Default for SearchLimits {
         Self {
             max_local_candidates: Decoder::DEFAULT_CANDIDATE_LIMIT,
             walk_count: Walks::DEFAULT_COUNT,
+            min_divided_chunk_count: 2,
         }
     }
 }
@@ -51,10 +54,6 @@ pub(crate) struct SharedSearch {
 }
 
 impl SharedSearch {
-    pub fn is_started(&self) -> bool {
-        self.state.is_some()
-    }
-
     pub fn start(&mut self, decoder: &Decoder, lanes: Vec<LanePlaintext>) {
         let hard_element_count = self
             .state

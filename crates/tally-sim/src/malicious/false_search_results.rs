@@ -1,7 +1,11 @@
 //! Lies in the search for hard elements: it changes its own trails and solutions, contradicts the
-//! trails of others, and answers them with invented solutions.
+//! trails of others, and answers them with invented solutions. It also reports a wrong plaintext of
+//! each chunk, the same as its accomplices, and sometimes corrupts its shares of their check.
 
-use tally_crypto::bid::Solution;
+use std::sync::Arc;
+
+use rand::RngExt;
+use tally_crypto::bid::{ReportedElement, ReportedPlaintext, Solution};
 use tally_protocol::{NodeId, NodeSet};
 use tally_replica::Message;
 
@@ -41,6 +45,11 @@ impl Behaviour for FalseSearchResults {
                     solution.plaintext ^= 1;
                 }
             }
+            Message::ChunkReport(report) => {
+                let elements = vec![(0, ReportedElement::Solved(1))];
+                report.plaintext = Arc::new(ReportedPlaintext(elements));
+            }
+            Message::CheckShares(shares) if context.random.random() => shares.rotate_left(32),
             _ => return context.forward_message(recipients, message),
         }
         context.send_forgery(recipients, message);

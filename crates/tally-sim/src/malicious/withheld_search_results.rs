@@ -1,4 +1,5 @@
-//! Announces that it takes part in the search for hard elements, but sends no trail or solution.
+//! Announces that it takes part in the search for hard elements, but sends no trail or solution, and
+//! nothing about the chunks that it decrypts.
 
 use tally_protocol::NodeSet;
 use tally_replica::Message;
@@ -11,7 +12,10 @@ pub(super) struct WithheldSearchResults;
 impl Behaviour for WithheldSearchResults {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
         match message {
-            Message::Trails(_) | Message::Solutions(_) => {
+            Message::Trails(_)
+            | Message::Solutions(_)
+            | Message::ChunkReport(_)
+            | Message::CheckShares(_) => {
                 context.send_forgery(recipients, Message::Trails(Vec::new()))
             }
             message => context.forward_message(recipients, message),

@@ -5,6 +5,7 @@ mod clocks;
 mod close;
 mod crashes;
 mod deadlines;
+mod decryption;
 mod faults;
 mod key_shares;
 mod malicious;

@@ -6,6 +6,7 @@
 mod collision;
 mod lane;
 mod multiples;
+mod report;
 mod search;
 mod table;
 
@@ -20,6 +21,7 @@ pub use collision::{CollisionSearch, Solution, Trail, Walks};
 pub use lane::LanePlaintext;
 use lane::count_solved_bids;
 use multiples::BaseMultiples;
+pub use report::{ReportedElement, ReportedPlaintext};
 use search::LaneSearch;
 use table::BabyTable;
 
