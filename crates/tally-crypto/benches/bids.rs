@@ -216,14 +216,14 @@ mod declaration {
             .bench_local(|| award::prove_declaration(&award_key, &CONTEXT, secret, 128, &mut rng));
     }
 
-    /// The 20 bids of one carrier, from bytes.
+    /// The 20 bids of one carrier, from bytes without hints.
     #[divan::bench(args = [0, 128, 255])]
     fn fold(bencher: Bencher, clearing_step: u16) {
         let key = create_key(4);
         let bids = encrypt_bids(&key, 20);
         let inputs: Vec<_> = bids
             .iter()
-            .map(|(bid, _)| (&bid[..], clearing_step))
+            .map(|(bid, _)| (&bid[..], &[][..], clearing_step))
             .collect();
         bencher
             .counter(ItemsCount::new(bids.len()))
@@ -242,7 +242,7 @@ mod declaration {
             .map(|((bid, _), bytes)| DeclarationInput {
                 context: CONTEXT,
                 clearing_step: 128,
-                folded_bid: award::fold_bids(&key, &[(bid, 128)]).expect("valid bid")[0],
+                folded_bid: award::fold_bids(&key, &[(bid, &[], 128)]).expect("valid bid")[0],
                 bytes,
             })
             .collect();

@@ -2,18 +2,16 @@
 //!
 //! A declaration does not repeat its bid, which is eight times its size.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use rand_core::CryptoRng;
-use tally_crypto::bid::award::{
-    DeclarationInput, fold_bids, get_declared_ciphertext, verify_declarations,
-};
+use tally_crypto::bid::award::{DeclarationInput, get_declared_ciphertext, verify_declarations};
 use tally_protocol::{
     CarrierIndex, DeclarationSummary, Declarations, Digest, LaneIndex, Outcome, PublishedResult,
     Ranking, Reason, VerifiedRound, derive_blinding,
 };
 
+use super::folded_bids::FoldedBids;
 use crate::{AcceptedItems, BatchId, BatchSource, read_accepted_items};
 
 /// Where the accepted bid of a carrier on a lane is stored.
@@ -31,7 +29,7 @@ pub(crate) struct ClosedBids {
     pub result: Arc<PublishedResult>,
     /// The round's [`derive_blinding`].
     pub blinding: Option<Digest>,
-    batches: Vec<BatchId>,
+    pub(super) folded_bids: Arc<FoldedBids>,
     /// In ascending order of slot. The first job that needs them sorts them.
     locations: LazyLock<Vec<BidLocation>, SortLocations>,
 }
@@ -42,12 +40,12 @@ impl ClosedBids {
         round: Arc<VerifiedRound>,
         result: Arc<PublishedResult>,
         outcomes: &[Outcome],
-        batches: &[AcceptedItems],
+        batches: Vec<AcceptedItems>,
     ) -> Self {
         let mut accepted = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
         let bid_ids = accepted.clone().map(|outcome| outcome.id);
         let mut locations = Vec::with_capacity(outcomes.len());
-        for (batch_index, (_, flags)) in (0..).zip(batches) {
+        for (batch_index, (_, flags)) in (0..).zip(&batches) {
             let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
             locations.extend(
                 positions
@@ -61,9 +59,9 @@ impl ClosedBids {
         }
         Self {
             blinding: derive_blinding(&round, bid_ids.take(locations.len())),
+            folded_bids: Arc::new(FoldedBids::new(round.clone(), result.clone(), batches)),
             round,
             result,
-            batches: batches.iter().map(|(id, _)| *id).collect(),
             locations: LazyLock::new(Box::new(move || {
                 locations.sort_unstable_by_key(|location| location.slot);
                 locations
@@ -121,35 +119,26 @@ impl ClosedBids {
         rng: &mut dyn CryptoRng,
     ) -> Result<Vec<Option<Reason>>, BatchId> {
         let mut refusals = vec![None; declarations.len()];
-        let mut indices_by_batch = BTreeMap::<_, Vec<_>>::new();
-        for (index, (outcome, _)) in declarations.iter().enumerate() {
-            match self.find_bid(outcome) {
-                Ok((location, step)) => (indices_by_batch.entry(location.batch_index).or_default())
-                    .push((index, location.position as usize, step)),
-                Err(reason) => refusals[index] = Some(reason),
-            }
-        }
         let (mut indices, mut inputs) = (Vec::new(), Vec::new());
-        for (batch_index, entries) in indices_by_batch {
-            let id = self.batches[batch_index as usize];
-            let batch = source.read_batch(&id).ok_or(id)?;
-            let items: Vec<_> = batch.items().map(|(_, item)| &item.bytes[..]).collect();
-            let bids: Vec<_> = (entries.iter())
-                .map(|&(_, position, step)| (items[position], step))
-                .collect();
-            let folded_bids = fold_bids(self.round.encryption_key(), &bids)
-                .expect("an accepted bid is well-formed");
-            for ((index, _, clearing_step), folded_bid) in entries.into_iter().zip(folded_bids) {
-                let (Outcome { carrier, lane, .. }, bytes) = declarations[index];
-                let key = &self.round.manifest().carriers[carrier.0 as usize].public_key;
-                indices.push(index);
-                inputs.push(DeclarationInput {
-                    context: self.round.get_claim_context(key, lane),
-                    clearing_step,
-                    folded_bid,
-                    bytes,
-                });
-            }
+        for (index, (outcome, bytes)) in declarations.iter().enumerate() {
+            let (location, clearing_step) = match self.find_bid(outcome) {
+                Ok(bid) => bid,
+                Err(reason) => {
+                    refusals[index] = Some(reason);
+                    continue;
+                }
+            };
+            let folded_bids = self
+                .folded_bids
+                .load_batch(location.batch_index as usize, source)?;
+            let key = &self.round.manifest().carriers[outcome.carrier.0 as usize].public_key;
+            indices.push(index);
+            inputs.push(DeclarationInput {
+                context: self.round.get_claim_context(key, outcome.lane),
+                clearing_step,
+                folded_bid: folded_bids[location.position as usize],
+                bytes,
+            });
         }
         let verdicts = verify_declarations(self.round.award_key(), &inputs, rng);
         for (index, verdict) in indices.into_iter().zip(verdicts) {

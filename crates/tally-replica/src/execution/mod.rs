@@ -14,6 +14,7 @@
 mod backlog;
 mod declarations;
 mod export;
+mod folded_bids;
 mod id_index;
 mod import;
 mod outcomes;
@@ -38,6 +39,7 @@ use tally_protocol::{
 use self::backlog::Backlog;
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
+use self::folded_bids::FoldPrefetcher;
 use self::import::{Importer, WaitingBlocks};
 use self::outcomes::{Outcomes, VerifiedBlock};
 use self::receipts::Receipts;
@@ -73,6 +75,7 @@ pub(crate) enum ExecutionOutput {
     /// The valid prefix of a peer's reply.
     Imported(NodeId, Vec<CertifiedOutcomes>),
     BacklogVerdicts(Verdicts),
+    BidsFolded,
 }
 
 #[derive(Default)]
@@ -95,6 +98,7 @@ pub(crate) struct Execution {
     closed_kinds: Vec<ItemKind>,
     backlog: Backlog,
     closed_bids: Option<Arc<ClosedBids>>,
+    fold_prefetcher: FoldPrefetcher,
     /// The executed batches that are being fetched again.
     missing_batches: BTreeSet<BatchId>,
     snapshotter: Snapshotter,
@@ -322,6 +326,7 @@ impl Execution {
                 }
                 self.restored_blocks.shrink_to_fit();
             }
+            ExecutionOutput::BidsFolded => self.fold_prefetcher.is_running = false,
             ExecutionOutput::Snapshot(bytes) => self.snapshotter.handle_output(context, bytes),
             ExecutionOutput::Certificates(certificates) => {
                 self.receipts.handle_stored(context, certificates)
@@ -361,7 +366,7 @@ impl Execution {
             && self.is_complete(ItemKind::Bid)
         {
             let (outcomes, batches) = (&self.outcomes.list, self.outcomes.bids.get_batches());
-            let bids = ClosedBids::new(round.clone(), result.clone(), outcomes, &batches);
+            let bids = ClosedBids::new(round.clone(), result.clone(), outcomes, batches);
             self.closed_bids = Some(Arc::new(bids));
         }
         let verifier = Verifier {
@@ -377,6 +382,13 @@ impl Execution {
             self.prefetch_batches(context, mempool);
         }
         self.scheduler.start_jobs(context, &verifier);
+        if let Some(bids) = &verifier.closed_bids
+            && !round.has_public_claims()
+            && !self.closed_kinds.contains(&ItemKind::Claim)
+            && self.scheduler.running_job_count() < context.worker_count()
+        {
+            self.fold_prefetcher.start_job(context, &bids.folded_bids);
+        }
         // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
         let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
         let max_job_count = (context.worker_count() + usize::from(is_final))

@@ -4,7 +4,7 @@
 //! the bid's slot is digit `t` of an earlier element, `-B^t` if it is digit `t` of element `g`, and
 //! zero otherwise. This relies on the bid's validity proof: at most one slot is set.
 
-use tally_kernel::{Backend, PointBatch, Points};
+use tally_kernel::{Backend, HINT_GROUP_SIZE, MISSING_HINT, PointBatch, Points};
 
 use super::Ciphertext;
 use crate::bid::{BidError, BidLayout, EncryptionKey, VerifiedBids};
@@ -31,20 +31,32 @@ pub(in crate::bid) fn fold_elements(
     folded
 }
 
-/// Folds each valid bid at its lane's clearing step. A bid that is not well-formed, or a step that
-/// is not on the grid, fails the whole call.
-pub fn fold_bids(key: &EncryptionKey, bids: &[(&[u8], u16)]) -> Result<Vec<Ciphertext>, BidError> {
+/// Folds each `(valid bid, hints, clearing step)`. The hints are as in [`BidInput`](crate::bid::BidInput).
+/// A bid that is not well-formed, or a step that is not on the grid, fails the whole call.
+pub fn fold_bids(
+    key: &EncryptionKey,
+    bids: &[(&[u8], &[u8], u16)],
+) -> Result<Vec<Ciphertext>, BidError> {
     let (layout, backend) = (key.layout(), key.get_backend());
-    let (mut encodings, mut ranges) = (Vec::new(), Vec::with_capacity(bids.len()));
-    for &(bid, step) in bids {
+    let (mut encodings, mut hints, mut ranges) = (Vec::new(), Vec::new(), Vec::new());
+    for &(bid, bid_hints, step) in bids {
         if bid.len() != layout.bid_size() || step >= layout.step_count() {
             return Err(BidError::Malformed);
         }
         let (start, index) = (encodings.len(), get_element_index(layout, step));
-        encodings.extend_from_slice(&bid.as_chunks().0[..index + 2]);
+        // The last group may extend into the proof, which starts with at least three points.
+        let group_count = (index + 2).div_ceil(HINT_GROUP_SIZE);
+        encodings.extend_from_slice(&bid.as_chunks().0[..group_count * HINT_GROUP_SIZE]);
+        if bid_hints.len() == layout.hints_size() {
+            hints.extend_from_slice(&bid_hints.as_chunks().0[..group_count]);
+        }
+        hints.resize(encodings.len() / HINT_GROUP_SIZE, MISSING_HINT);
         ranges.push((start..encodings.len(), index));
     }
-    let points = (backend.decompress(&encodings)).map_err(|_| BidError::Malformed)?;
+    let (points, invalid_indices) = backend.decompress_hinted(&encodings, &mut hints);
+    if !invalid_indices.is_empty() {
+        return Err(BidError::Malformed);
+    }
     let sequences = (ranges.into_iter()).map(|(range, index)| (points.slice(range), index));
     Ok(fold_ciphertexts(backend, &sequences.collect::<Vec<_>>()))
 }

@@ -1,6 +1,7 @@
 use super::super::declaration::{list_pairs, prove_pair};
 use super::*;
 use crate::bid::one_of_many::Witness;
+use crate::bid::{BidInput, verify_bids};
 
 #[test]
 fn every_step_declares_its_answer_at_every_clearing_step_in_every_layout() {
@@ -133,13 +134,24 @@ fn changed_field_fails_only_its_own_declaration() {
 }
 
 #[test]
-fn folding_a_batch_equals_folding_each_bid() {
+fn folding_a_batch_with_any_hints_equals_folding_each_bid() {
     let mut round = TestRound::new(256, 3, AnswerScheme::Binary);
     let declarers: Vec<_> = (0..18)
         .map(|carrier| round.create_declarer(carrier, Some(100), u16::from(carrier) * 15))
         .collect();
-    let bids: Vec<_> = (declarers.iter())
-        .map(|declarer| (&declarer.bid[..], declarer.clearing_step))
+    let inputs = Vec::from_iter(declarers.iter().map(|declarer| BidInput {
+        context: declarer.context,
+        bytes: &declarer.bid,
+        hints: &[],
+    }));
+    let verified = verify_bids(&round.bid_key, &inputs, &mut round.rng);
+    // Correct hints, those of another bid, and none.
+    let get_hints = |index: usize| match index % 3 {
+        2 => &[][..],
+        offset => verified.get_hints(index + offset).unwrap(),
+    };
+    let bids: Vec<_> = (declarers.iter().enumerate())
+        .map(|(index, declarer)| (&declarer.bid[..], get_hints(index), declarer.clearing_step))
         .collect();
     let expected = declarers
         .iter()
@@ -148,7 +160,7 @@ fn folding_a_batch_equals_folding_each_bid() {
     assert_eq!(fold_bids(&round.bid_key, &bids), Ok(expected));
     assert_eq!(fold_bids(&round.bid_key, &[]), Ok(Vec::new()));
     assert_eq!(
-        fold_bids(&round.bid_key, &[(bids[0].0, 256)]),
+        fold_bids(&round.bid_key, &[(bids[0].0, &[], 256)]),
         Err(BidError::Malformed)
     );
 }

@@ -80,7 +80,7 @@ impl TestRound {
         let root = RootSecret::from_seed(&context);
         let (bid, secret) = encrypt_bid(&self.bid_key, &root, &context, step, rng).unwrap();
         Declarer {
-            folded_bid: fold_bids(&self.bid_key, &[(&bid, clearing_step)]).unwrap()[0],
+            folded_bid: fold_bids(&self.bid_key, &[(&bid, &[], clearing_step)]).unwrap()[0],
             declaration: prove_declaration(&self.key, &context, &secret, clearing_step, rng)
                 .unwrap(),
             context,

@@ -1,0 +1,99 @@
+//! Folds the accepted bids at their lanes' clearing steps, which is half the cost of a declaration.
+//!
+//! Each batch is read once: by the first declaration that needs it, or earlier by an idle worker.
+
+use std::sync::{Arc, OnceLock};
+
+use tally_crypto::bid::award::{Ciphertext, fold_bids};
+use tally_protocol::{PublishedResult, VerifiedRound};
+
+use super::ExecutionOutput;
+use super::scheduler::JOB_SIZE;
+use crate::context::Context;
+use crate::job::Output;
+use crate::{AcceptedItems, BatchId, BatchSource};
+
+/// A cache of 64 bytes for each bid.
+pub(super) struct FoldedBids {
+    round: Arc<VerifiedRound>,
+    result: Arc<PublishedResult>,
+    batches: Vec<(AcceptedItems, OnceLock<Vec<Ciphertext>>)>,
+}
+
+impl FoldedBids {
+    pub fn new(
+        round: Arc<VerifiedRound>,
+        result: Arc<PublishedResult>,
+        batches: Vec<AcceptedItems>,
+    ) -> Self {
+        let batches = Vec::from_iter(batches.into_iter().map(|batch| (batch, OnceLock::new())));
+        Self {
+            round,
+            result,
+            batches,
+        }
+    }
+
+    /// Returns one ciphertext for each item of the batch at `index`, which is meaningful for an
+    /// accepted bid on a cleared lane. The error is the batch's id, if it is unreadable.
+    pub fn load_batch(
+        &self,
+        index: usize,
+        source: &dyn BatchSource,
+    ) -> Result<&[Ciphertext], BatchId> {
+        let ((id, accepted_flags), cached) = &self.batches[index];
+        if let Some(ciphertexts) = cached.get() {
+            return Ok(ciphertexts);
+        }
+        let batch = source.read_batch(id).ok_or(*id)?;
+        let (mut positions, mut bids, hints) = (Vec::new(), Vec::new(), batch.get_hints());
+        for (position, (_, item)) in batch.items().enumerate() {
+            if accepted_flags[position]
+                && let Some(step) = self.result.lanes[item.lane.0 as usize].clearing_step
+            {
+                positions.push(position);
+                bids.push((
+                    &item.bytes[..],
+                    hints.get(position).copied().unwrap_or_default(),
+                    step,
+                ));
+            }
+        }
+        let folded_bids =
+            fold_bids(self.round.encryption_key(), &bids).expect("an accepted bid is well-formed");
+        let mut ciphertexts = vec![Ciphertext::default(); accepted_flags.len()];
+        for (position, folded_bid) in positions.into_iter().zip(folded_bids) {
+            ciphertexts[position] = folded_bid;
+        }
+        Ok(cached.get_or_init(|| ciphertexts))
+    }
+}
+
+/// Fills [`FoldedBids`] in log order, with one job at a time.
+#[derive(Default)]
+pub(super) struct FoldPrefetcher {
+    next_index: usize,
+    pub is_running: bool,
+}
+
+impl FoldPrefetcher {
+    pub fn start_job(&mut self, context: &mut Context, bids: &Arc<FoldedBids>) {
+        if self.is_running || self.next_index == bids.batches.len() {
+            return;
+        }
+        let (start, mut item_count) = (self.next_index, 0);
+        while item_count < JOB_SIZE
+            && let Some(((_, accepted_flags), _)) = bids.batches.get(self.next_index)
+        {
+            item_count += accepted_flags.len();
+            self.next_index += 1;
+        }
+        self.is_running = true;
+        let (bids, indices) = (bids.clone(), start..self.next_index);
+        context.run_job("fold_bids", move |source, _| {
+            // A declaration that needs an unreadable batch has it fetched again.
+            indices.for_each(|index| _ = bids.load_batch(index, source));
+            Output::Execution(ExecutionOutput::BidsFolded)
+        });
+    }
+}
