@@ -23,6 +23,7 @@ use std::io::Read;
 use std::sync::Arc;
 
 use rayon::ThreadPool;
+use rayon::prelude::*;
 use tally_crypto::threshold::PublicKeySet;
 use tally_protocol::{
     Checkpoint, Committee, Conclusion, DeclaredTotal, LaneIndex, Ranking, VerifiedRound,
@@ -135,7 +136,10 @@ fn check_full_set(
     } else {
         let (claims, ranked) =
             folded_bids.check_declarations(pool, round, &bids, &result, reader)?;
-        let ranking = Ranking::new(round, &ranked);
+        // The first lanes may hold most of the declarations, so each lane is its own task.
+        let lanes = ranked.lanes.par_iter().with_max_len(1);
+        let sums = pool.install(|| lanes.map(|lane| lane.sum_answers(round)).collect());
+        let ranking = Ranking::with_sums(round, &ranked, sums);
         let declarations = ranking.summarize();
         report.declared_totals = Some(ranking.list_totals());
         (report.claims, report.declarations) = (claims, Some((declarations, Arc::new(ranked))));
