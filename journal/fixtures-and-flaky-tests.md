@@ -47,3 +47,11 @@ the committee. Its first version missed that: `carrier status` replaced a saved 
 It found one fault. `carrier verify --receipts` refused the exports of 0.1.0, which have no `round` column. The round is
 now taken from a receipt. A refusal in such a file still cannot be proved, since the file lacks its evidence; a new export from
 the saved bids can. Every other file of 0.1.0 and 0.2.0 opened unchanged.
+
+The check first expected the cheapest bid to win the new round. Under `draw` it loses one time in three, so the check was wrong. It
+now requires two winners and one lost draw, and that the exchange names those winners.
+
+## Concurrent committees
+
+The page's test files and the upgrade checks mostly wait for real deadlines, so CI runs one for each 8 cores. On 32 shared cores the
+page's tests then took 255 s, and their step 522 s with its installs and build. An earlier serial run of the step took 993 s.

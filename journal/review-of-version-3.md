@@ -18,6 +18,9 @@ which stream was used.
 `exchange award` could also sign two selections of re-listed lanes by accident, since it took any error of `get_openings` for "not published", and a failed
 upload leaves signed notices on nodes. It now stores the selection beside the key before the first upload, and refuses another.
 
+`adopt_predecessors` took a predecessor's addresses and succession from the first reporter. Each field now needs a weak quorum, and
+a succession must verify.
+
 ## Open
 
 | Finding | Smallest fix |
@@ -25,7 +28,6 @@ upload leaves signed notices on nodes. It now stores the selection beside the ke
 | `entry_node_waits_for_the_acknowledgements_of_a_delayed_batch` has no delayed batch. In 50 runs a quorum had every counted bid within 2,983 ms, so the 35 s partition caught none, also when it began 1 s earlier. | Exhaust the entry node's credit at the close, and require `max_replication_delay` above 10 s in some runs. |
 | `are_consistent` still allows `invalid_proof` and then `late`. One replica's reason is checked to be final, and the API's promise was narrowed to that. | Screen a resent bid before refusing it as late, or keep the narrower promise. |
 | P7's interval for a bid that no quorum stored is extended by the slowest limited link, even if that is not on the bid's path. | Use the links of the entry node and of its group. |
-| `adopt_predecessors` takes a predecessor's addresses and its succession from the first reporter. Succession keys now need a weak quorum. | Verify the succession. |
 
 ## Read, without a finding
 
