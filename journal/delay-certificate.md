@@ -47,3 +47,10 @@ I had expected the duplicates' latency to fall too. It did not, so something els
 
 In the simulator's burst on full links, clients send 1.2 times their payload, where they sent 1.5. The backlog then drained in 8 s, and the test
 requires 10 s to show that there was one. So its burst is now larger, and its bound on the bytes is 1.3 in place of 2.
+
+## Copies that made other bids late
+
+At 20,000 bids/s, twice the capacity, 53 of 600,000 timely bids were lost. All were the tail of one carrier's 207, sent 4.6 s before the close.
+My first guess was that slow acknowledgements kept its window small. But that would have hit every large upload, and the others were whole.
+The committee model shows the same loss, a fifth of 200 bids at 1.5 Mbit/s, when the second node answers `missing`: eight submissions ask, and their copies take the
+uplink from those that no node has yet. Now only the oldest asks until all are sent. Asking nothing would give a whole upload to a censor.

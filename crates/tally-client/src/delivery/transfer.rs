@@ -239,10 +239,10 @@ impl Operation for Transfer {
             let Some(&index) = self.active.get(rank) else {
                 break;
             };
-            let (delivery, may_ask) = (
-                &mut self.deliveries[index],
-                is_final || rank < MAX_ASKING_COUNT,
-            );
+            // A question can lead to a copy, which would delay the submissions that no node has yet.
+            let may_ask =
+                rank == 0 || self.queued.is_empty() && (is_final || rank < MAX_ASKING_COUNT);
+            let delivery = &mut self.deliveries[index];
             if !has_timed_out && delivery.send_requests(context, may_ask) {
                 rank += 1;
             } else {

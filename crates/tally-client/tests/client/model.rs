@@ -80,6 +80,8 @@ pub struct Scenario {
     pub commit_delay: Duration,
     /// What each submission that was admitted before adds to `commit_delay`.
     pub pacing_interval: Duration,
+    /// Whether a node that is asked for another node's submission fetches it in time.
+    pub is_fetching: bool,
     pub close: Duration,
     pub options: DeliveryOptions,
 }
@@ -97,6 +99,7 @@ impl Scenario {
             fault_at: Duration::ZERO,
             commit_delay: ms(300),
             pacing_interval: Duration::ZERO,
+            is_fetching: true,
             close: ms(3_600_000),
             options: DeliveryOptions::default(),
         }
@@ -464,10 +467,11 @@ impl Model {
             .copied()
             .unwrap_or_default()
             .iter();
+        let is_alone = fault == Some(Fault::Isolated) || !self.scenario.is_fetching;
         let state = match fault {
             Some(Fault::Censoring | Fault::ForgingDelay) => StorageState::Replicated,
-            Some(Fault::Isolated) if entry_nodes.any(|entry| entry == node) => StorageState::Stored,
-            Some(Fault::Isolated) => StorageState::Missing,
+            _ if is_alone && entry_nodes.any(|entry| entry == node) => StorageState::Stored,
+            _ if is_alone => StorageState::Missing,
             _ if entry_nodes.any(|entry| is_cut_off(entry) == is_cut_off(node)) => {
                 StorageState::Replicated
             }

@@ -122,3 +122,17 @@ fn long_upload_leaves_nodes_that_drop_submissions() {
         );
     }
 }
+
+#[test]
+fn copies_for_overloaded_nodes_make_no_unsent_bid_late() {
+    for (scenario, copy_time) in create_scenarios(1_500, 200) {
+        let run = Scenario {
+            is_fetching: false,
+            commit_delay: ms(30_000),
+            close: copy_time + ms(1_000),
+            ..scenario
+        }
+        .run();
+        assert_eq!(run.count_items(None), 5 * 200);
+    }
+}
