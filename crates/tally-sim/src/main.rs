@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
-use std::sync::Mutex;
+use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -31,6 +31,9 @@ struct Arguments {
     /// The number of threads. The default is one per core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
+    /// A seed fails if it has not ended after this many seconds of real time.
+    #[arg(long, default_value_t = 900)]
+    timeout_s: u64,
     /// Print each scenario, and its events that pass this filter: `tally=info` for faults and
     /// milestones, `tally=debug` for blocks and verdicts, `trace` for every message.
     #[arg(long)]
@@ -45,6 +48,7 @@ fn main() -> ExitCode {
         first_seed,
         count,
         threads,
+        timeout_s,
         log,
         minimize,
     } = Arguments::parse();
@@ -62,7 +66,10 @@ fn main() -> ExitCode {
     let thread_count = threads
         .or(std::thread::available_parallelism().ok())
         .map_or(1, NonZero::get);
-    let (mut times, reports): (Vec<_>, Vec<_>) = run_seeds(seeds, thread_count).into_iter().unzip();
+    let (mut times, reports): (Vec<_>, Vec<_>) =
+        run_seeds(seeds, thread_count, Duration::from_secs(timeout_s))
+            .into_iter()
+            .unzip();
     let failure_count = count - reports.len() as u64;
     println!(
         "{count} seeds in {:.1?}: {failure_count} failed",
@@ -104,15 +111,30 @@ fn print_minimal_failure(seed: u64, log: Option<String>) -> ExitCode {
     ExitCode::FAILURE
 }
 
+/// Runs `seed` on a thread of its own, which is detached after `timeout`.
+fn run_with_timeout(seed: u64, timeout: Duration) -> Result<Report, String> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::spawn(move || _ = sender.send(run_seed(seed)));
+    (receiver.recv_timeout(timeout)).unwrap_or_else(|error| {
+        Err(format!(
+            "seed {seed} has no report within {timeout:?}: {error}"
+        ))
+    })
+}
+
 /// Prints each failure as it happens, and returns the other seeds with their run times and reports.
 ///
 /// It uses no Rayon pool: a worker that waits for an audit would start further seeds on its stack.
-fn run_seeds(seeds: Range<u64>, thread_count: usize) -> Vec<((Duration, u64), Report)> {
+fn run_seeds(
+    seeds: Range<u64>,
+    thread_count: usize,
+    timeout: Duration,
+) -> Vec<((Duration, u64), Report)> {
     let seeds = Mutex::new(seeds);
     let take_seed = || seeds.lock().ok()?.next();
     let run_and_print = |seed| {
         let start = Instant::now();
-        let report = run_seed(seed).inspect_err(|failure| println!("{failure}"));
+        let report = run_with_timeout(seed, timeout).inspect_err(|failure| println!("{failure}"));
         Some(((start.elapsed(), seed), report.ok()?))
     };
     let run_worker = || {
