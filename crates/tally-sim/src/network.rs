@@ -13,7 +13,7 @@ use crate::simulation::{Simulation, Task};
 use crate::{Fault, Promise, Violation};
 
 /// What shares a node's inbound link.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Traffic {
     Upload,
     Control,
@@ -101,6 +101,7 @@ impl Simulation<'_> {
             host.upload_idle_time += transfer_time;
         }
         let peer_backlog = host.link_idle_time - host.upload_idle_time;
+        tracing::trace!(?now, %node, byte_count, ?traffic, ?backlog, ?peer_backlog, "link");
         self.report.max_peer_backlog = self.report.max_peer_backlog.max(peer_backlog);
         self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);
         transfer_time
