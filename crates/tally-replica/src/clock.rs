@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::{Committee, NodeId, Timestamp};
+use tally_protocol::{Committee, NodeId, NodeSet, Timestamp};
 
 use crate::{Heartbeat, MonotonicTime, Now};
 
@@ -166,6 +166,20 @@ impl Clock {
     fn iterate_fresh(&self, now: Now) -> impl Iterator<Item = &Sample> {
         let samples = self.samples.values();
         samples.filter(move |sample| now.monotonic < sample.fresh_until)
+    }
+
+    /// Returns the latest monotonic time after which a heartbeat was sent that has arrived. Whatever
+    /// was ahead of it in the queue of this node's link has arrived too.
+    pub fn get_latest_echo(&self) -> Duration {
+        let times = self.samples.values().map(|sample| sample.sent_after);
+        times.max().unwrap_or_default()
+    }
+
+    /// Returns a lower bound on the queueing delay that the latest heartbeats of all of `peers` had.
+    pub fn get_queue_delay(&self, peers: NodeSet) -> Duration {
+        let samples = peers.iter().filter_map(|peer| self.samples.get(&peer));
+        let delays = samples.map(|sample| sample.received_at - sample.send_bounds.1);
+        delays.min().unwrap_or_default()
     }
 
     /// Returns the number of peers with a fresh heartbeat.

@@ -7,6 +7,9 @@ use tally_protocol::ItemKind;
 
 use crate::BatchId;
 
+/// How long before the deadline the links start to drain.
+const PACING_LEAD: Duration = Duration::from_secs(8);
+
 /// The close at one instant. It depends on the clocks, so it is passed to a call and never stored.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CloseView {
@@ -32,6 +35,11 @@ impl CloseView {
 
     pub fn admission_time_left(&self) -> Duration {
         self.admission.map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// Returns whether a queue of batches on a link could make an announcement miss the expiry.
+    pub fn requires_pacing(&self) -> bool {
+        self.now < self.expiry && self.admission_time_left() < PACING_LEAD
     }
 
     /// Returns whether batch `id` is still stored if it was announced in time.

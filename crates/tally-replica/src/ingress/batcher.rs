@@ -62,7 +62,13 @@ fn publish_batch(environment: &mut Environment, position: Position, batch: Batch
         true => Duration::MAX,
         false => (position.virtual_time).saturating_sub(environment.context.now.monotonic),
     };
-    (environment.mempool).publish_batch(environment.context, environment.peers, batch, delay);
+    (environment.mempool).publish_batch(
+        environment.context,
+        &environment.close,
+        environment.peers,
+        batch,
+        delay,
+    );
 }
 
 fn publish_unscreened(environment: &mut Environment, position: Position, group: &[Admitted]) {

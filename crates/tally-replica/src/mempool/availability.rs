@@ -25,6 +25,8 @@ struct Unordered {
     origin: Option<NodeId>,
     /// Whether an earlier run found the announcement in time.
     was_timely: bool,
+    /// The signer of a record that has arrived and was not stored.
+    record_signer: Option<NodeId>,
     certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
@@ -89,6 +91,17 @@ impl Availability {
     /// Returns the peer that announced the unordered batch `id` first.
     pub(super) fn get_origin(&self, id: &BatchId) -> Option<NodeId> {
         self.unordered.get(id)?.origin
+    }
+
+    /// Notes who has signed record `id`, which its id does not show.
+    pub(super) fn set_record_signer(&mut self, id: &BatchId, signer: NodeId) {
+        if let Some(entry) = self.unordered.get_mut(id) {
+            entry.record_signer = Some(signer);
+        }
+    }
+
+    pub(super) fn get_record_signer(&self, id: &BatchId) -> Option<NodeId> {
+        self.unordered.get(id)?.record_signer
     }
 
     /// Returns the acknowledgements of `id`, if it is unordered.

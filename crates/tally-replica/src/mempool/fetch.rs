@@ -8,9 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
-use tally_protocol::{NodeId, NodeSet};
+use tally_protocol::{Digest, NodeId, NodeSet};
 
-use super::window::{Window, get_period};
+use super::window::{QUEUE_DELAY, Window, get_period};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -40,6 +40,17 @@ struct Rank {
     /// When it was announced, plus [`Offer::delay_ms`].
     time: Duration,
     id: BatchId,
+}
+
+impl Rank {
+    const FIRST_DEFERRABLE: Self = Self {
+        is_deferrable: true,
+        time: Duration::ZERO,
+        id: BatchId {
+            kind: None,
+            digest: Digest([0; 32]),
+        },
+    };
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +85,16 @@ struct Source {
     requests: VecDeque<Request>,
     in_flight_size: usize,
     window: Window,
+    /// Whether a deferrable batch goes next, because the peer has just lacked one that is not.
+    prefers_deferrable: bool,
+}
+
+/// The state of this node's link, while announcements must not queue behind batches.
+#[derive(Clone, Copy)]
+struct Pacing {
+    /// The reply to a later request may still be in the link's queue.
+    latest_echo: Duration,
+    has_queue: bool,
 }
 
 /// The rest of the node, as far as it decides requests.
@@ -82,6 +103,7 @@ pub(super) struct Environment<'a> {
     /// Whether the workers have enough to do, and whether deferrable batches wait for them.
     pub are_workers_busy: bool,
     pub may_defer: bool,
+    pub requires_pacing: bool,
     /// Returns whether the node would store a batch from a peer, which may have offered it.
     pub would_store: &'a dyn Fn(&Context, &BatchId, NodeId, bool) -> bool,
 }
@@ -104,13 +126,15 @@ pub(super) struct Fetcher {
     next_request: Duration,
     is_link_full: bool,
     is_deferring: bool,
+    pacing: Option<Pacing>,
 }
 
 impl Fetcher {
     /// Returns the bytes that each peer may have pushed to this node and not had acknowledged. There
     /// are none while requests wait, so that those decide the order.
     pub fn get_credit(&self, peers: &Peers) -> u32 {
-        let has_queue = peers.quorum_round_trip() > get_period(self.base_round_trip);
+        let has_queue = peers.quorum_round_trip() > get_period(self.base_round_trip)
+            || self.pacing.is_some_and(|pacing| pacing.has_queue);
         if self.is_link_full || self.is_deferring || has_queue {
             return 0;
         }
@@ -258,9 +282,30 @@ impl Fetcher {
             && offer.is_none_or(|(origin, _)| origin != peer)
     }
 
+    /// Notes that `peer` lacks batch `id`. A batch that no holder has goes behind the others, which
+    /// its retries would otherwise starve.
+    pub fn handle_missing(
+        &mut self,
+        context: &mut Context,
+        peers: &Peers,
+        peer: NodeId,
+        id: BatchId,
+    ) {
+        if !self.end_request(context, peers, peer, &id) {
+            return;
+        }
+        self.sources.entry(peer).or_default().prefers_deferrable =
+            (self.batches.get(&id)).is_some_and(|batch| !batch.rank.is_deferrable);
+        self.update_batch(id, |batch| {
+            if let State::Waiting(end) = batch.state {
+                batch.rank.time = end;
+            }
+        });
+    }
+
     /// Ends the request to `peer` for `id`, and returns whether there was one. Unless the batch is
     /// removed, it is requested elsewhere.
-    pub fn end_request(
+    fn end_request(
         &mut self,
         context: &mut Context,
         peers: &Peers,
@@ -337,6 +382,10 @@ impl Fetcher {
             });
         }
         self.is_deferring = environment.are_workers_busy && environment.may_defer;
+        self.pacing = environment.requires_pacing.then(|| Pacing {
+            latest_echo: context.clock.get_latest_echo(),
+            has_queue: context.clock.get_queue_delay(peers.live()) > QUEUE_DELAY,
+        });
         let has_queued_batch = self.iterate_first_ranks(peers).next().is_some();
         self.is_link_full &= has_queued_batch;
         if !has_queued_batch
@@ -355,10 +404,11 @@ impl Fetcher {
                 continue;
             }
             self.update_batch(id, |batch| batch.state = State::Requested(peer));
-            let size = offer.map_or(self.mean_size, |(_, size)| size).max(1 << 10);
+            let size = self.estimate_size(&id);
             let (source, sent_at) = (self.sources.entry(peer).or_default(), context.now.monotonic);
             source.requests.push_back(Request { id, size, sent_at });
             source.in_flight_size += size;
+            source.prefers_deferrable = false;
             messages.entry(peer).or_default().push(id);
             context.schedule(Timer::Fetch, get_transfer_timeout(peers));
             self.next_request = sent_at + REQUEST_INTERVAL;
@@ -415,7 +465,10 @@ impl Fetcher {
     fn iterate_first_ranks(&self, peers: &Peers) -> impl Iterator<Item = (NodeId, &Source, Rank)> {
         let live = peers.live();
         self.sources.iter().filter_map(move |(peer, source)| {
-            let rank = *source.queue.first().filter(|_| live.contains(*peer))?;
+            let first = source.queue.first().filter(|_| live.contains(*peer))?;
+            let preferred = (source.prefers_deferrable && !self.is_deferring)
+                .then(|| source.queue.range(Rank::FIRST_DEFERRABLE..).next());
+            let rank = *preferred.flatten().unwrap_or(first);
             (!(rank.is_deferrable && self.is_deferring)).then_some((*peer, source, rank))
         })
     }
@@ -427,14 +480,40 @@ impl Fetcher {
         self.sources.values().map(get_size).sum::<usize>() >= self.window.size()
     }
 
+    fn estimate_size(&self, id: &BatchId) -> usize {
+        let offer = self.batches[id].offer;
+        offer.map_or(self.mean_size, |(_, size)| size).max(1 << 10)
+    }
+
+    /// Returns the size of the largest batch of submissions that pacing lets this node request now.
+    fn get_paced_size(&self) -> usize {
+        let Some(Pacing {
+            latest_echo,
+            has_queue,
+        }) = self.pacing
+        else {
+            return usize::MAX;
+        };
+        let requests = self.sources.values().flat_map(|source| &source.requests);
+        let recent = requests.filter(|request| request.sent_at >= latest_echo);
+        match recent.map(|request| request.size).sum() {
+            _ if has_queue => 0,
+            0 => usize::MAX,
+            size => self.window.size().saturating_sub(size),
+        }
+    }
+
     fn select_request(&self, peers: &Peers) -> Option<(NodeId, BatchId)> {
+        let paced_size = self.get_paced_size();
         let is_window_full = self.is_window_full();
         let has_room = |source: &Source| {
             source.requests.is_empty()
                 || source.in_flight_size < source.window.size() && !is_window_full
         };
-        let candidates =
-            (self.iterate_first_ranks(peers)).filter(|(_, source, _)| has_room(source));
+        let candidates = (self.iterate_first_ranks(peers)).filter(|(_, source, rank)| {
+            has_room(source)
+                && (rank.id.kind.is_none() || self.estimate_size(&rank.id) <= paced_size)
+        });
         // The digest breaks ties, so that the holders of many batches share the requests.
         let (peer, _, rank) = candidates.min_by_key(|(peer, source, rank)| {
             let tiebreak = rank.id.digest.0[usize::from(peer.0) % 32];

@@ -78,6 +78,7 @@ fn batches_are_pushed_within_the_credit_and_otherwise_offered_after_their_sync()
         let (id, replica) = (batch.id(), &mut node.replica);
         (replica.mempool).publish_batch(
             &mut replica.context,
+            &CloseView::default(),
             &replica.peers,
             batch,
             Duration::ZERO,
@@ -257,4 +258,64 @@ fn backlog_stays_announced_while_many_later_batches_pass() {
         node.replica.mempool.availability.get_acknowledgers(&id),
         NodeId(2).into()
     );
+}
+
+/// From seed 20013388. Node 2 has lost 20 batches, whose retries alone would take all of its requests.
+#[test]
+fn batches_that_their_holder_has_lost_do_not_starve_its_others() {
+    for are_expedited in [false, true] {
+        let mut node = start_node();
+        for number in 0..20 {
+            let id = offer_batch(&mut node, 2, number, 0).id();
+            if are_expedited {
+                node.replica
+                    .mempool
+                    .expedite_batch(&node.replica.context, id);
+            }
+        }
+        let intact_id = offer_batch(&mut node, 2, 20, 1).id();
+        let is_requested = (0..40).any(|_| {
+            let ids = Vec::from_iter(take_requests(&mut node).into_iter().map(|(_, id)| id));
+            node.receive(2, Message::Missing(ids.clone()));
+            ids.contains(&intact_id)
+        });
+        assert!(is_requested, "are_expedited: {are_expedited}");
+    }
+}
+
+/// From seeds 20003880 and 20014880.
+#[test]
+fn record_beyond_its_signers_quota_is_fetched_again_only_with_a_weak_certificate() {
+    let limits = Limits {
+        max_uncertified_bytes: 1_000,
+        ..Limits::default()
+    };
+    let mut node = Harness::new(limits, StoredState::default());
+    node.receive(9, Message::Batch(node.create_batch(9, 2_000)));
+    let record = node.create_batch(9, 3_000);
+    node.acknowledge(2..=2, record.id());
+    run_for(&mut node, 500);
+    assert_eq!(take_requests(&mut node), [(2, record.id())]);
+    node.receive(2, Message::Batch(record.clone()));
+    node.acknowledge(2..=2, record.id());
+    run_for(&mut node, 3_000);
+    assert_eq!(take_requests(&mut node), []);
+    node.acknowledge(2..=8, record.id());
+    run_for(&mut node, 500);
+    assert_eq!(take_requests(&mut node).len(), 1);
+}
+
+#[test]
+fn requests_near_the_deadline_wait_for_a_heartbeat_that_followed_the_last_one() {
+    let mut node = start_node();
+    node.now.wall = Timestamp(CLOSE_TIME.0 - 3_000);
+    (2..=8).for_each(|origin| _ = offer_batch(&mut node, origin, origin.into(), 0));
+    run_for(&mut node, 300);
+    assert_eq!(take_requests(&mut node).len(), 1);
+    let heartbeat = Heartbeat {
+        echo: Some(node.replica.context.clock.get_monotonic_time(node.now)),
+        ..Heartbeat::default()
+    };
+    node.receive(9, Message::Heartbeat(heartbeat));
+    assert_eq!(take_requests(&mut node).len(), 1);
 }

@@ -188,12 +188,13 @@ impl Mempool {
     pub fn publish_batch(
         &mut self,
         context: &mut Context,
+        view: &CloseView,
         peers: &Peers,
         batch: Batch,
         delay: Duration,
     ) {
         if let Some(batch) = self.store_own(context, batch) {
-            self.pusher.push_batch(context, peers, batch, delay);
+            self.pusher.push_batch(context, view, peers, batch, delay);
         }
     }
 
@@ -227,7 +228,7 @@ impl Mempool {
         let is_admissible = self.store.unsynced_bytes() < limits.max_unsynced_bytes
             && (self.is_required_or_certified(context, &id)
                 || self.availability.is_ordered(&id)
-                || is_timely && self.quotas.has_capacity(limits, account));
+                || is_timely && self.quotas.has_capacity(limits, view, account));
         if is_timely && !is_admissible {
             self.dropped_kind = id.kind.or(self.dropped_kind);
         }
@@ -236,6 +237,8 @@ impl Mempool {
         };
         if is_admissible && batch.record().is_none_or(is_authentic) {
             self.store_batch(context, account, batch);
+        } else if let Some(record) = batch.record() {
+            self.availability.set_record_signer(&id, record.signer);
         }
     }
 
@@ -384,7 +387,7 @@ impl Mempool {
         ids: &[BatchId],
     ) {
         for id in ids.iter().take(fetch::MAX_REQUEST_IDS) {
-            self.fetcher.end_request(context, peers, peer, id);
+            self.fetcher.handle_missing(context, peers, peer, *id);
         }
     }
 
@@ -517,17 +520,26 @@ impl Mempool {
             return;
         }
         let would_store = |context: &Context, id: &BatchId, peer, is_offered: bool| {
-            let account = Account::select_for_items(peer, !is_offered);
+            let account = match id.kind {
+                Some(_) => Some(Account::select_for_items(peer, !is_offered)),
+                None => self
+                    .availability
+                    .get_record_signer(id)
+                    .map(Account::Records),
+            };
             self.required.contains(id)
                 || self.availability.has_weak_certificate(context, id)
                 || self.availability.is_timely(view, id)
-                    && (id.kind.is_none() || self.quotas.has_capacity(context.limits(), account))
+                    && account.is_none_or(|account| {
+                        self.quotas.has_capacity(context.limits(), view, account)
+                    })
         };
         let environment = fetch::Environment {
             peers,
             are_workers_busy,
             // After the deadline nothing can overtake, and the close waits for replication.
             may_defer: view.admission.is_some(),
+            requires_pacing: view.requires_pacing(),
             would_store: &would_store,
         };
         self.fetcher.send_requests(context, &environment);

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tally_protocol::{NodeId, NodeSet};
 
 use super::fetch::get_transfer_timeout;
+use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::{Batch, BatchId, Message, Offer};
@@ -42,16 +43,21 @@ impl Pusher {
     pub fn push_batch(
         &mut self,
         context: &mut Context,
+        view: &CloseView,
         peers: &Peers,
         batch: Arc<Batch>,
         delay: Duration,
     ) {
         let (id, size, now) = (batch.id(), batch.bytes().len(), context.now.monotonic);
+        // Without pacing, the last push may exceed the credit.
+        let reserved_size = if view.requires_pacing() { size } else { 0 };
         let mut recipients = NodeSet::default();
         for peer in peers.live().iter() {
             let pushes = self.pushes.entry(peer).or_default();
             pushes.retain(|push| now < push.sent_at + get_transfer_timeout(peers));
-            if pushes.iter().map(|push| push.size).sum::<usize>() < peers.get_credit(peer) {
+            if pushes.iter().map(|push| push.size).sum::<usize>() + reserved_size
+                < peers.get_credit(peer)
+            {
                 let sent_at = now;
                 pushes.push_back(Push { id, size, sent_at });
                 recipients.insert(peer);

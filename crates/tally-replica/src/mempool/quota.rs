@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tally_protocol::NodeId;
 
+use crate::close_view::CloseView;
 use crate::{Batch, BatchId, Limits};
 
 /// The number of one peer's acknowledgements that are always kept for batches that are neither stored
@@ -65,12 +66,16 @@ pub(super) struct Quotas {
 
 impl Quotas {
     /// Returns whether `account` may store another batch.
-    pub fn has_capacity(&self, limits: &Limits, account: Account) -> bool {
+    ///
+    /// Nodes can fill their quotas with different batches of an origin, so that none gets a weak
+    /// certificate. So once admission has ended, only the total limits the submissions.
+    pub fn has_capacity(&self, limits: &Limits, view: &CloseView, account: Account) -> bool {
+        let is_record = matches!(account, Account::Records(_));
         let usage = self.usages.get(&account).copied().unwrap_or_default();
-        usage.uncertified_bytes < limits.max_uncertified_bytes
+        (usage.uncertified_bytes < limits.max_uncertified_bytes
+            || !is_record && view.admission.is_none())
             && usage.total_bytes < limits.max_origin_bytes
-            && (usage.batch_count < MAX_RECORDS_PER_SIGNER
-                || !matches!(account, Account::Records(_)))
+            && (usage.batch_count < MAX_RECORDS_PER_SIGNER || !is_record)
     }
 
     pub fn charge_batch(&mut self, account: Account, batch: &Batch) {
@@ -136,7 +141,7 @@ mod tests {
             [false, true].map(|is_fetched| Account::select(&batch, NodeId(2), is_fetched));
         quotas.charge_batch(fetched, &batch);
         quotas.release(&batch.id());
-        assert!(!quotas.has_capacity(&limits, fetched));
-        assert!(quotas.has_capacity(&limits, sent));
+        assert!(!quotas.has_capacity(&limits, &CloseView::default(), fetched));
+        assert!(quotas.has_capacity(&limits, &CloseView::default(), sent));
     }
 }

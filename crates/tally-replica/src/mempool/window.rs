@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 /// The queue that batches may keep on a full link.
-const QUEUE_DELAY: Duration = Duration::from_millis(150);
+pub(super) const QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// A window loses this fraction, 1 in 8, in each period in which less arrives.
 const DECAY_DIVISOR: usize = 8;
 
