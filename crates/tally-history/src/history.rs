@@ -114,6 +114,15 @@ impl Answer {
     }
 }
 
+/// What links of limited bandwidth do to one bid, whatever the nodes' flow control.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkEffect {
+    /// When the links can have carried the bid.
+    pub transfer_end_ms: i64,
+    /// How long after the close its announcement can still be queued behind uploads.
+    pub queue_delay_ms: i64,
+}
+
 /// The record of one load generator, or of several after [`History::merge`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct History {
@@ -126,8 +135,8 @@ pub struct History {
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
-    /// For each bid, the time that links of limited bandwidth need to carry it, if there are any.
-    pub transfer_ends_ms: BTreeMap<ItemId, i64>,
+    /// What links of limited bandwidth do to each bid, if there are any.
+    pub link_effects: BTreeMap<ItemId, LinkEffect>,
     /// When an extension fixed the close. It makes up for any earlier outage.
     pub extension_ms: Option<i64>,
     /// When a node first showed an outage hold of this close.
@@ -160,7 +169,7 @@ impl History {
             timeline: Timeline::default(),
             result: None,
             closed_set_ms: None,
-            transfer_ends_ms: BTreeMap::new(),
+            link_effects: BTreeMap::new(),
             extension_ms: None,
             hold_ms: None,
             release_ms: None,

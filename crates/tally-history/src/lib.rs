@@ -26,7 +26,7 @@ pub use checks::{
     Check, CheckOptions, ERASURE_TIMEOUT, Report, Statistics, VERDICT_TIMEOUT, check_promises,
     check_verdicts,
 };
-pub use history::{History, SendRecord, Upload};
+pub use history::{History, LinkEffect, SendRecord, Upload};
 pub use inventory::Inventory;
 pub use promise::{Promise, Violation};
 pub use timeline::{NodeState, ProcessState, Timeline};

@@ -123,8 +123,12 @@ impl Simulation<'_> {
             search: if self.scenario.has_shared_search {
                 SearchLimits {
                     max_local_candidates: 0,
-                    walk_count: 1,
                     min_divided_chunk_count: 1,
+                    // With one walk per job, a search for hundreds of elements would take minutes.
+                    walk_count: match self.scenario.rounds[0].lane_count {
+                        ..128 => 1,
+                        _ => SearchLimits::default().walk_count,
+                    },
                 }
             } else {
                 SearchLimits::default()

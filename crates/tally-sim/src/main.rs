@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::num::NonZero;
-use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::{Mutex, mpsc};
 use std::time::{Duration, Instant};
@@ -28,6 +27,9 @@ struct Arguments {
     /// The number of seeds.
     #[arg(long, default_value_t = 100)]
     count: u64,
+    /// Run only the seeds whose printed scenario contains this text, such as `buffer_ms: 10000`.
+    #[arg(long)]
+    filter: Option<String>,
     /// The number of threads. The default is one per core.
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -47,20 +49,25 @@ fn main() -> ExitCode {
     let Arguments {
         first_seed,
         count,
+        filter,
         threads,
         timeout_s,
         log,
         minimize,
     } = Arguments::parse();
-    let seeds = first_seed..first_seed.saturating_add(count);
+    let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
+    if let Some(text) = filter {
+        seeds.retain(|seed| format!("{:?}", Scenario::generate(*seed)).contains(&text));
+    }
+    let count = seeds.len();
     if minimize {
         return print_minimal_failure(first_seed, log);
     }
     if let Some(filter) = log {
         enable_logging(&filter);
         seeds
-            .clone()
-            .for_each(|seed| println!("{:?}", Scenario::generate(seed)));
+            .iter()
+            .for_each(|seed| println!("{:?}", Scenario::generate(*seed)));
     }
     let start = Instant::now();
     let thread_count = threads
@@ -70,7 +77,7 @@ fn main() -> ExitCode {
         run_seeds(seeds, thread_count, Duration::from_secs(timeout_s))
             .into_iter()
             .unzip();
-    let failure_count = count - reports.len() as u64;
+    let failure_count = count - reports.len();
     println!(
         "{count} seeds in {:.1?}: {failure_count} failed",
         start.elapsed()
@@ -126,11 +133,11 @@ fn run_with_timeout(seed: u64, timeout: Duration) -> Result<Report, String> {
 ///
 /// It uses no Rayon pool: a worker that waits for an audit would start further seeds on its stack.
 fn run_seeds(
-    seeds: Range<u64>,
+    seeds: Vec<u64>,
     thread_count: usize,
     timeout: Duration,
 ) -> Vec<((Duration, u64), Report)> {
-    let seeds = Mutex::new(seeds);
+    let seeds = Mutex::new(seeds.into_iter());
     let take_seed = || seeds.lock().ok()?.next();
     let run_and_print = |seed| {
         let start = Instant::now();
@@ -178,6 +185,15 @@ fn print_coverage(reports: &[Report]) {
     print_sum("bids counted", &|report| report.counted_bid_count);
     print_sum("bids that their entry nodes delayed", &|report| {
         report.delayed_bid_count
+    });
+    print_sum("duplicates omitted", &|report| {
+        report.omitted_duplicate_count
+    });
+    print_sum("of those without a counted first bid", &|report| {
+        report.orphaned_duplicate_count
+    });
+    print_sum("delay certificates", &|report| {
+        report.delay_certificate_count
     });
     print_sum("clients", &|report| report.client_count);
     print_sum("their connections", &|report| report.connection_count);

@@ -101,6 +101,9 @@ impl Simulation<'_> {
             host.upload_idle_time += transfer_time;
         }
         let peer_backlog = host.link_idle_time - host.upload_idle_time;
+        let upload_backlog = host.upload_idle_time - now;
+        let delay = (backlog + transfer_time).min(buffer);
+        self.checker.observe_link_queue(now, delay, upload_backlog);
         tracing::trace!(?now, %node, byte_count, ?traffic, ?backlog, ?peer_backlog, "link");
         self.report.max_peer_backlog = self.report.max_peer_backlog.max(peer_backlog);
         self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);

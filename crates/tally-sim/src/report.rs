@@ -73,6 +73,12 @@ pub struct Report {
     pub max_peer_backlog: Duration,
     /// The number of cases of each check of `tally-history`.
     pub case_counts: BTreeMap<&'static str, u64>,
+    /// The number of valid duplicates that honest entry nodes left out of their batches.
+    pub omitted_duplicate_count: u64,
+    /// The number of those on whose lane no bid of the carrier counts.
+    pub orphaned_duplicate_count: u64,
+    /// The number of answers with a delay certificate.
+    pub delay_certificate_count: u64,
     /// The number of accepted claims.
     pub claim_count: u64,
     /// The number of claims that a client sent and got no receipt for.

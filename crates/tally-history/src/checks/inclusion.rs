@@ -10,7 +10,7 @@ use tally_protocol::{NodeId, NodeSet, Reason};
 use super::clocks::Direction;
 use super::{Check, Run, describe_send};
 use crate::timeline::Period;
-use crate::{ProcessState, SendRecord, Upload};
+use crate::{LinkEffect, ProcessState, SendRecord, Upload};
 
 /// "Around the close" ends this many grace periods after it. The nodes freeze their batches after
 /// two, and from then on their disks keep the set open, whatever happens to their processes.
@@ -21,10 +21,10 @@ const SYNC_TIMEOUT_MS: i64 = 500;
 /// Decides whether the precondition of P7 held for an entry node.
 struct Precondition<'a> {
     run: &'a Run<'a>,
-    /// When the bid that is being judged had crossed a link of limited bandwidth, or else 0.
-    transfer_end_ms: i64,
-    /// The outcomes of [`Self::has_group`], by entry node and the periods from the arrival on.
-    cache: HashMap<(NodeId, [RangeInclusive<usize>; 2]), bool>,
+    /// That of the bid that is being judged.
+    link_effect: LinkEffect,
+    /// The outcomes of [`Self::has_group`], by entry node, queue delay and the periods from the arrival on.
+    cache: HashMap<(NodeId, i64, [RangeInclusive<usize>; 2]), bool>,
 }
 
 /// Returns whether `size` of `candidates` are all in each other's `neighbours`.
@@ -46,7 +46,8 @@ impl Precondition<'_> {
     fn get_interval(&self, arrival_ms: i64) -> RangeInclusive<i64> {
         let grace_ms = self.run.get_grace_ms();
         // No protocol saves a bid whose entry node fails before the link has carried it.
-        let end_ms = (GRACE_PERIOD_COUNT * grace_ms).max(self.transfer_end_ms + grace_ms);
+        let end_ms =
+            (GRACE_PERIOD_COUNT * grace_ms).max(self.link_effect.transfer_end_ms + grace_ms);
         arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(end_ms)
     }
 
@@ -55,10 +56,12 @@ impl Precondition<'_> {
     fn has_group(&mut self, entry_node: NodeId, arrival_ms: i64) -> bool {
         let (run, interval) = (self.run, self.get_interval(arrival_ms));
         let (nodes, timeline) = (run.committee.nodes(), &run.history.timeline);
+        let queue_delay_ms = self.link_effect.queue_delay_ms;
         let is_link_timely = |first: NodeId, second: NodeId| {
             timeline.get_periods(&interval).all(|period| {
                 let [own, peer] = [first, second].map(|node| period.get_state(node));
                 let delay_ms = i64::from(run.options.link_delay_ms)
+                    + queue_delay_ms
                     + i64::from(own.added_delay_ms.max(peer.added_delay_ms));
                 period.are_connected(first, second)
                     && run.is_correct(own)
@@ -83,6 +86,7 @@ impl Precondition<'_> {
         let periods = [&(arrival_ms..=arrival_ms), &interval];
         let key = (
             entry_node,
+            queue_delay_ms,
             periods.map(|times| timeline.find_period_indices(times)),
         );
         *self.cache.entry(key).or_insert_with(|| {
@@ -167,12 +171,13 @@ fn is_synced(run: &Run, upload: &Upload) -> bool {
 pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
     let mut precondition = Precondition {
         run,
-        transfer_end_ms: 0,
+        link_effect: LinkEffect::default(),
         cache: HashMap::new(),
     };
     let mut checked_slots = HashSet::new();
     for send in run.get_bids().filter(|send| send.defect.is_none()) {
-        precondition.transfer_end_ms = *run.history.transfer_ends_ms.get(&send.id).unwrap_or(&0);
+        let link_effect = run.history.link_effects.get(&send.id);
+        precondition.link_effect = link_effect.copied().unwrap_or_default();
         let is_stored = || {
             let disks = run
                 .inventories

@@ -139,7 +139,7 @@ fn are_consistent<P: Copy + Eq>(
 
 /// A resend, also after the close, gets the same verdict at the same position of the log.
 pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
-    let mut first_verdicts = HashMap::new();
+    let mut verdicts = HashMap::<_, Vec<_>>::new();
     for (send, answer) in run
         .history
         .sends
@@ -158,14 +158,17 @@ pub(super) fn check_repeated_verdicts(run: &Run, check: &mut Check) {
                 false => reason,
             });
         let verdict = (reason, position);
-        if let Some(first) = first_verdicts.insert(send.id, verdict) {
-            check.add_case(are_consistent(first, verdict), || {
+        let earlier = verdicts.entry(send.id).or_default();
+        if !earlier.is_empty() {
+            let is_consistent = earlier.iter().all(|other| are_consistent(*other, verdict));
+            check.add_case(is_consistent, || {
                 format!(
-                    "{} has (reason, (height, index)) {first:?} and {verdict:?}",
+                    "{} has (reason, (height, index)) {earlier:?} and {verdict:?}",
                     describe_send(send)
                 )
             });
         }
+        earlier.push(verdict);
     }
 }
 

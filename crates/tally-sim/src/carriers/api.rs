@@ -241,6 +241,10 @@ impl Simulation<'_> {
     ) -> Result<(), Violation> {
         let observed = ObservedNode::new(&self.hosts, node, self.now());
         self.checker.observe_response(observed, id, &response)?;
+        let has_certificate = response
+            .as_ref()
+            .is_ok_and(|answers| answers.delay.is_some());
+        self.report.delay_certificate_count += u64::from(has_certificate);
         let response = response.map_or_else(Response::Error, Response::Answers);
         self.queue_output(id, Output::Response(response));
         Ok(())

@@ -1,26 +1,24 @@
 //! Records the faults and the clients' sends as a [`History`], and applies the checks that the
 //! simulator shares with runs of real processes.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tally_client::{ItemReport, Verdict};
+use tally_client::ItemReport;
 use tally_history::{
     Check, CheckOptions, History, NodeState, ProcessState, SendRecord, Upload, check_verdicts,
 };
-use tally_protocol::{CarrierIndex, ItemId, ItemKind, NodeId, Reason, RoundId};
+use tally_protocol::{CarrierIndex, ItemKind, Manifest, NodeId, Reason, RoundId};
 
+use super::coverage::Coverage;
 use super::{Checker, require};
 use crate::carriers::SentSubmission;
 use crate::fixture::{get_round_index, to_milliseconds, to_simulated_time};
 use crate::{Damage, Fault, Milestone, Promise, Report, Violation};
 
-/// A node that is not congested sends a bid well within this time of its admission.
-const MIN_SEND_DELAY: Duration = Duration::from_millis(500);
 /// The number of grace periods by which the threat model lets malicious nodes delay a close.
 const MAX_CLOSE_DELAY_PERIODS: i64 = 9;
-/// The bytes that a link may carry for each byte of a bid, with uploads, hints and votes.
-const LINK_OVERHEAD: f64 = 1.5;
 
 impl Checker<'_> {
     /// Notes the damage that `fault` does to data directories when it starts.
@@ -103,7 +101,7 @@ impl Checker<'_> {
     }
 
     /// Returns `time` in milliseconds after the close of `round`.
-    fn to_history_time(&self, round: RoundId, time: Duration) -> i64 {
+    pub(super) fn to_history_time(&self, round: RoundId, time: Duration) -> i64 {
         let close_time = self.get_round(round).model.close_time.unwrap_or_default();
         to_milliseconds(time) - to_milliseconds(to_simulated_time(close_time))
     }
@@ -148,31 +146,69 @@ impl Checker<'_> {
         }
     }
 
-    /// Returns for each bid when the slowest limited link can have carried all bids, or when a quorum
-    /// had it if that is earlier. So the nodes' own queues never make it later.
-    fn list_transfer_ends(&self, round: RoundId) -> BTreeMap<ItemId, i64> {
-        let rates = (self.scenario.faults.iter()).filter_map(|scheduled| match scheduled.fault {
-            Fault::LimitedBandwidth {
-                bytes_per_second, ..
-            } => Some(bytes_per_second),
-            _ => None,
+    /// Returns the history of `round` until `end_time`, without its sends.
+    fn create_history(
+        &self,
+        round: RoundId,
+        manifest: Arc<Manifest>,
+        end_time: Duration,
+    ) -> History {
+        let record = self.get_round(round);
+        let result = self
+            .get_milestone_time(round, Milestone::Result)
+            .zip(record.result.as_ref());
+        let mut history = History::new(&self.committee, round, manifest);
+        history.timeline = self
+            .timeline
+            .clone()
+            .with_origin(-self.to_history_time(round, Duration::ZERO));
+        history.result = result.map(|(time, result)| {
+            (
+                self.to_history_time(round, time),
+                result.certificate.statement,
+            )
         });
-        let Some(bytes_per_second) = rates.min() else {
-            return BTreeMap::new();
-        };
-        let items = self.get_round(round).items.iter();
-        let mut bids = Vec::from_iter(items.filter(|(_, facts)| facts.kind == ItemKind::Bid));
-        bids.sort_by_key(|(_, facts)| facts.created_at);
-        let link_end = bids.iter().fold(Duration::ZERO, |end, (_, facts)| {
-            let byte_count = facts.content.item.bytes.len() as f64 * LINK_OVERHEAD;
-            end.max(facts.created_at)
-                + Duration::from_secs_f64(byte_count / bytes_per_second as f64)
+        let convert_time = |time: Option<Duration>| Some(self.to_history_time(round, time?));
+        history.closed_set_ms = convert_time(record.closed_set_time);
+        history.claim_period_end_ms = convert_time(record.claim_seal_time);
+        history.extension_ms = convert_time(record.extension_time);
+        let close_time = record.model.close_time.unwrap_or_default();
+        history.hold_ms = convert_time(record.hold_times.get(&close_time).copied());
+        let release_ms = self.scenario.rounds[get_round_index(round)].release_ms;
+        history.release_ms = release_ms.filter(|_| {
+            self.get_milestone_time(round, Milestone::ExtendedClose)
+                .is_none()
         });
-        let get_end_ms = |id: &ItemId| {
-            let time = self.replication_times.get(id).unwrap_or(&link_end);
-            (*id, self.to_history_time(round, link_end.min(*time)))
+        history.end_ms = self.to_history_time(round, end_time);
+        history
+    }
+
+    /// Checks that `client` may be without a verdict on `send`.
+    fn check_missing_verdict(
+        &self,
+        history: &History,
+        client: &SentSubmission,
+        send: &SendRecord,
+    ) -> Result<(), Violation> {
+        let round = client.submission.header().round;
+        let claim_deadline = self.get_milestone_time(round, Milestone::ClaimDeadline);
+        let max_close_delay_ms = match self.scenario.malicious.is_empty() {
+            true => 0,
+            false => MAX_CLOSE_DELAY_PERIODS * i64::from(self.scenario.grace_ms),
         };
-        bids.iter().map(|(id, _)| get_end_ms(id)).collect()
+        // A late claim is refused once its set is closed, which a malicious node can delay.
+        let start_ms = match claim_deadline.is_some_and(|time| client.started_at >= time) {
+            true => send.sent_at_ms + max_close_delay_ms,
+            false => send.sent_at_ms,
+        };
+        // The run goes on for `VERDICT_TIMEOUT` after the last round has ended.
+        require!(
+            Promise::P2,
+            self.get_round(round).checkpoint.is_none()
+                && !history.is_verdict_due(start_ms, send.ended_at_ms),
+            "a client gets no verdict on {send:?}"
+        );
+        Ok(())
     }
 
     /// Checks what the clients of `round` sent and got back, in a run that ends at `now`.
@@ -190,59 +226,18 @@ impl Checker<'_> {
         let end_time = self
             .get_milestone_time(round, Milestone::Checkpoint)
             .unwrap_or(now);
-        let result = self
-            .get_milestone_time(round, Milestone::Result)
-            .zip(record.result.as_ref());
-        let mut history = History::new(&self.committee, round, manifest);
-        history.timeline = self
-            .timeline
-            .clone()
-            .with_origin(-self.to_history_time(round, Duration::ZERO));
-        history.result = result.map(|(time, result)| {
-            (
-                self.to_history_time(round, time),
-                result.certificate.statement,
-            )
-        });
-        let convert_time = |time: Option<Duration>| Some(self.to_history_time(round, time?));
-        history.closed_set_ms = convert_time(record.closed_set_time);
-        history.transfer_ends_ms = self.list_transfer_ends(round);
-        history.claim_period_end_ms = convert_time(record.claim_seal_time);
-        history.extension_ms = convert_time(record.extension_time);
-        let close_time = record.model.close_time.unwrap_or_default();
-        history.hold_ms = convert_time(record.hold_times.get(&close_time).copied());
-        let release_ms = self.scenario.rounds[get_round_index(round)].release_ms;
-        history.release_ms = release_ms.filter(|_| {
-            self.get_milestone_time(round, Milestone::ExtendedClose)
-                .is_none()
-        });
-        history.end_ms = self.to_history_time(round, end_time);
-
-        let claim_deadline = self.get_milestone_time(round, Milestone::ClaimDeadline);
-        let max_close_delay_ms = match self.scenario.malicious.is_empty() {
-            true => 0,
-            false => MAX_CLOSE_DELAY_PERIODS * i64::from(self.scenario.grace_ms),
-        };
+        let mut history = self.create_history(round, manifest, end_time);
         let mut coverage = Coverage::default();
+        let link_model = self.create_link_model(round);
         let clients = clients.iter().enumerate();
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
         {
             for item in &client.items {
                 let send = self.create_send(index, client, item, end_time);
-                // A late claim is refused once its set is closed, which a malicious node can delay.
-                let start_ms = match claim_deadline.is_some_and(|time| client.started_at >= time) {
-                    true => send.sent_at_ms + max_close_delay_ms,
-                    false => send.sent_at_ms,
-                };
-                // The run goes on for `VERDICT_TIMEOUT` after the last round has ended.
-                require!(
-                    Promise::P2,
-                    item.latency.is_some()
-                        || record.checkpoint.is_none()
-                            && !history.is_verdict_due(start_ms, send.ended_at_ms),
-                    "client {index} gets no verdict on {send:?}"
-                );
+                if item.latency.is_none() {
+                    self.check_missing_verdict(&history, client, &send)?;
+                }
                 report.unknown_count += u64::from(item.latency.is_none());
                 let reason = item.verdict.reason();
                 reason.inspect(|reason| *report.refusal_counts.entry(*reason).or_default() += 1);
@@ -253,6 +248,8 @@ impl Checker<'_> {
                         tracing::debug!(?reason, ?holders, ?first_sent, ?send, "uncounted bid");
                     }
                     self.add_coverage(&mut coverage, round, &send, &item.verdict);
+                    link_model
+                        .apply_to_send(&send, history.link_effects.entry(send.id).or_default());
                     history.add_send(send, &item.verdict);
                 } else if item.verdict.receipt().is_none() {
                     report.unrecorded_claim_count += 1;
@@ -275,62 +272,9 @@ impl Checker<'_> {
         };
         let checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);
         find_violation(round, &checks).map_or(Ok(()), Err)?;
-        for (_, id) in &record.model.counted_bids {
-            let replication_time = self.replication_times.get(id).unwrap_or(&now);
-            let delay = replication_time.saturating_sub(record.items[id].created_at);
-            report.max_replication_delay = report.max_replication_delay.max(delay);
-        }
-        for check in &checks {
-            *report.case_counts.entry(check.name).or_default() += check.case_count;
-        }
-        let p7_checks = checks.iter().filter(|check| check.promise == Promise::P7);
-        report.guaranteed_bid_count += p7_checks.map(|check| check.case_count).sum::<u64>();
-        report.admitted_bid_count += coverage.admitted.len() as u64;
-        report.delayed_bid_count += coverage.delayed.len() as u64;
-        report.timely_bid_count += coverage.timely.len() as u64;
-        report.timely_refused_as_late_count += coverage.timely_refused_as_late.len() as u64;
-        report.counted_late_bid_count += coverage.counted_late.len() as u64;
+        coverage.add_to_report(report);
+        self.report_checks(round, &checks, now, report);
         Ok(())
-    }
-
-    fn add_coverage(
-        &self,
-        coverage: &mut Coverage,
-        round: RoundId,
-        send: &SendRecord,
-        verdict: &Verdict,
-    ) {
-        let record = self.get_round(round);
-        let list_admissions = || send.uploads.iter().filter(|upload| upload.is_admitted);
-        let is_delayed = |upload: &Upload| {
-            let send_time = self.send_times.get(&send.id);
-            send_time.is_some_and(|time| {
-                self.to_history_time(round, time.saturating_sub(MIN_SEND_DELAY))
-                    > upload.earliest_arrival_ms
-            })
-        };
-        let is_timely = send
-            .uploads
-            .iter()
-            .any(|upload| upload.earliest_arrival_ms < 0);
-        let is_late = self.to_history_time(round, record.items[&send.id].created_at) >= 0;
-        for (slots, is_member) in [
-            (&mut coverage.admitted, list_admissions().next().is_some()),
-            (&mut coverage.delayed, list_admissions().any(is_delayed)),
-            (&mut coverage.timely, is_timely),
-            (
-                &mut coverage.timely_refused_as_late,
-                is_timely && verdict.reason() == Some(Reason::Late),
-            ),
-            (
-                &mut coverage.counted_late,
-                is_late && record.model.is_counted(&send.id),
-            ),
-        ] {
-            if is_member && send.defect.is_none() {
-                slots.insert((send.carrier, send.lane));
-            }
-        }
     }
 }
 
@@ -358,16 +302,4 @@ fn find_violation(round: RoundId, checks: &[Check]) -> Option<Violation> {
         promise: failed_checks.clone().next()?.promise,
         message: format!("round {round} fails{}", String::from_iter(lines)),
     })
-}
-
-type Slots = BTreeSet<(CarrierIndex, tally_protocol::LaneIndex)>;
-
-/// The carriers' lanes behind the counts of a [`Report`].
-#[derive(Default)]
-struct Coverage {
-    admitted: Slots,
-    delayed: Slots,
-    timely: Slots,
-    timely_refused_as_late: Slots,
-    counted_late: Slots,
 }

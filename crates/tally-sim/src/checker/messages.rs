@@ -4,7 +4,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Certificate, Checkpoint, ItemKind, RecordBody, RoundId};
+use tally_protocol::{Certificate, Checkpoint, ItemId, ItemKind, RecordBody, RoundId};
 use tally_replica::{ArchivePlan, BatchId, Block, Commit, Envelope, Message, Write};
 
 use super::{Checker, ObservedNode, require};
@@ -82,12 +82,20 @@ impl Checker<'_> {
                 {
                     let (_, body) = record.statement.body.split_attempt();
                     self.check_record_is_backed(observed, round, body)?;
+                    if matches!(body, RecordBody::EndorseCheckpoint { .. }) {
+                        self.check_erasure(observed, round)?;
+                    }
                 }
             }
             Write::ArchivePlan(bytes)
                 if decode_versioned(bytes).is_ok_and(|plan: ArchivePlan| plan.round.is_some()) =>
             {
                 self.get_round_mut(round).plan_writers.insert(node);
+            }
+            Write::Omissions(bytes) if !observed.host.is_malicious => {
+                let ids: Vec<ItemId> =
+                    decode_versioned(bytes).expect("the record is a list of ids");
+                self.get_round_mut(round).omitted_duplicates.extend(ids);
             }
             Write::Commit(bytes) => {
                 let commit: Commit =

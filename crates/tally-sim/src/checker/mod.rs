@@ -14,7 +14,9 @@
 mod answers;
 mod awards;
 mod conclusion;
+mod coverage;
 mod history;
+mod links;
 mod liveness;
 mod messages;
 mod model;
@@ -78,6 +80,8 @@ pub(crate) struct RoundRecord {
     accepted_items: BTreeSet<ItemId>,
     /// The items with a certified refusal, or one that an honest node signed.
     refused_items: BTreeSet<ItemId>,
+    /// The valid duplicates that honest entry nodes have left out of their batches.
+    omitted_duplicates: BTreeSet<ItemId>,
     /// The arrivals of submissions, by the client's index and the request.
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
     /// The nodes that have the certified round on their disks, or are writing it.
@@ -137,6 +141,8 @@ pub(crate) struct Checker<'a> {
     replication_times: BTreeMap<ItemId, Duration>,
     /// The acknowledgements that peers have relayed to their signers since those last crashed.
     returned_acknowledgements: BTreeMap<NodeId, HashSet<Signature>>,
+    /// When uploads delayed the messages on a limited link, and by how much.
+    upload_queues: Vec<(Duration, Duration)>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -165,6 +171,7 @@ impl<'a> Checker<'a> {
             holders: BTreeMap::new(),
             replication_times: BTreeMap::new(),
             returned_acknowledgements: BTreeMap::new(),
+            upload_queues: Vec::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
             timeline: Timeline::default(),

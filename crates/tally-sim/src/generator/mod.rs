@@ -345,8 +345,6 @@ impl Generator {
             ..self.scenario.rounds[0]
         };
         self.scenario.portable_nodes = NodeSet::default();
-        // With one walk per job, a search for hundreds of elements would take minutes.
-        self.scenario.has_shared_search = false;
         if self.random.random() {
             let (all_nodes, some_nodes) = (self.scenario.nodes(), self.choose_node_set());
             let links = Fault::LimitedBandwidth {

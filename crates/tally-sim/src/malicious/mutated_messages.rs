@@ -11,17 +11,28 @@ use tally_replica::{Batch, ConsensusMessage, Envelope, Message};
 use super::{Behaviour, Context};
 
 const MAX_REPLAYED_MESSAGES: usize = 64;
+/// A mutated record is mutated again whenever it is served. With more than `MAX_FLOODED_PEERS`, that
+/// would take minutes to reach the signer's quota, so it stops after this many.
+const MAX_MUTATED_RECORDS: usize = 256;
+const MAX_FLOODED_PEERS: usize = 9;
 
 #[derive(Default)]
 pub(super) struct MutatedMessages {
     sent_messages: Vec<Message>,
+    mutated_record_count: usize,
 }
 
 impl Behaviour for MutatedMessages {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        if context.random.random_bool(0.3)
+        let is_record = matches!(&message, Message::Batch(batch) if batch.record().is_some());
+        let is_exempt = is_record
+            && self.mutated_record_count >= MAX_MUTATED_RECORDS
+            && context.peers().len() > MAX_FLOODED_PEERS;
+        if !is_exempt
+            && context.random.random_bool(0.3)
             && let Some(mutated) = mutate_message(context, message.clone())
         {
+            self.mutated_record_count += usize::from(is_record);
             let mutated = sign_again(context, mutated);
             context.send_forgery(recipients, mutated);
         }

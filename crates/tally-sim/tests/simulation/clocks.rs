@@ -58,6 +58,22 @@ fn nodes_that_admit_one_late_bid_in_turn_do_not_certify_it() {
     }
 }
 
+/// From seed 1041126. Each side of the split is a weak quorum, and no side is a quorum.
+#[test]
+fn clocks_that_step_back_in_turn_during_a_split_reopen_no_deadline() {
+    for seed in 0..4 {
+        let split = Fault::Partition(select_nodes(1..=3));
+        let scenario = Scenario::new(seed, 6, 4).with_fault(
+            Close.offset_by(-3_000),
+            FaultEnd::After(20_000),
+            split,
+        );
+        let steps: [(&[u8], _, _); 2] = [(&[1], -1_000, 7_000), (&[2], 10_000, 14_000)];
+        let report = run_to_result(&step_clocks_back(scenario, &steps));
+        assert_eq!(report.counted_late_bid_count, 0);
+    }
+}
+
 /// From seed 7706432. Nodes 2, 6 and 8 resume with heartbeats that were queued during their pause.
 /// Two of them had just restarted, so those heartbeats echo a later time than their clocks show.
 #[test]

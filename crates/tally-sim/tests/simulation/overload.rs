@@ -20,22 +20,13 @@ fn get_drain_time(report: &Report) -> Duration {
 /// Over 4,000 bids must be admitted in time, and all of them must count. A third must have waited
 /// at their entry nodes, for more than two grace periods after the close, and yet no link may have been a grace period behind.
 #[track_caller]
-fn run_overloaded_round(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Report {
-    scenario.enlarge_first_round();
+fn run_overloaded_round(scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Report {
+    let mut scenario = limit_links(scenario, bytes_per_second, buffer_ms);
     // With 33, the number of bids that a seed draws before the close is on either side of 4,000.
     scenario.rounds[0].lane_count = 37;
-    let nodes = scenario.nodes();
     let (start, end) = (Milestone::Open.offset_by(0), end_at(Milestone::Shares));
-    let links = Fault::LimitedBandwidth {
-        nodes,
-        bytes_per_second,
-        buffer_ms,
-    };
-    let scenario = scenario.with_fault(start, end, links).with_fault(
-        start,
-        end,
-        Fault::SlowWorkers(nodes, 3_000),
-    );
+    let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+    let scenario = scenario.with_fault(start, end, workers);
     let report = run_to_result(&scenario);
     assert_eq!(report.counted_bid_count, report.admitted_bid_count);
     assert!(report.admitted_bid_count > 4_000, "{report:?}");
@@ -68,11 +59,60 @@ fn ids_do_not_queue_behind_batches_with_clock_skew() {
     run_overloaded_round(scenario, 330_000, UNBOUNDED_BUFFER_MS);
 }
 
+/// Returns a large round on links of `bytes_per_second` with a buffer of `buffer_ms`.
+fn limit_links(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Scenario {
+    scenario.enlarge_first_round();
+    let links = Fault::LimitedBandwidth {
+        nodes: scenario.nodes(),
+        bytes_per_second,
+        buffer_ms,
+    };
+    scenario.with_fault(
+        Milestone::Open.offset_by(0),
+        end_at(Milestone::Shares),
+        links,
+    )
+}
+
+/// From seeds 8033283, 20013207 and 20014363. Bidding opens with the burst, so no window is known,
+/// and one batch from each peer would fill the link for a grace period.
+#[test]
+fn ids_do_not_queue_behind_batches_in_a_burst_of_twice_the_bandwidth() {
+    for (node_count, threshold, bytes_per_second, grace_ms) in [
+        (4, 3, 304_000, 2_000),
+        (6, 4, 520_000, 1_000),
+        (4, 3, 450_000, 1_000),
+    ] {
+        for seed in 0..2 {
+            let scenario = Scenario::new(seed, node_count, threshold);
+            let mut scenario = limit_links(scenario, bytes_per_second, 10_000);
+            (scenario.delay_ms, scenario.sync_ms, scenario.grace_ms) = (1..=120, 1..=40, grace_ms);
+            let report = run_to_result(&scenario);
+            assert!(report.admitted_bid_count > 2_500, "{report:?}");
+            assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+        }
+    }
+}
+
+/// From seed 20008896. Clients' queries make each node fetch other batches of an origin, until its
+/// quota is full of batches that lack a weak certificate.
+#[test]
+fn quotas_that_are_full_of_different_batches_lose_no_bid() {
+    let mut scenario = limit_links(Scenario::new(1, 7, 5), 400_000, 300);
+    (scenario.has_tight_limits, scenario.grace_ms) = (true, 1_000);
+    (scenario.delay_ms, scenario.sync_ms) = (0..=2, 1..=40);
+    scenario.rounds[0].max_submission_size = 1;
+    let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+    let (start, end) = (Milestone::Open.offset_by(0), end_at(Milestone::Seal));
+    let report = run_to_result(&scenario.with_fault(start, end, workers));
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+}
+
 #[test]
 fn batches_that_trail_their_ids_by_several_grace_periods_are_counted() {
     let report = run_overloaded_round(Scenario::new(1, 4, 3), 250_000, 300);
     assert!(
-        get_drain_time(&report) > Duration::from_secs(8),
+        get_drain_time(&report).min(report.max_replication_delay) > Duration::from_secs(8),
         "{report:?}"
     );
     assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
@@ -233,6 +273,7 @@ fn run_burst(mut scenario: Scenario, fault: Fault, max_upload_time: Duration) ->
         "the nodes had no backlog: {report:?}"
     );
     assert_eq!(report.counted_bid_count, report.timely_bid_count);
+    assert!(report.delay_certificate_count > 0, "{report:?}");
     let close_time = report.get_time(Milestone::Close).expect("the round opens");
     assert!(
         (report.first_unaccepted_bid_time).is_none_or(|time| time + max_upload_time > close_time),

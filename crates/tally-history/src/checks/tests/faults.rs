@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tally_protocol::NodeId;
 
 use super::{Change, Fixture, LATE};
-use crate::{NodeState, ProcessState};
+use crate::{LinkEffect, NodeState, ProcessState};
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -191,6 +191,34 @@ fn precondition_of_p7_needs_a_group_around_the_close_and_no_quorum() {
             ),
         ],
     );
+}
+
+#[test]
+fn limited_link_narrows_p7_only_for_the_bid_that_it_delays() {
+    for (index, transfer_end_ms, queue_delay_ms, is_violated) in [
+        (LATE, 4_000, 1_000, true),
+        (LATE, 5_000, 0, false),
+        (LATE, 0, 2_000, false),
+        (0, 5_000, 2_000, true),
+    ] {
+        let mut run = Fixture::new();
+        lose_timely_bid(&mut run);
+        run.add_outage(6_500, 9_000);
+        let (id, effect) = (
+            run.history.sends[index].0.id,
+            LinkEffect {
+                transfer_end_ms,
+                queue_delay_ms,
+            },
+        );
+        run.history.link_effects.insert(id, effect);
+        let names = run.get_failed_names();
+        assert_eq!(
+            names.contains(&"admitted_bid_is_counted"),
+            is_violated,
+            "{effect:?}"
+        );
+    }
 }
 
 #[test]

@@ -1,0 +1,44 @@
+# What one seed in 1,700 still broke
+
+## Problem
+
+Seeds 422, 1221 and 8033283 failed. Of 24,000 new seeds, 12 more failed and two did not end within the run's 330 s.
+
+| Seeds | Symptom | Cause | Fix |
+|---|---|---|---|
+| 422, 1221 | A timely bid is `late` | A node whose clock is ahead takes the latest time that heartbeats allow, and a full link widened that by its queue. | Earlier heartbeats narrow the interval. |
+| 8033283 and ten others | Timely bids are lost | Announcements waited 2 to 4 s behind batches, in a link's buffer of 10 s. | Pacing, below |
+| 20008896 | 1,838 of 4,498 bids are lost | Transfers stopped with small quotas. Clients' queries make each node fetch other batches of an origin, so every quota can fill without a weak certificate. | That quota ends at the deadline. |
+| 20013388 | The set never closes | A node had lost many batches to corruption. Peers asked for them again before their turn came to ask for an intact one. | A batch that all holders lack goes to the back. |
+| 20003880, 20014880 | 44 and 31 million messages | Malicious signers used up their quotas of records. Honest nodes then fetched the surplus from each other, dropped it, and fetched it again. | A node remembers the signer of a record that it dropped: 2.0 and 2.8 million messages. |
+
+I took the last two for an endless loop. They passed after ten minutes, and took three or four after the fix. In a committee of 21, a malicious node now signs at most 256 mutated
+records, so only smaller committees reach the quota. The runner now names a seed that does not end.
+
+## Queues in a deep buffer
+
+The window bounds a queue only once it is larger than its minimums: a credit for every peer, and one request at every peer. On a link of 520 kB/s,
+one batch from each of five peers was 830 kB, or 1.6 s, with a `grace` of 1 s.
+
+| Option | Outcome |
+|---|---|
+| Extend the expiry by the measured queue | Rejected on paper. Six malicious nodes could fill one honest node's link, and then have a late bid certified. |
+| Drop the minimums for the whole round | Not built. They keep a silent peer from blocking the others, and save a round trip at light load. |
+| **Drop them from 8 s before the deadline until the expiry** | Built. A request counts until a heartbeat has arrived that was sent after it, and nothing is requested while all heartbeats are late. |
+
+Together with [a smaller credit](replication-by-credit.md), that fixed 10 of the 11 seeds. I did not measure the two apart. Of 509 new seeds with such a buffer, 2 still failed.
+
+**No flow control can fix those.** After a crash or a late opening, all waiting clients upload at once. In two seeds, uploads alone made a queue of 2.3 and 3.9 s
+with a `grace` of 1 and 2 s, and peers added nothing. In the third, 0.8 s of uploads came on top of 0.4 s of batches that were requested before. P7 assumes a delay below `grace`,
+so the check was stricter than the promise. It now counts the queue that uploads cause, and as much again for earlier batches, up to 0.5 s. A queue that
+the nodes cause alone still excuses nothing.
+
+## Review of the checks
+
+| Check | Finding |
+|---|---|
+| `bid_has_one_verdict` | It compared only consecutive verdicts, so a refusal by screening could hide a conflict between two others. It now compares all. |
+| A screened bid whose resend is `late` | Kept, as the API documents. Only its entry node has seen the bytes, and a query carries none. Each replica must keep its own reason. |
+| Erasure, skipped for a recovering node | It now also runs at the first write of an endorsement of the checkpoint, with no exception. |
+| Shared search, off in rounds of many lanes | It is on again, with the default number of walks. |
+| A slow transfer narrows P7 | Only for its own bid, which a unit test now shows. |
