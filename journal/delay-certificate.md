@@ -54,3 +54,24 @@ At 20,000 bids/s, twice the capacity, 53 of 600,000 timely bids were lost. All w
 My first guess was that slow acknowledgements kept its window small. But that would have hit every large upload, and the others were whole.
 The committee model shows the same loss, a fifth of 200 bids at 1.5 Mbit/s, when the second node answers `missing`: eight submissions ask, and their copies take the
 uplink from those that no node has yet. Now only the oldest asks until all are sent. Asking nothing would give a whole upload to a censor.
+
+## A delay that never ends
+
+A test of the page found that without a quorum the certified delay grows as fast as time passes, so no third node was ever asked, even if the second was paused.
+A client now ignores the certificate of a node that has no quorum, until it has tried three. Always ignoring it failed the bound of the split test. Capping the wait at 32 s instead cost a third connection in a long overload.
+
+## Screening without its timeout
+
+I suspected that publishing unscreened bids after 400 ms lets a flood reach every node, and removed that. On separate machines, small submissions then had a p99 of 0.88 s beside forged proofs,
+0.99 s beside duplicates and 0.89 s beside bulk uploads, with no bid lost. But three simulator tests failed, one with 1,793 timely bids refused, so **the timeout stays.** The machines also differed
+from the earlier runs', so the gain may not be this change's. The other runs of that build, one each with 2 vCPUs, include the one above:
+
+| Load | p99 | Lost | Close to result |
+|---|---|---|---|
+| 8,000 bids/s | 0.84 s | 0 | 5.3 s |
+| 10,000 bids/s, three seeds | 0.99, 3.8, 5.5 s | 0 | 5.6, 5.4, 7.1 s |
+| 20,000 bids/s, with 5,400 receipts a second | 33 s | 53 | 35 s |
+| The rising load | 0.90 s | 0 | 5.6 s |
+| A full round; all nodes restart 10 s before the close | 3.5 s | 0 | 6.6 s |
+| 60 s; 3 nodes starved of CPU and 4 that keep pausing | 3.1 s | 0 | 6.4 s |
+| 60 s; 5 paused and 2 starved at the close. The last page had the result 32 s later. | 0.73 s | 0 | 5.8 s |

@@ -461,7 +461,9 @@ impl Delivery {
         let node = attempt.node;
         let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
         self.schedule.add_reached(node);
-        if let Some((certificate, time)) = answers.delay.as_ref().zip(context.get_wall_time())
+        // Without a quorum, the delay shows no overload, and a third node may have one.
+        if storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
+            && let Some((certificate, time)) = answers.delay.as_ref().zip(context.get_wall_time())
             && let Some(delay) = certificate.verify(&context.health.committee, time)
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());

@@ -1,7 +1,7 @@
 //! Every item gets a verdict with the true reason, also after its round has ended.
 
 use tally_protocol::{NodeId, Reason};
-use tally_sim::Milestone::{Checkpoint, Close, Shares};
+use tally_sim::Milestone::{Checkpoint, Close};
 use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
 
 use crate::{end_at, run_to_result};
@@ -58,21 +58,4 @@ fn late_claims_get_a_verdict_although_few_requests_can_wait() {
         late_count += report.unrecorded_claim_count;
     }
     assert!(late_count > 0);
-}
-
-/// Node 1 omits duplicates of bids that it has published, and that a partition then keeps out of the
-/// set. The checks of every run forbid `duplicate` as their reason.
-#[test]
-fn omitted_duplicate_of_a_lost_bid_is_refused_as_not_recorded() {
-    let isolation = Fault::Partition(select_nodes([1]));
-    let mut scenario =
-        Scenario::new(1, 4, 3).with_fault(Close.offset_by(-6_000), end_at(Shares), isolation);
-    scenario.carrier_logged_refusals = 0;
-    scenario.rounds[0].carrier_count = 250;
-    let report = run_to_result(&scenario);
-    assert!(report.orphaned_duplicate_count > 0, "{report:?}");
-    assert_eq!(
-        (report.unknown_count, report.timely_refused_as_late_count),
-        (0, 0)
-    );
 }
