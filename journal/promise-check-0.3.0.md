@@ -115,6 +115,7 @@ shows that a running job's bids are published once. The removal loses no bid by 
 ## Not covered
 
 - Any commit after `d7fa03b`.
+- An MTU of 1,500. Every run had one of 60,000.
 - Malicious nodes, corrupt disks, limited links, thin lanes, non-declarers, re-listing, extensions during the load and a second round.
 - Declarations came from pooled clients. In seeds 301 and 303 they began after the second power loss.
 - `outage_holds_the_result` had no case, since eight nodes always ran.
