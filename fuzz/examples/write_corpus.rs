@@ -23,6 +23,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         items: vec![(ItemId([1; 32]), Answer::Refused(Reason::Late))],
         refusal: None,
         storage: None,
+        delay: None,
     };
     let wrap = |batch| {
         Envelope {
