@@ -60,6 +60,10 @@ uplink from those that no node has yet. Now only the oldest asks until all are s
 A test of the page found that without a quorum the certified delay grows as fast as time passes, so no third node was ever asked, even if the second was paused.
 A client now ignores the certificate of a node that has no quorum, until it has tried three. Always ignoring it failed the bound of the split test. Capping the wait at 32 s instead cost a third connection in a long overload.
 
+That test then failed with a second upload. The third question now comes before a paused node has noticed that it lost its peers, so on resuming it answered `missing`
+and claimed a quorum. Confirming `missing` by one more poll only after a stalled query still failed 2 of 16 runs. Always confirming it broke the bound against censors, with 3.8 s.
+It is now confirmed if the holder had no quorum, which passed 32 of 32.
+
 ## Screening without its timeout
 
 I suspected that publishing unscreened bids after 400 ms lets a flood reach every node, and removed that. On separate machines, small submissions then had a p99 of 0.88 s beside forged proofs,

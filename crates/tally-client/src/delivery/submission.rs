@@ -48,6 +48,8 @@ pub(super) struct Delivery {
     batch: Option<Digest>,
     /// Whether a node has said that a weak quorum holds it.
     is_replicated: bool,
+    /// Whether the last node to say that it holds the submission had no quorum.
+    is_quorum_lost: bool,
     /// Whether a node that is not known to have lost or refused it may have received it.
     may_be_held: bool,
     /// The nodes that get a long poll.
@@ -79,6 +81,7 @@ impl Delivery {
             holder: None,
             batch: None,
             is_replicated: false,
+            is_quorum_lost: false,
             may_be_held: false,
             polled: NodeSet::default(),
             lagging_count: 0,
@@ -487,7 +490,7 @@ impl Delivery {
             // Another node signs this refusal only if it gets the bytes.
             Refused::Submission => (self.may_be_held, context.state.is_closing) = (false, false),
             Refused::Nothing => {
-                self.handle_storage(context, node, storage);
+                self.handle_storage(context, attempt, storage);
                 if storage.is_some_and(|storage| storage.is_lagging)
                     && !self.schedule.is_overloaded()
                     && attempt.purpose != Purpose::Poll
@@ -506,14 +509,21 @@ impl Delivery {
         Ok(())
     }
 
-    /// Handles the report of a `node` that lacks a verdict.
-    fn handle_storage(&mut self, context: &mut Context, node: NodeId, storage: Option<Storage>) {
+    /// Handles the report of a node that has answered `attempt` without a verdict.
+    fn handle_storage(
+        &mut self,
+        context: &mut Context,
+        attempt: &Attempt,
+        storage: Option<Storage>,
+    ) {
+        let node = attempt.node;
         let Some(storage) = storage.filter(|storage| storage.state == StorageState::Missing) else {
             self.polled.insert(node);
             self.holder.get_or_insert(node);
             if let Some(storage) = storage {
                 context.health.record_success();
                 self.batch = storage.batch.or(self.batch);
+                self.is_quorum_lost = !storage.has_quorum;
                 self.is_replicated |= storage.state == StorageState::Replicated;
             }
             return;
@@ -523,6 +533,13 @@ impl Delivery {
         let is_moving = |attempt: &Attempt| attempt.is_upload() && !attempt.is_stalled(context);
         if !storage.is_admitting {
             self.polled.insert(node);
+        } else if attempt.purpose == Purpose::FirstQuery
+            && self.holder.is_some()
+            && self.is_quorum_lost
+        {
+            // A node that resumes can answer before it has read the holder's announcement.
+            self.polled.insert(node);
+            self.next_poll_at = context.now + POLL_INTERVAL;
         } else if self.uploaded.contains(node) {
             context.health.penalize_node(context.now, node);
         } else if self.target.is_some() || self.attempts.iter().any(is_moving) {
