@@ -42,3 +42,15 @@ the nodes cause alone still excuses nothing.
 | Erasure, skipped for a recovering node | It now also runs at the first write of an endorsement of the checkpoint, with no exception. |
 | Shared search, off in rounds of many lanes | It is on again, with the default number of walks. |
 | A slow transfer narrows P7 | Only for its own bid, which a unit test now shows. |
+
+## Three more
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 31004648 | A hold that was shown lasts 3 s of 24 | Three nodes sealed, lost their data, and voted for a hold. The log ordered those votes first, and their old seals next. | In a held round the log counts only seals that are dated after the hold, and a node that sealed earlier seals again. |
+| 31005224 | **The log forks** | The simulator left the fault bound. Two of four nodes lost their keys with no block in between, and with them the locks of a block that one had committed. | The simulator ends a key loss two blocks after the recovery, as the threat model has always said. It had ended it at the recovery. |
+| 31001367 | A bid that reached a node in time is `late` | The node crashed during a sync that a slow disk had started. The checker saw the disk as fast again once its fault had ended. | A slow sync counts until it ends. |
+
+The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
+Storing the vote in the key directory would not have covered that. I could not stage the first seed by hand: in 800 runs of similar faults, no hold was overtaken.
+So unit tests cover the two new rules, and a scenario covers a hold that is decided after the first seals.

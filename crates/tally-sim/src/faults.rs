@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::RngExt;
-use tally_protocol::{NodeId, NodeSet};
-use tally_replica::Directory;
+use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_replica::{Directory, Replica};
 
 use crate::fixture::{add_offset, to_milliseconds};
 use crate::host::HostTask;
@@ -20,11 +20,27 @@ pub(crate) struct FaultSchedule {
     countdowns: BTreeMap<usize, u64>,
     /// The latest time at which a fault is scheduled to start or end.
     pub(crate) last_event_time: Duration,
-    /// The nodes that lost their signing state and have not recovered since.
-    pub(crate) unrecovered: NodeSet,
+    /// The nodes that count as faulty since they lost their signing state, each with the round and
+    /// the height at which it has recovered.
+    key_losses: BTreeMap<NodeId, Option<(RoundId, u64)>>,
 }
 
 impl FaultSchedule {
+    /// Ends the key loss of an honest node two blocks after its recovery, as the threat model does.
+    /// Until then it may lack the lock on a block that it has precommitted.
+    pub(crate) fn update_key_loss(&mut self, node: NodeId, replica: &Replica) {
+        let Some(recovery) = self.key_losses.get_mut(&node) else {
+            return;
+        };
+        let status = replica.get_status();
+        if !status.is_recovering {
+            let (round, height) = *recovery.get_or_insert((status.round, status.height));
+            if (status.round, status.height) >= (round, height + 2) {
+                self.key_losses.remove(&node);
+            }
+        }
+    }
+
     pub(crate) fn iterate_active<'a>(
         &self,
         scenario: &'a Scenario,
@@ -93,8 +109,15 @@ impl Simulation<'_> {
         }
     }
 
-    fn report_active_faults(&mut self) {
-        let faults: Vec<_> = self.faults.iterate_active(self.scenario).collect();
+    /// A slow sync counts until it ends, which can be after its fault.
+    pub(crate) fn report_active_faults(&mut self) {
+        let slow_syncs = self
+            .hosts
+            .iter()
+            .flat_map(|host| &host.slow_syncs)
+            .flatten();
+        let active = self.faults.iterate_active(self.scenario);
+        let faults: Vec<_> = active.chain(slow_syncs).collect();
         self.checker
             .observe_faults(to_milliseconds(self.queue.now()), &faults);
     }
@@ -215,12 +238,12 @@ impl Simulation<'_> {
         let mut reliable = self
             .scenario
             .get_correct_nodes()
-            .difference(self.faults.unrecovered);
+            .difference(self.faults.key_losses.keys().copied().collect());
         reliable.remove(node);
         let is_allowed =
             self.committee.node_count() - reliable.len() < self.committee.weak_quorum();
         if is_allowed {
-            self.faults.unrecovered.insert(node);
+            self.faults.key_losses.insert(node, None);
             self.checker.key_losers.insert(node);
             self.report.key_loss_count += 1;
         }

@@ -63,6 +63,8 @@ pub(crate) struct Host {
     pub(crate) inbox: Vec<Event>,
     poll_time: Option<Duration>,
     is_syncing: [bool; 2],
+    /// For each directory, the [`Fault::SlowDisk`] of this node alone that delays its running sync.
+    pub(crate) slow_syncs: [Option<Fault>; 2],
     /// The jobs that a [`Fault::JobBacklog`] delays.
     backlog: Vec<Job>,
 }
@@ -250,11 +252,8 @@ impl Simulation<'_> {
         }
         let actions = replica.poll_actions(now);
         drop(span);
-        if self.faults.unrecovered.contains(node)
-            && !host.is_malicious
-            && !replica.get_status().is_recovering
-        {
-            self.faults.unrecovered.remove(node);
+        if !host.is_malicious {
+            self.faults.update_key_loss(node, replica);
         }
         let (round, generation) = (replica.round(), host.generation);
         let wakeup_delay = replica.next_wakeup().saturating_sub(now.monotonic);
@@ -367,6 +366,8 @@ impl Simulation<'_> {
                 && *slow_directory == directory
             {
                 range_ms = *range_ms.start()..=range_ms.end() + max_delay_ms;
+                self.hosts[usize::from(node.0) - 1].slow_syncs[directory as usize] =
+                    Some(Fault::SlowDisk(node.into(), directory, *max_delay_ms));
             }
         }
         let delay = self.draw_duration(&range_ms);
@@ -380,6 +381,9 @@ impl Simulation<'_> {
 
     fn finish_sync(&mut self, node: NodeId, directory: Directory, write_count: usize) {
         self.report.sync_count += 1;
+        if (self.host_mut(node).slow_syncs[directory as usize].take()).is_some() {
+            self.report_active_faults();
+        }
         let crash_side = self.count_sync(node);
         let host = &mut self.hosts[usize::from(node.0) - 1];
         if crash_side != Some(SyncSide::Before) {

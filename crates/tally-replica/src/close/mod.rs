@@ -29,7 +29,7 @@ use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
 use crate::close_view::CloseView;
 use crate::context::Context;
-use crate::ledger::Ledger;
+use crate::ledger::{HoldDecision, Ledger};
 use crate::mempool::{Mempool, Relay};
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -162,7 +162,7 @@ impl Close {
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
         set.connected_since =
             is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
-        (set.monitor).update(context, environment, has_quorum, set.state == State::Sealed);
+        (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
         }
@@ -250,8 +250,11 @@ impl OpenSet {
             .saturating_add(get_interval(time, expiry)))
         .saturating_sub(get_interval(expiry, time));
         // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
-        let is_cut_off =
-            self.was_held && matches!(self.state, State::Drained | State::Frozen | State::Sealed);
+        let is_cut_off = self.was_held
+            && matches!(
+                self.state,
+                State::Drained | State::Frozen | State::Sealed { .. }
+            );
         CloseView {
             admission: self.get_admission(time),
             kind: Some(kind),
@@ -283,6 +286,8 @@ impl OpenSet {
                     self.recent_peers,
                     self.steady_peers,
                 ),
+            was_held: environment.ledger.hold.decision == HoldDecision::Held,
+            min_seal_time: environment.ledger.get_min_seal_time(self.deadline()),
             is_released: self.monitor.hold() == Hold::Released,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }
@@ -326,7 +331,9 @@ impl OpenSet {
                 (State::Frozen, _) => {
                     self.frozen_batches = mempool.find_weakly_certified(context, kind)
                 }
-                (State::Sealed, Some(time)) if !ledger.get_sealers().contains(context.node) => {
+                (State::Sealed { .. }, Some(time))
+                    if !ledger.get_sealers().contains(context.node) =>
+                {
                     context.publish_record(RecordBody::DatedSeal {
                         kind,
                         deadline,

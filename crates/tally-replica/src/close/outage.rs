@@ -149,7 +149,7 @@ impl OutageMonitor {
         peers: &Peers,
         has_sealed: bool,
     ) {
-        if ledger.is_released() {
+        if ledger.hold.is_released {
             self.period = Duration::ZERO;
         }
         self.has_voted_to_hold |= ledger.hold.has_hold_of(context.node);

@@ -21,8 +21,8 @@ pub(super) enum State {
     Drained,
     /// The node waits until the batches that it holds with a weak certificate are ordered.
     Frozen,
-    /// The node has published its seal.
-    Sealed,
+    /// The node has published its seal, before or after the log decided on a hold.
+    Sealed { is_after_hold: bool },
 }
 
 /// What a transition depends on. Durations are monotonic times.
@@ -46,16 +46,24 @@ pub(super) struct Observation {
     pub may_have_unordered_batch: bool,
     /// Whether a timely batch is still in transit to or from this node.
     pub is_awaiting_batch: bool,
+    /// Whether the log has decided on an outage hold, and the earliest date of a seal that it counts.
+    pub was_held: bool,
+    pub min_seal_time: Timestamp,
     /// Whether there is no outage hold, or it has ended.
     pub is_released: bool,
     pub are_frozen_batches_ordered: bool,
 }
 
 impl State {
+    pub fn is_sealed(self) -> bool {
+        matches!(self, Self::Sealed { .. })
+    }
+
     /// Returns the state after one transition, or `self` if none applies.
     pub fn get_next(self, timing: &CloseTiming, observation: &Observation) -> Self {
         let expiry = observation.deadline + timing.grace;
-        let is_confirmed = observation.is_current && observation.quorum_time >= Some(expiry);
+        let seal_time = expiry.max(observation.min_seal_time);
+        let is_confirmed = observation.is_current && observation.quorum_time >= Some(seal_time);
         let is_drained = |end| observation.now >= end;
         match self {
             // Every later state lapses if the time returns.
@@ -74,7 +82,15 @@ impl State {
             Self::Drained if is_confirmed && observation.is_released => Self::Frozen,
             // The log can decide on a hold although this node found no outage.
             Self::Frozen if !observation.is_released => Self::Drained,
-            Self::Frozen if is_confirmed && observation.are_frozen_batches_ordered => Self::Sealed,
+            Self::Frozen if is_confirmed && observation.are_frozen_batches_ordered => {
+                Self::Sealed {
+                    is_after_hold: observation.was_held,
+                }
+            }
+            // The log ignores that seal unless it has ordered it before the decision.
+            Self::Sealed {
+                is_after_hold: false,
+            } if observation.was_held => Self::Drained,
             _ => self,
         }
     }

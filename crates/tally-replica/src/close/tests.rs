@@ -47,7 +47,7 @@ fn find_seal_time(grace_ms: u64, disturb: impl Fn(u64, &mut Observation)) -> Opt
         {
             state = next;
         }
-        state == State::Sealed
+        state.is_sealed()
     })
 }
 
@@ -141,7 +141,8 @@ fn restarted_node_drains_for_a_whole_grace_period_after_catching_up() {
 
 #[test]
 fn seal_waits_for_a_quorum_of_clocks_the_hold_and_the_frozen_batches() {
-    let obstacles: [fn(&mut Observation); 4] = [
+    let obstacles: [fn(&mut Observation); 5] = [
+        |observation| observation.min_seal_time = Timestamp(CLOSE_MS + 50_000),
         |observation| observation.quorum_time = None,
         |observation| observation.quorum_time = Some(Timestamp(CLOSE_MS + 1_999)),
         |observation| observation.is_released = false,
@@ -155,6 +156,28 @@ fn seal_waits_for_a_quorum_of_clocks_the_hold_and_the_frozen_batches() {
         });
         assert_eq!(seal_time, Some(50_000));
     }
+}
+
+/// The hold may have ended already when the node learns of it.
+#[test]
+fn seal_from_before_the_decision_on_a_hold_is_repeated_once() {
+    let timing = CloseTiming::new(Duration::ZERO);
+    let observation = Observation {
+        quorum_time: Some(Timestamp(0)),
+        is_current: true,
+        was_held: true,
+        is_released: true,
+        are_frozen_batches_ordered: true,
+        ..Observation::default()
+    };
+    let [early, repeated] = [false, true].map(|is_after_hold| State::Sealed { is_after_hold });
+    let states = std::iter::successors(Some(early), |state| {
+        Some(state.get_next(&timing, &observation))
+    });
+    assert_eq!(
+        Vec::from_iter(states.take(5)),
+        [early, State::Drained, State::Frozen, repeated, repeated]
+    );
 }
 
 #[test]

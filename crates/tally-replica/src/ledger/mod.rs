@@ -101,8 +101,6 @@ pub(crate) struct Ledger {
     seals: BTreeMap<NodeId, Position>,
     sealed_set: Option<SealedSet>,
     pub hold: HoldBallot,
-    /// Whether the exchange has released the current close from its outage hold.
-    is_released: bool,
     result_endorsements: Endorsements<ResultSummary>,
     result_times: BTreeMap<NodeId, Timestamp>,
     pub claim_deadline: Option<Timestamp>,
@@ -149,8 +147,11 @@ impl Ledger {
         })
     }
 
-    pub fn is_released(&self) -> bool {
-        self.is_released
+    /// Returns the earliest date with which a seal of `deadline` counts.
+    pub fn get_min_seal_time(&self, deadline: Deadline) -> Timestamp {
+        let terms = (self.terms.as_ref()).filter(|_| deadline.kind == ItemKind::Bid);
+        let hold_ms = terms.map_or(0, |terms| terms.manifest.outage_hold_ms);
+        (self.hold).get_min_seal_time(deadline.time, Duration::from_millis(hold_ms))
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -342,7 +343,11 @@ impl Ledger {
                 if let Some(terms) = &self.terms
                     && let Some((kind, time)) = body.get_sealed_deadline(terms.manifest.format)
                 {
-                    self.add_seal(context, node, Deadline { kind, time }, position);
+                    let deadline = Deadline { kind, time };
+                    let min_time = self.get_min_seal_time(deadline);
+                    if !matches!(body, RecordBody::DatedSeal { time, .. } if *time < min_time) {
+                        self.add_seal(context, node, deadline, position);
+                    }
                 }
             }
             RecordBody::Hold { close_time } => {
@@ -478,9 +483,8 @@ impl Ledger {
                 }
                 self.seals.clear();
                 self.hold = HoldBallot::default();
-                self.is_released = false;
             }
-            Motion::Release { .. } => self.is_released = true,
+            Motion::Release { .. } => self.hold.is_released = true,
             Motion::WithdrawLanes { lanes, .. } => {
                 (self.terms.iter_mut()).for_each(|terms| terms.withdrawn_lanes.extend(lanes));
             }

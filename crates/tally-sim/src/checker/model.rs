@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, is_valid_transport_key};
@@ -29,6 +30,10 @@ pub(crate) struct LogModel {
     pub(crate) close_time: Option<Timestamp>,
     pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     seals: NodeSet,
+    /// The nodes that voted for a hold of this close, and whether they and the exchange have decided.
+    hold_voters: NodeSet,
+    is_held: bool,
+    is_released: bool,
     pub(crate) is_closed: bool,
     /// The height of the last block whose bids count.
     pub(crate) last_open_height: u64,
@@ -132,12 +137,23 @@ impl LogModel {
                 kind: ItemKind::Bid,
                 deadline,
                 time,
-            } if time >= deadline && Some(*deadline) == self.close_time => {
+            } if Some(*deadline) == self.close_time && *time >= *deadline + self.get_hold() => {
                 self.seals.insert(node);
                 self.is_closed = self.seals.len() == committee.threshold();
             }
+            RecordBody::Hold { close_time } if Some(*close_time) == self.close_time => {
+                self.hold_voters.insert(node);
+                self.is_held |= self.hold_voters.len() >= committee.blocking_minority()
+                    && self.seals.len() < committee.weak_quorum();
+            }
             _ => {}
         }
+    }
+
+    /// Returns how long after the close a seal must be dated.
+    fn get_hold(&self) -> Duration {
+        let manifest = (self.manifest.as_ref()).filter(|_| self.is_held && !self.is_released);
+        Duration::from_millis(manifest.map_or(0, |manifest| manifest.outage_hold_ms))
     }
 
     /// Executes a record after the close, when only voiding has an effect.
@@ -175,11 +191,14 @@ impl LogModel {
                 if self.close_time.is_some_and(|current| current < close_time) =>
             {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
+                (self.hold_voters, self.is_held, self.is_released) = Default::default();
+            }
+            Motion::Release { close_time } => {
+                self.is_released |= Some(close_time) == self.close_time
             }
             Motion::WithdrawLanes { lanes, .. } => self.withdrawn_lanes.extend(lanes),
             Motion::Cancel { .. } => self.is_cancelled = true,
-            Motion::Release { .. }
-            | Motion::Open(_)
+            Motion::Open(_)
             | Motion::Void { .. }
             | Motion::LateVoid { .. }
             | Motion::Extend { .. } => {}

@@ -1,7 +1,7 @@
 //! Outages across a deadline: the hold of the result, and the suspension of the claim period.
 
 use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Result, Seal, Shares};
-use tally_sim::{Fault, FaultEnd, Milestone, Report, Scenario, select_nodes};
+use tally_sim::{Damage, Fault, FaultEnd, Milestone, Report, Scenario, select_nodes};
 
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_end, run_to_result};
 
@@ -310,4 +310,31 @@ fn claim_period_counts_only_time_with_a_quorum() {
         let duration_ms = get_interval_ms(&report, Result, Checkpoint);
         assert!((47_000..56_000).contains(&duration_ms), "{duration_ms}");
     }
+}
+
+/// From seed 31004648. Three nodes lose their data just after the first seals, and then vote for a
+/// hold. Peers still have those seals.
+#[test]
+fn hold_that_is_decided_after_the_first_seals_lasts_and_ends() {
+    let is_held = |seed| {
+        let mut scenario = Scenario::new(seed, 6, 4);
+        scenario.rounds = create_round_with_hold(seed).rounds;
+        let restarts = [
+            (select_nodes([2, 6]), Close.offset_by(4_000)),
+            (select_nodes([4]), Checkpoint.offset_by(0)),
+        ];
+        let data_loss = Fault::Crash {
+            nodes: select_nodes([1, 3, 5]),
+            data: Damage::Empty,
+            key: Damage::Intact,
+        };
+        let scenario = (scenario.with_outage(Close.offset_by(-2_500), restarts)).with_fault(
+            Seal.offset_by(2),
+            FaultEnd::After(70),
+            data_loss,
+        );
+        get_interval_ms(&run_to_result(&scenario), Close, Shares) > HOLD_MS
+    };
+    let outcomes = Vec::from_iter((0..10).map(is_held));
+    assert!(outcomes.contains(&true), "{outcomes:?}");
 }
