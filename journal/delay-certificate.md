@@ -32,7 +32,7 @@ itself delayed that. A node now also remembers the lanes of the bids that it has
 
 ## Results
 
-In the committee model, the worst of 200 submissions against six censors takes under 3.5 s, where it took 39 s. A receipt delay of 60 s costs 2
+In the committee model, the worst of 200 submissions against six censors takes under 3.5 s, or 3.8 s if they deny their quorum, where it took 39 s. A receipt delay of 60 s costs 2
 connections, where it cost 7.
 
 On separate machines, one run each, with both changes. Each cell has the timely bids that were lost, and the p99 of small submissions.
@@ -63,6 +63,8 @@ A client now ignores the certificate of a node that has no quorum, until it has 
 That test then failed with a second upload. The third question now comes before a paused node has noticed that it lost its peers, so on resuming it answered `missing`
 and claimed a quorum. Confirming `missing` by one more poll only after a stalled query still failed 2 of 16 runs. Always confirming it broke the bound against censors, with 3.8 s.
 It is now confirmed if the holder had no quorum, which passed 32 of 32.
+A review found that a censor could then deny its quorum, and the next question cancelled each confirmation: at round trips of 150 to 200 ms, six made 60 of 200 bids late.
+A confirmation is now never cancelled, and none is late.
 
 ## Screening without its timeout
 

@@ -50,6 +50,8 @@ pub(super) struct Delivery {
     is_replicated: bool,
     /// Whether the last node to say that it holds the submission had no quorum.
     is_quorum_lost: bool,
+    /// The nodes that have answered `missing`, and are asked again. No later question cancels that.
+    confirming: NodeSet,
     /// Whether a node that is not known to have lost or refused it may have received it.
     may_be_held: bool,
     /// The nodes that get a long poll.
@@ -82,6 +84,7 @@ impl Delivery {
             batch: None,
             is_replicated: false,
             is_quorum_lost: false,
+            confirming: NodeSet::default(),
             may_be_held: false,
             polled: NodeSet::default(),
             lagging_count: 0,
@@ -242,10 +245,10 @@ impl Delivery {
     /// Stops waiting at every node but the holder, unless nodes are about to sign refusals.
     fn end_polls(&mut self, context: &mut Context) {
         if !context.state.is_closing {
-            let holder = self.holder;
-            self.polled = self.polled.intersection(holder.into_iter().collect());
+            let kept = self.confirming.union(self.holder.into_iter().collect());
+            self.polled = self.polled.intersection(kept);
             self.cancel_attempts(context, |attempt| {
-                attempt.purpose == Purpose::Poll && Some(attempt.node) != holder
+                attempt.purpose == Purpose::Poll && !kept.contains(attempt.node)
             });
         }
     }
@@ -418,6 +421,7 @@ impl Delivery {
         self.late_check
             .handle_response(context.now, &attempt, &response);
         self.polled.remove(node);
+        self.confirming.remove(node);
         let is_declined = matches!(response, Response::Error(_));
         let error = match response {
             Response::Answers(answers) => match self.handle_answers(context, &attempt, answers) {
@@ -539,6 +543,7 @@ impl Delivery {
         {
             // A node that resumes can answer before it has read the holder's announcement.
             self.polled.insert(node);
+            self.confirming.insert(node);
             self.next_poll_at = context.now + POLL_INTERVAL;
         } else if self.uploaded.contains(node) {
             context.health.penalize_node(context.now, node);

@@ -87,6 +87,18 @@ fn six_censors_make_no_bid_late_that_has_three_seconds_left() {
     }
 }
 
+/// The confirmation of `missing` then ends after the next node has been asked.
+#[test]
+fn censors_that_deny_their_quorum_make_no_bid_of_a_distant_client_late() {
+    for delay_ms in [0, 25, 40, 60] {
+        let [_, mut scenario] = create_scenarios();
+        (scenario.added_delay, scenario.close) = (ms(delay_ms), ms(5_000));
+        scenario.options.deadline = Some(scenario.close);
+        let run = scenario.with_fault(Fault::DenyingQuorum, 6, ms(0)).run();
+        assert_eq!(run.count_verdicts(None), 200, "{delay_ms}");
+    }
+}
+
 #[test]
 fn heartbeats_without_an_acknowledgement_do_not_keep_a_submission() {
     for scenario in create_scenarios() {

@@ -27,6 +27,7 @@ pub struct Uplink {
 #[derive(Debug, Default)]
 pub struct Link {
     pub uplink: Option<Uplink>,
+    pub added_delay: Duration,
     pub sent_size: usize,
     idle_at: Duration,
     /// When each connection has sent all its requests.
@@ -40,10 +41,11 @@ pub fn get_one_way_delay(node: NodeId) -> Duration {
 impl Link {
     /// Returns when the last byte of a request with a body of `size` bytes reaches `node`.
     pub fn send_request(&mut self, now: Duration, node: NodeId, size: usize) -> Duration {
+        let delay = get_one_way_delay(node) + self.added_delay;
         let mut size = size + HEADER_SIZE;
         let ready_at = self.connections.entry(node).or_insert_with(|| {
             size += HANDSHAKE_SIZE;
-            now + 4 * get_one_way_delay(node)
+            now + 4 * delay
         });
         self.sent_size += size;
         *ready_at = now.max(*ready_at);
@@ -53,7 +55,7 @@ impl Link {
             self.idle_at = self.idle_at.max(now) + duration;
             *ready_at = (*ready_at + duration).max(if can_overtake { now } else { self.idle_at });
         }
-        *ready_at + get_one_way_delay(node)
+        *ready_at + delay
     }
 
     /// Returns when a stream that needs TCP acknowledgements can continue.

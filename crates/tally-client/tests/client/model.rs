@@ -48,6 +48,8 @@ pub enum Fault {
     Lagging(Duration),
     /// It drops submissions, and says that a weak quorum has every one that it is asked about.
     Censoring,
+    /// It censors, and says that it has no quorum.
+    DenyingQuorum,
     /// It censors, and shows a delay that only the faulty nodes have signed, or that is long over.
     ForgingDelay,
     /// It acknowledges requests and sends heartbeats, but never answers.
@@ -70,6 +72,8 @@ pub struct Scenario {
     pub start_times: Vec<Duration>,
     pub bid_count: usize,
     pub uplink: Option<Uplink>,
+    /// What each client adds to the one-way delay to every node.
+    pub added_delay: Duration,
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
     /// downloaded the round from one node, and near the close has the connections of [`WARM_UP_LEAD`].
     pub is_client_shared: bool,
@@ -93,6 +97,7 @@ impl Scenario {
             start_times: (0..count).map(|index| duration * index / count).collect(),
             bid_count: 2,
             uplink: None,
+            added_delay: Duration::ZERO,
             is_client_shared: true,
             fault: Fault::Killed,
             faulty_count: 0,
@@ -135,7 +140,7 @@ impl Scenario {
             for node in health.rank_nodes(ms(0)).into_iter().take(node_count) {
                 let call = Call::Status;
                 health.handle_progress(
-                    6 * get_one_way_delay(node),
+                    6 * (get_one_way_delay(node) + self.added_delay),
                     &Request {
                         node,
                         call,
@@ -145,7 +150,7 @@ impl Scenario {
                 );
                 link.connections.insert(node, ms(0));
             }
-            link.uplink = self.uplink;
+            (link.uplink, link.added_delay) = (self.uplink, self.added_delay);
             (health, link)
         };
         let mut model = Model {
@@ -359,7 +364,7 @@ impl Model {
     }
 
     fn send_heartbeat(&mut self, now: Duration, key: RequestKey, request: Request, number: usize) {
-        let arrival_time = now + get_one_way_delay(request.node);
+        let arrival_time = now + get_one_way_delay(request.node) + self.scenario.added_delay;
         if matches!(
             self.get_fault(now, request.node),
             Some(Fault::Killed | Fault::Paused)
@@ -435,7 +440,7 @@ impl Model {
                 self.get_answers(now, key, &request, &query.ids, *wait)
             }
         };
-        let arrival_time = now + get_one_way_delay(node);
+        let arrival_time = now + get_one_way_delay(node) + self.scenario.added_delay;
         if is_new
             && is_acknowledged
             && fault != Some(Fault::Unacknowledging)
@@ -469,7 +474,9 @@ impl Model {
             .iter();
         let is_alone = fault == Some(Fault::Isolated) || !self.scenario.is_fetching;
         let state = match fault {
-            Some(Fault::Censoring | Fault::ForgingDelay) => StorageState::Replicated,
+            Some(Fault::Censoring | Fault::DenyingQuorum | Fault::ForgingDelay) => {
+                StorageState::Replicated
+            }
             _ if is_alone && entry_nodes.any(|entry| entry == node) => StorageState::Stored,
             _ if is_alone => StorageState::Missing,
             _ if entry_nodes.any(|entry| is_cut_off(entry) == is_cut_off(node)) => {
@@ -487,7 +494,9 @@ impl Model {
             state,
             batch: (state != StorageState::Missing).then_some(tally_protocol::Digest(id.0)),
             is_admitting: now < self.scenario.close,
-            has_quorum: !is_cut_off(node) && cut_off_count <= 7,
+            has_quorum: !is_cut_off(node)
+                && cut_off_count <= 7
+                && fault != Some(Fault::DenyingQuorum),
             is_lagging: matches!(fault, Some(Fault::Isolated | Fault::Lagging(_))),
         }
     }
