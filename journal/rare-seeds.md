@@ -43,13 +43,15 @@ the nodes cause alone still excuses nothing.
 | Shared search, off in rounds of many lanes | It is on again, with the default number of walks. |
 | A slow transfer narrows P7 | Only for its own bid, which a unit test now shows. |
 
-## Three more
+## Later seeds
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 31004648 | A hold that was shown lasts 3 s of 24 | Three nodes sealed, lost their data, and voted for a hold. The log ordered those votes first, and their old seals next. | In a held round the log counts only seals that are dated after the hold, and a node that sealed earlier seals again. |
 | 31005224 | **The log forks** | The simulator left the fault bound. Two of four nodes lost their keys with no block in between, and with them the locks of a block that one had committed. | The simulator ends a key loss two blocks after the recovery, as the threat model has always said. It had ended it at the recovery. |
 | 31001367 | A bid that reached a node in time is `late` | The node crashed during a sync that a slow disk had started. The checker saw the disk as fast again once its fault had ended. | A slow sync counts until it ends. |
+| 32001723 | The same | The bid waited 504 ms for a slow worker, and its node crashed. The screening timeout starts with the job, not with the admission. | The ids of bids that wait for a worker are logged. A timeout from the admission would waste more screening in an overload. |
+| 32002524 | The same | The only running honest node had restored old data, and nobody could tell it of an extension. It declined the bid. | The check needs a node that admitted the bid or was in a quorum, if the round was extended. |
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
 Storing the vote in the key directory would not have covered that. I could not stage the first seed by hand: in 800 runs of similar faults, no hold was overtaken.

@@ -210,7 +210,13 @@ pub(super) fn check_timely_reasons(run: &Run, check: &mut Check) {
     let timeline = &run.history.timeline;
     for (send, answer) in &run.history.sends {
         let is_witness = |upload: &Upload| {
+            let arrival = upload.earliest_arrival_ms..=upload.earliest_arrival_ms;
+            // A node that is cut off may have missed an extension, and then declines the bid.
+            let knows_close = upload.is_admitted
+                || run.history.extension_ms.is_none()
+                || run.is_in_quorum(upload.node, &arrival);
             upload.earliest_arrival_ms < 0
+                && knows_close
                 && is_timely(run, upload)
                 && is_synced(run, upload)
                 && timeline.keeps_data(

@@ -54,6 +54,8 @@ pub(super) struct Batcher {
     omissions: BTreeMap<ItemId, Omission>,
     has_new_omissions: bool,
     omission_log: OmissionLog,
+    /// The items that have joined the queue since it last had to wait for a worker, or was empty.
+    unlogged_ids: Vec<ItemId>,
 }
 
 /// Stores and spreads the `batch` of a group that was at `position` in the queue.
@@ -133,6 +135,7 @@ impl Batcher {
                 && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
         });
         let (now, duplicate_count) = (environment.context.now.monotonic, duplicates.count());
+        self.unlogged_ids.extend(&submission.header().item_ids);
         self.queue.push_submission(now, admitted, duplicate_count);
     }
 
@@ -170,7 +173,24 @@ impl Batcher {
 
     /// Starts the screening jobs that are due, and publishes what cannot wait for one.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
+        self.take_due_groups(environment);
+        let is_blocked = |position: Position| {
+            position.is_penalized || environment.context.now.monotonic >= self.next_group
+        };
+        match self.queue.get_first_position() {
+            None => self.unlogged_ids.clear(),
+            // The wait for a worker has no bound, and a crash during it must not make a bid `late`.
+            Some(position)
+                if is_blocked(position) || self.queue.get_size(false).is_full_group() =>
+            {
+                (self.unlogged_ids.drain(..)).for_each(|id| self.omission_log.push(id))
+            }
+            Some(_) => {}
+        }
         self.omission_log.flush_omissions(environment.context);
+    }
+
+    fn take_due_groups(&mut self, environment: &mut Environment) {
         let now = environment.context.now.monotonic;
         let admission_end = now + environment.close.admission_time_left();
         for job in self.jobs.values_mut() {

@@ -4,11 +4,17 @@
 //! that this node has published takes its lane at once.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use tally_protocol::{CarrierIndex, ItemId, LaneIndex};
 
 use super::Environment;
 use super::screening::LogStatus;
+
+/// This node leaves one duplicate to the log in this time, and saves up for [`MAX_SAVED_TIME`]. Hundreds
+/// of carriers could otherwise each spend their allowance at every node before the log has counted it.
+const LOGGED_DUPLICATE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_SAVED_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Duplicates {
@@ -16,6 +22,8 @@ pub(super) struct Duplicates {
     first_bids: HashMap<(CarrierIndex, LaneIndex), ItemId>,
     /// The duplicates of each carrier that this node has left to the log.
     published_counts: HashMap<CarrierIndex, u32>,
+    /// A virtual clock that each of those advances.
+    virtual_time: Duration,
 }
 
 impl Duplicates {
@@ -51,10 +59,14 @@ impl Duplicates {
         if self.is_duplicate(environment, carrier, lane, id) {
             let count = self.published_counts.entry(carrier).or_default();
             let limit = environment.context.limits().carrier_logged_refusals;
-            if outcomes.get_refused_count(carrier).max(*count) >= limit {
+            let now = environment.context.now.monotonic;
+            if outcomes.get_refused_count(carrier).max(*count) >= limit
+                || self.virtual_time >= now + MAX_SAVED_TIME
+            {
                 return LogStatus::Duplicate;
             }
             *count += 1;
+            self.virtual_time = self.virtual_time.max(now) + LOGGED_DUPLICATE_INTERVAL;
         }
         LogStatus::Undecided
     }

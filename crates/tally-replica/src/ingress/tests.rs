@@ -481,6 +481,38 @@ fn duplicates_are_omitted_before_the_log_has_decided_the_first_bids() {
 }
 
 #[test]
+fn duplicates_of_all_carriers_reach_the_log_at_a_bounded_rate() {
+    let mut entry = EntryNode::start();
+    let mut count_published = |carrier, step, delay_ms| {
+        entry.node.advance_time(delay_ms);
+        let items = (0..30).map(|lane| entry.create_priced_bid(carrier, lane, step));
+        entry.submit_items(carrier, &Vec::from_iter(items));
+        entry.finish_jobs();
+        let sizes = entry.take_batch_sizes().into_iter();
+        sizes.map(|size| size.0).sum::<usize>()
+    };
+    let firsts = [0, 1, 2].map(|carrier| count_published(carrier, None, 100));
+    assert_eq!(firsts, [30; 3]);
+    let duplicates = [0, 1, 2].map(|carrier| count_published(carrier, Some(0), 100));
+    assert_eq!(duplicates, [30, 21, 1]);
+}
+
+/// From seed 32001723.
+#[test]
+fn bid_that_waits_for_a_worker_is_known_after_a_restart() {
+    let mut entry = EntryNode::start();
+    let items = [0, 1, 2].map(|lane| entry.create_bid(0, lane, true));
+    let ids = items.map(|item| {
+        entry.submit_items(0, std::slice::from_ref(&item));
+        entry.node.advance_time(50);
+        entry.sign_items(0, &[item]).header().item_ids[0]
+    });
+    let node = entry.node.restart();
+    let uncounted = &node.replica.ingress.uncounted;
+    assert_eq!(ids.map(|id| uncounted.contains(&id)), [false, false, true]);
+}
+
+#[test]
 fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
     let (mut node, _) = Harness::start_voting();
     let mut certifier = DelayCertifier::default();

@@ -3,7 +3,7 @@
 //!
 //! A stored batch is the durable record of an admission. Those that the log counted have outcomes,
 //! so only the others are read, and only once their set is closed. A valid duplicate that screening
-//! omits is in no batch, so its id goes to a log of its own.
+//! omits is in no batch, nor is a bid that waits for a worker, so their ids go to a log of their own.
 
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;

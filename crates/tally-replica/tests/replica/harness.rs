@@ -365,6 +365,7 @@ impl Harness {
                 Write::Commit(bytes) => stored.commits.push(bytes.clone()),
                 Write::Votes(bytes) => stored.votes.push(bytes.clone()),
                 Write::Announcements(bytes) => stored.announcements.push(bytes.clone()),
+                Write::Omissions(bytes) => stored.omissions.push(bytes.clone()),
                 _ => {}
             }
         }
