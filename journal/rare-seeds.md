@@ -52,6 +52,9 @@ the nodes cause alone still excuses nothing.
 | 31001367 | A bid that reached a node in time is `late` | The node crashed during a sync that a slow disk had started. The checker saw the disk as fast again once its fault had ended. | A slow sync counts until it ends. |
 | 32001723 | The same | The bid waited 504 ms for a slow worker, and its node crashed. The screening timeout starts with the job, not with the admission. | The ids of bids that wait for a worker are logged. A timeout from the admission would waste more screening in an overload. |
 | 32002524 | The same | The only running honest node had restored old data, and nobody could tell it of an extension. It declined the bid. | The check needs a node that admitted the bid or was in a quorum, if the round was extended. |
+| 32005439 | The same | The node's disk silently corrupted the batch, and the client then repeated the upload there. | The check counts the loss of data from the first admission. |
+| 32005902 | A timely bid is lost | All nodes were paused for 8 s in the millisecond of its arrival, and the checker took it to have arrived after the pause. | It allows for the rounding. |
+| 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
 Storing the vote in the key directory would not have covered that. I could not stage the first seed by hand: in 800 runs of similar faults, no hold was overtaken.

@@ -21,7 +21,8 @@ use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{ArchivePlan, BatchId, Write};
 
-/// How long a certified round goes on for live nodes that have not finished their archive.
+/// How long a certified round goes on for live nodes that have not finished their archive, and for
+/// this node's receipts.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -148,11 +149,13 @@ impl Checkpointer {
         output.map(|(conclusion, plan)| self.store_plan(context, *conclusion, plan))
     }
 
-    /// Returns the certificate once it is time to leave the round.
+    /// Returns the certificate once it is time to leave the round. Nobody signs an outcome after that,
+    /// so a node that has lost some of its receipts in a restart first collects them again.
     pub fn get_end(
         &mut self,
         context: &mut Context,
         peers: &Peers,
+        execution: &Execution,
     ) -> Option<Certificate<Checkpoint>> {
         let certificate = self.endorsements.certificate()?;
         let signers = self.endorsements.signers();
@@ -161,7 +164,12 @@ impl Checkpointer {
             .get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
-        (is_everyone_done || context.poll_deadline(Timer::Linger, end_time))
+        let has_receipts = execution.has_every_receipt()
+            || matches!(
+                certificate.statement.conclusion,
+                Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }
+            );
+        (is_everyone_done && has_receipts || context.poll_deadline(Timer::Linger, end_time))
             .then(|| certificate.clone())
     }
 }

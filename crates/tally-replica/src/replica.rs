@@ -570,10 +570,10 @@ impl Replica {
     }
 
     fn end_round(&mut self) {
-        let end = self
-            .received_end
-            .take()
-            .or_else(|| self.checkpointer.get_end(&mut self.context, &self.peers));
+        let end = self.received_end.take().or_else(|| {
+            self.checkpointer
+                .get_end(&mut self.context, &self.peers, &self.execution)
+        });
         if let Some(certificate) = end {
             tracing::info!(round = %certificate.statement.round, "the round has ended");
             self.serve_clients(Ingress::respond_to_all);

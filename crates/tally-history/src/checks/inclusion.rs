@@ -126,10 +126,9 @@ impl Precondition<'_> {
                  earliest_arrival_ms,
                  ..
              }| {
-                let arrival_ms = run
-                    .history
-                    .timeline
-                    .find_first_uptime_ms(node, earliest_arrival_ms);
+                // Times are rounded, so a fault in the same millisecond can follow the arrival.
+                let timeline = &run.history.timeline;
+                let arrival_ms = timeline.find_first_uptime_ms(node, earliest_arrival_ms - 1);
                 arrival_ms.is_none_or(|arrival_ms| {
                     arrival_ms > run.closed_set_ms
                         && run.is_correct(run.history.timeline.get_state(node, arrival_ms))
@@ -215,14 +214,16 @@ pub(super) fn check_timely_reasons(run: &Run, check: &mut Check) {
             let knows_close = upload.is_admitted
                 || run.history.extension_ms.is_none()
                 || run.is_in_quorum(upload.node, &arrival);
+            // A node stores a submission only once.
+            let admissions = (send.uploads.iter())
+                .filter(|other| other.node == upload.node && other.is_admitted);
+            let stored_at_ms = (admissions.map(|other| other.earliest_arrival_ms))
+                .fold(upload.earliest_arrival_ms, i64::min);
             upload.earliest_arrival_ms < 0
                 && knows_close
                 && is_timely(run, upload)
                 && is_synced(run, upload)
-                && timeline.keeps_data(
-                    upload.node,
-                    &(upload.earliest_arrival_ms..=send.ended_at_ms),
-                )
+                && timeline.keeps_data(upload.node, &(stored_at_ms..=send.ended_at_ms))
                 && run.is_in_quorum(
                     upload.node,
                     &(run.closed_set_ms.min(send.ended_at_ms)..=send.ended_at_ms),

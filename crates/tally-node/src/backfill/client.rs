@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use rand_core::Rng;
 use tally_protocol::encoding::{encode, hash};
 use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
-use tally_replica::{Message, Resolver};
+use tally_replica::{Message, Resolver, StoredOutcomes};
 
 use super::protocol::{ArchiveState, Query, Reply, Request};
 use super::{Inventory, SendMessage};
@@ -66,6 +66,12 @@ impl Inventory {
                 tracing::warn!(%round, error = format!("{error:#}"), "cannot open an ended round");
                 None
             });
+        if stored.as_ref().is_some_and(|stored| {
+            stored.plan.result.is_some()
+                && StoredOutcomes::load(&*stored.files, &stored.plan).is_none()
+        }) {
+            self.lost_outcomes.lock().insert(round);
+        }
         let state = match stored.map(|stored| stored.plan) {
             Some(plan) => {
                 let content = hash(
@@ -113,6 +119,7 @@ impl Client {
                         self.backfill_round(round);
                     }
                 }
+                self.backfill_outcomes();
                 self.backfill_awards();
                 next_pass = Instant::now() + retry_delay;
                 if inventory.has_quorum_read() {

@@ -13,7 +13,7 @@ mod server;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -43,6 +43,8 @@ pub(crate) struct Inventory {
     committee: Committee,
     retention_period: Duration,
     states: Mutex<BTreeMap<RoundId, ArchiveState>>,
+    /// The rounds with a complete archive whose outcomes are lost.
+    lost_outcomes: Mutex<BTreeSet<RoundId>>,
     awards: Mutex<AwardStates>,
     /// Whether a quorum has reported the committees before the earliest one that this node knows.
     has_chain_quorum_read: AtomicBool,
@@ -57,6 +59,7 @@ impl Inventory {
             committee,
             retention_period,
             states: Mutex::default(),
+            lost_outcomes: Mutex::default(),
             awards: Mutex::default(),
             has_chain_quorum_read: AtomicBool::new(false),
             pending_close: Mutex::default(),

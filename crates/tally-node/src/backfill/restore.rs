@@ -9,8 +9,8 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{Certificate, Checkpoint, NodeId, NodeSet, RoundId, Timestamp};
 use tally_replica::{ArchivePlan, Batch, BatchSource, StoredOutcomes};
 
-use super::client::Client;
-use super::protocol::{MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
+use super::client::{Client, STATE_TIMEOUT};
+use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
 use crate::storage::{BatchIndex, Restoration, RoundFiles};
 
 const MAX_PLAN_SIZE: usize = 256 << 20;
@@ -45,6 +45,30 @@ impl Client {
         restoration.finish(&plan, checkpoint, end_time)?;
         tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
         Ok(())
+    }
+
+    /// Fetches the lost outcomes of rounds whose archive this node has. Peers need not have any: rounds
+    /// of version 1 stored none.
+    pub fn backfill_outcomes(&self) {
+        let (storage, lost) = (&self.inventory.storage, &self.inventory.lost_outcomes);
+        let restore_outcomes = |round| {
+            let (plan, _) = storage.read_final_plan(round).ok()??;
+            let restoration = storage.start_restoration(round).ok()?;
+            let replies = self.ask_peers(self.peers, round, Query::State, STATE_TIMEOUT);
+            let is_complete =
+                |reply: &_| matches!(reply, Reply::State(ArchiveState::Complete { .. }));
+            let mut holders = replies.into_iter().filter(|(_, reply)| is_complete(reply));
+            holders.find(|(peer, _)| {
+                self.fetch_outcomes(round, *peer, &plan, &restoration)
+                    .is_ok()
+            })
+        };
+        let rounds = lost.lock().clone();
+        for round in rounds {
+            if !storage.has_batches(round) || restore_outcomes(round).is_some() {
+                lost.lock().remove(&round);
+            }
+        }
     }
 
     /// Returns a plan that matches the certified checkpoint of `round`.

@@ -9,7 +9,7 @@ use std::time::Instant;
 use tally_protocol::encoding::encode;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{Certificate, Checkpoint};
-use tally_replica::ArchivePlan;
+use tally_replica::{ArchivePlan, StoredOutcomes};
 
 use super::protocol::{Reply, Request};
 use super::server::Server;
@@ -25,19 +25,36 @@ fn run_backfill(
     version: &str,
     alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
 ) -> (ArchiveState, bool, bool) {
+    run_backfill_without(None, version, alter_reply)
+}
+
+/// Does the same, and if there is a `lost_file`, starts from the fixture's data without that file of the round.
+fn run_backfill_without(
+    lost_file: Option<&str>,
+    version: &str,
+    alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
+) -> (ArchiveState, bool, bool) {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("fixture");
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("../../fixtures")
         .join(version);
-    assert!(
-        std::process::Command::new("cp")
-            .arg("-r")
-            .args([&fixture, &root])
-            .status()
-            .unwrap()
-            .success()
-    );
+    let copy_directory = |source: &Path, target: &Path| {
+        let mut command = std::process::Command::new("cp");
+        assert!(
+            command
+                .arg("-r")
+                .args([source, target])
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    copy_directory(&fixture, &root);
+    if let Some(name) = lost_file {
+        copy_directory(&fixture.join("data"), directory.path());
+        std::fs::remove_file(directory.path().join("data/round-1").join(name)).unwrap();
+    }
     std::fs::set_permissions(root.join("keys/identity"), PermissionsExt::from_mode(0o600)).unwrap();
     let committee =
         Committee::from_toml(&std::fs::read_to_string(root.join("committee.toml")).unwrap())
@@ -91,6 +108,12 @@ fn run_backfill(
         std::thread::sleep(Duration::from_millis(5));
     }
     let restored = target.storage.open_ended_round(ROUND).unwrap();
+    if let Some(stored) = restored.as_ref().filter(|_| lost_file.is_some()) {
+        while StoredOutcomes::load(&*stored.files, &stored.plan).is_none() {
+            assert!(Instant::now() < deadline, "the outcomes are not restored");
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
     let read_standings = |root: &Path| std::fs::read(root.join("data/round-1/standings")).ok();
     (
         target.get_state(ROUND).unwrap(),
@@ -122,6 +145,14 @@ fn plans_that_fail_the_audit_and_forged_batches_are_discarded() {
     });
     assert!(is_restored);
     assert_eq!(plan_count.load(Ordering::Relaxed), 4);
+}
+
+#[test]
+fn lost_outcomes_are_restored_without_a_transfer_of_the_archive() {
+    let (_, is_restored, _) = run_backfill_without(Some("outcomes"), "0.3.0", |reply| {
+        assert!(!matches!(reply, Reply::Plan(_) | Reply::Batches(_)));
+    });
+    assert!(is_restored);
 }
 
 #[test]

@@ -225,6 +225,12 @@ impl Execution {
                 .is_none_or(|(block, _)| block.batches[0].kind > Some(kind))
     }
 
+    /// Returns whether both sets are closed, and every block of them is executed and certified.
+    pub fn has_every_receipt(&self) -> bool {
+        self.is_complete(ItemKind::Claim)
+            && self.receipts.certified_count() == self.receipts.block_count()
+    }
+
     /// Returns whether this node has verified every block that arrived before the last moments.
     pub fn is_caught_up(&self, context: &Context) -> bool {
         let is_recent =
