@@ -1,13 +1,13 @@
 //! Counts the cases that a round has covered, for its [`Report`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tally_client::Verdict;
 use tally_history::{Check, SendRecord, Upload};
-use tally_protocol::{CarrierIndex, LaneIndex, Reason, RoundId};
+use tally_protocol::{CarrierIndex, ItemKind, LaneIndex, Reason, RoundId};
 
-use super::Checker;
+use super::{Checker, ItemFacts};
 use crate::{Promise, Report};
 
 /// A node that is not congested sends a bid well within this time of its admission.
@@ -95,8 +95,22 @@ impl Checker<'_> {
         }
         let p7_checks = checks.iter().filter(|check| check.promise == Promise::P7);
         report.guaranteed_bid_count += p7_checks.map(|check| check.case_count).sum::<u64>();
-        for id in &record.omitted_duplicates {
+        let get_slot = |facts: &ItemFacts| {
+            (facts.kind == ItemKind::Bid && facts.defect.is_none())
+                .then_some((facts.carrier_index, facts.content.item.lane))
+        };
+        let mut bid_counts = BTreeMap::<_, u32>::new();
+        for slot in record.items.values().filter_map(get_slot) {
+            *bid_counts.entry(slot).or_default() += 1;
+        }
+        // The list also has the items that waited for a worker.
+        for id in &record.omitted_items {
             let facts = &record.items[id];
+            if self.holders.contains_key(id)
+                || get_slot(facts).is_none_or(|slot| bid_counts[&slot] < 2)
+            {
+                continue;
+            }
             let counted = record.find_counted_bid(facts.carrier_index, facts.content.item.lane);
             report.omitted_duplicate_count += 1;
             report.orphaned_duplicate_count += u64::from(counted.is_none());

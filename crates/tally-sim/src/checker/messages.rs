@@ -95,7 +95,7 @@ impl Checker<'_> {
             Write::Omissions(bytes) if !observed.host.is_malicious => {
                 let ids: Vec<ItemId> =
                     decode_versioned(bytes).expect("the record is a list of ids");
-                self.get_round_mut(round).omitted_duplicates.extend(ids);
+                self.get_round_mut(round).omitted_items.extend(ids);
             }
             Write::Commit(bytes) => {
                 let commit: Commit =

@@ -80,8 +80,8 @@ pub(crate) struct RoundRecord {
     accepted_items: BTreeSet<ItemId>,
     /// The items with a certified refusal, or one that an honest node signed.
     refused_items: BTreeSet<ItemId>,
-    /// The valid duplicates that honest entry nodes have left out of their batches.
-    omitted_duplicates: BTreeSet<ItemId>,
+    /// The items that honest entry nodes have logged as being in none of their batches yet.
+    omitted_items: BTreeSet<ItemId>,
     /// The arrivals of submissions, by the client's index and the request.
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
     /// The nodes that have the certified round on their disks, or are writing it.

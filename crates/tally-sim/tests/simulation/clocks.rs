@@ -58,17 +58,18 @@ fn nodes_that_admit_one_late_bid_in_turn_do_not_certify_it() {
     }
 }
 
-/// From seed 1041126. Each side of the split is a weak quorum, and no side is a quorum.
+/// From seed 1041126. Node 6 admits a late bid while it hears only node 1. Node 4 is alone, and its
+/// clock is slow when the split ends. The three are a weak quorum.
 #[test]
 fn clocks_that_step_back_in_turn_during_a_split_reopen_no_deadline() {
-    for seed in 0..4 {
-        let split = Fault::Partition(select_nodes(1..=3));
-        let scenario = Scenario::new(seed, 6, 4).with_fault(
-            Close.offset_by(-3_000),
-            FaultEnd::After(20_000),
-            split,
-        );
-        let steps: [(&[u8], _, _); 2] = [(&[1], -1_000, 7_000), (&[2], 10_000, 14_000)];
+    for seed in 0..8 {
+        let restarts = [(select_nodes([2, 3, 5]), Close.offset_by(20_000))];
+        let split = Fault::Partition(select_nodes([1, 6]));
+        let mut scenario = Scenario::new(seed, 6, 4)
+            .with_outage(Close.offset_by(-4_000), restarts)
+            .with_fault(Close.offset_by(-4_000), FaultEnd::After(17_000), split);
+        scenario.grace_ms = 1_000;
+        let steps: [(&[u8], _, _); 2] = [(&[6], -500, 2_100), (&[4], 4_300, 18_000)];
         let report = run_to_result(&step_clocks_back(scenario, &steps));
         assert_eq!(report.counted_late_bid_count, 0);
     }

@@ -1,7 +1,7 @@
 //! Every item gets a verdict with the true reason, also after its round has ended.
 
 use tally_protocol::{NodeId, Reason};
-use tally_sim::Milestone::{Checkpoint, Close};
+use tally_sim::Milestone::{Checkpoint, Close, Open, Shares};
 use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
 
 use crate::{end_at, run_to_result};
@@ -58,4 +58,26 @@ fn late_claims_get_a_verdict_although_few_requests_can_wait() {
         late_count += report.unrecorded_claim_count;
     }
     assert!(late_count > 0);
+}
+
+/// Only node 1 runs during the bidding, and a partition then keeps its batches out of the set. It has
+/// omitted duplicates of their bids. The checks of every run forbid `duplicate` without a counted bid.
+#[test]
+fn omitted_duplicate_of_a_lost_bid_is_refused_as_not_recorded() {
+    for seed in 0..4 {
+        let restarts = [(select_nodes(2..=4), Close.offset_by(1_000))];
+        let isolation = Fault::Partition(select_nodes([1]));
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_outage(Open.offset_by(3_000), restarts)
+            .with_fault(Close.offset_by(0), end_at(Shares), isolation);
+        scenario.carrier_logged_refusals = 0;
+        let plan = &mut scenario.rounds[0];
+        (plan.carrier_count, plan.bidding_period_ms) = (60, 15_000);
+        let report = run_to_result(&scenario);
+        assert!(report.orphaned_duplicate_count > 0, "{report:?}");
+        assert_eq!(
+            (report.unknown_count, report.timely_refused_as_late_count),
+            (0, 0)
+        );
+    }
 }
