@@ -212,7 +212,7 @@ async fn corrupt_batch_aborts_an_archive_and_is_fetched_again() {
 }
 
 #[tokio::test]
-async fn ended_round_refuses_a_bid_that_its_set_lacks() {
+async fn ended_round_refuses_a_bid_and_a_claim_that_its_sets_lack() {
     let (nodes, client) = start_committee().await;
     let round = open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
     for node in 1..=4 {
@@ -223,26 +223,24 @@ async fn ended_round_refuses_a_bid_that_its_set_lacks() {
         &mut UnwrapErr(getrandom::SysRng),
     );
     let bid = prepare_bid(&round, &key, LaneIndex(0), Some(1), random).unwrap();
-    let submission = Submission::sign(
-        &nodes.committee,
-        &key,
-        ItemKind::Bid,
-        round.id(),
-        &[bid.item],
-    )
-    .unwrap();
-    let subject = Subject {
-        round: round.id(),
-        kind: ItemKind::Bid,
-        id: submission.header().item_ids[0],
-        submission: submission.id(),
-    };
-    let reports = client
-        .submit_all(vec![submission], SubmitOptions::default())
-        .await;
-    let verdict = &reports[0].items[0].verdict;
-    assert_eq!(verdict.reason(), Some(Reason::Late), "{reports:?}");
-    verdict.verify(&nodes.committee, &subject).unwrap();
+    // The set is closed, so the bytes of the claim do not matter.
+    let items = [bid.item];
+    for kind in [ItemKind::Bid, ItemKind::Claim] {
+        let submission =
+            Submission::sign(&nodes.committee, &key, kind, round.id(), &items).unwrap();
+        let subject = Subject {
+            round: round.id(),
+            kind,
+            id: submission.header().item_ids[0],
+            submission: submission.id(),
+        };
+        let reports = client
+            .submit_all(vec![submission], SubmitOptions::default())
+            .await;
+        let verdict = &reports[0].items[0].verdict;
+        assert_eq!(verdict.reason(), Some(Reason::Late), "{reports:?}");
+        verdict.verify(&nodes.committee, &subject).unwrap();
+    }
 }
 
 #[tokio::test]

@@ -9,6 +9,8 @@ mod hold;
 mod key_generation;
 mod proposals;
 mod succession;
+#[cfg(test)]
+mod tests;
 mod voiding;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};

@@ -1,0 +1,59 @@
+use super::*;
+use crate::harness::{Harness, ROUND, create_digest};
+
+const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
+const HOLD_MS: u64 = 24_000;
+
+fn create_open_ledger() -> Ledger {
+    let manifest = Arc::new(Manifest {
+        close_time: CLOSE_TIME,
+        outage_hold_ms: HOLD_MS,
+        step_count: 2,
+        steps_per_element: 2,
+        ..Manifest::default()
+    });
+    let terms = Terms {
+        digest: manifest.get_digest(),
+        layout: BidLayout::new(2, 2, 1).expect("the layout is in range"),
+        manifest,
+        close_time: CLOSE_TIME,
+        withdrawn_lanes: BTreeSet::new(),
+    };
+    let (kind, time) = (ItemKind::Bid, CLOSE_TIME);
+    Ledger {
+        stage: Stage::Open(Deadline { kind, time }),
+        terms: Some(terms),
+        ..Ledger::default()
+    }
+}
+
+/// From seed 31004648. Node 8 has sealed, lost its data, and then voted for the hold.
+#[test]
+fn seals_that_were_in_transit_do_not_end_a_hold() {
+    let ((mut harness, _), mut ledger) = (Harness::start_voting(), create_open_ledger());
+    let create_seal = |delay_ms| RecordBody::DatedSeal {
+        kind: ItemKind::Bid,
+        deadline: CLOSE_TIME,
+        time: CLOSE_TIME + std::time::Duration::from_millis(delay_ms),
+    };
+    let close_time = CLOSE_TIME;
+    for (signers, body, is_closed) in [
+        (1..=8, RecordBody::Hold { close_time }, false),
+        (8..=21, create_seal(5_000), false),
+        (8..=21, create_seal(HOLD_MS - 1), false),
+        (8..=21, create_seal(HOLD_MS), true),
+    ] {
+        for signer in signers {
+            let (round, body) = (ROUND, body.clone());
+            let record = Arc::new(harness.sign(signer, Record { round, body }));
+            let (kind, digest) = (None, create_digest(signer.into()));
+            ledger.try_apply(
+                &mut harness.replica.context,
+                BatchId { kind, digest },
+                &record,
+            );
+        }
+        assert_eq!(ledger.hold.decision, HoldDecision::Held);
+        assert_eq!(ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
+    }
+}
