@@ -7,7 +7,6 @@ use tally_protocol::{Digest, Format, Motion, RecordBody};
 
 use crate::close::{Close, Hold};
 use crate::context::Context;
-use crate::job::Output;
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
 
 enum Review {
@@ -20,6 +19,9 @@ enum Review {
     Rejected(String),
     Approved,
 }
+
+/// A job's result: a proposal's digest, and why its manifest is invalid.
+pub(crate) struct ManifestCheck(pub Digest, pub Option<String>);
 
 #[derive(Default)]
 pub(crate) struct Approval {
@@ -118,7 +120,7 @@ fn start_review(context: &mut Context, digest: Digest, motion: &Motion) -> Revie
     }
     let manifest = manifest.clone();
     context.run_job("check_manifest", move |_, _| {
-        Output::ManifestCheck(
+        ManifestCheck(
             digest,
             manifest.validate().err().map(|error| error.to_string()),
         )

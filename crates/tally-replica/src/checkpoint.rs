@@ -15,7 +15,6 @@ use tally_protocol::{
 use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
 use crate::execution::Execution;
-use crate::job::Output;
 use crate::ledger::{Endorsements, Ledger, Stage};
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -24,6 +23,9 @@ use crate::{ArchivePlan, BatchId, Write};
 /// How long a certified round goes on for live nodes that have not finished their archive, and for
 /// this node's receipts.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A job's result: the conclusion and the encoded plan of the whole archive, or an unreadable batch.
+pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, Bytes), BatchId>);
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
@@ -190,11 +192,11 @@ fn start_final_plan(context: &mut Context, execution: &Execution, plan: &Archive
         if has_declarations {
             match bids.collect_declarations(&plan.claim_batches, source) {
                 Ok(declarations) => plan.declarations = Some(declarations),
-                Err(missing) => return Output::FinalPlan(Err(missing)),
+                Err(missing) => return FinalPlan(Err(missing)),
             }
         }
         let conclusion = plan.get_conclusion().expect("the plan is complete");
-        Output::FinalPlan(Ok((conclusion.into(), encode_versioned(&plan).into())))
+        FinalPlan(Ok((conclusion.into(), encode_versioned(&plan).into())))
     });
     true
 }

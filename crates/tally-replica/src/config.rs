@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tally_crypto::Backend;
+use tally_crypto::bid::{Decoder, Walks};
 use tally_protocol::{Committee, Manifest, Motion, SigningKey, Timestamp};
-
-use crate::SearchLimits;
 
 /// What a replica is created from, besides its stored state.
 #[derive(Clone, Debug)]
@@ -215,5 +214,26 @@ impl Default for Limits {
 impl Limits {
     pub(crate) fn heartbeat_interval(&self) -> Duration {
         Duration::from_millis(self.heartbeat_interval_ms.max(1))
+    }
+}
+
+/// How a node decodes totals. Only simulations, whose lanes have few bids, change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SearchLimits {
+    /// See [`Decoder::with_candidate_limit`].
+    pub max_local_candidates: u64,
+    /// The number of walks in a job.
+    pub walk_count: usize,
+    /// The fewest chunks that the nodes divide among themselves.
+    pub min_divided_chunk_count: usize,
+}
+
+impl Default for SearchLimits {
+    fn default() -> Self {
+        Self {
+            max_local_candidates: Decoder::DEFAULT_CANDIDATE_LIMIT,
+            walk_count: Walks::DEFAULT_COUNT,
+            min_divided_chunk_count: 2,
+        }
     }
 }

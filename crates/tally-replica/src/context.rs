@@ -9,8 +9,9 @@ use tally_protocol::{
 };
 
 use crate::clock::Clock;
+use crate::job::IntoJobOutput;
 use crate::timer::{Timer, Wakeup};
-use crate::{Action, Config, Directory, Envelope, Limits, Message, Now, Write};
+use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
 
 /// Names a write, so that its sync can be awaited. The default one is always synced.
 #[derive(Clone, Copy, Debug, Default)]
@@ -144,6 +145,15 @@ impl Context {
 
     pub fn take_records(&mut self) -> Vec<RecordBody> {
         std::mem::take(&mut self.records)
+    }
+
+    /// Asks the host to run `work`. The replica routes the result by its type.
+    pub fn run_job<T: IntoJobOutput>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> T + Send + 'static,
+    ) {
+        self.push_action(Action::Run(Job::new(name, work)));
     }
 
     pub fn write(&mut self, write: Write) -> WriteTicket {

@@ -40,6 +40,7 @@ mod harness;
 mod host;
 mod ingress;
 mod job;
+mod job_output;
 mod ledger;
 mod mempool;
 mod message;
@@ -57,11 +58,10 @@ pub use archive_plan::{
 };
 pub use batch::{Batch, BatchContent, BatchId};
 pub use certified_outcomes::CertifiedOutcomes;
-pub use config::{Config, Limits, Policy};
+pub use config::{Config, Limits, Policy, SearchLimits};
 pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-pub use decryption::{ChunkReport, SearchLimits};
 pub use ended::{EndedItems, ReceivedItems};
 pub use execution::StoredOutcomes;
 pub use host::{
@@ -69,7 +69,8 @@ pub use host::{
 };
 pub use job::{Job, JobOutput};
 pub use message::{
-    Acknowledgement, Deadline, Envelope, Heartbeat, Message, MonotonicTime, Offer, UptimeReport,
+    Acknowledgement, ChunkReport, Deadline, Envelope, Heartbeat, Message, MonotonicTime, Offer,
+    UptimeReport,
 };
 pub use replica::Replica;
 pub use resolver::Resolver;

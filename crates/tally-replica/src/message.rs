@@ -5,14 +5,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tally_crypto::PointBytes;
-use tally_crypto::bid::{Solution, Trail};
-use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned};
+use tally_crypto::bid::{ReportedPlaintext, Solution, Trail};
+use tally_protocol::encoding::{DecodeError, decode_versioned, encode_versioned, hash};
 use tally_protocol::{
-    Certificate, Checkpoint, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus, Signature,
-    Signed, Statement, Timestamp,
+    Certificate, Checkpoint, Digest, ItemKind, NodeId, ReceiptDelay, RoundId, RoundStatus,
+    Signature, Signed, Statement, Timestamp,
 };
 
-use crate::decryption::ChunkReport;
 use crate::{Batch, BatchId, CertifiedOutcomes, Commit, ConsensusMessage, RecoveryReport};
 
 /// A close of bidding or of claims.
@@ -22,6 +21,23 @@ pub struct Deadline {
     pub kind: ItemKind,
     /// When.
     pub time: Timestamp,
+}
+
+/// "These records of shares are valid, and decrypt this chunk to this plaintext."
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChunkReport {
+    /// The index of the chunk in the closed set.
+    pub chunk: u32,
+    /// A quorum's records.
+    pub records: Vec<BatchId>,
+    /// The plaintext.
+    pub plaintext: Arc<ReportedPlaintext>,
+}
+
+impl ChunkReport {
+    pub(crate) fn hash_plaintext(&self) -> Digest {
+        hash("tally v3 chunk report", &self.plaintext)
+    }
 }
 
 /// "These batches are on my disk, and I heard of them in time or 7 nodes have acknowledged them."

@@ -11,8 +11,8 @@ use tally_protocol::{
     VerifiedRound,
 };
 
-use crate::approval::Approval;
-use crate::checkpoint::Checkpointer;
+use crate::approval::{Approval, ManifestCheck};
+use crate::checkpoint::{Checkpointer, FinalPlan};
 use crate::close::{self, Close};
 use crate::consensus::Consensus;
 use crate::context::Context;
@@ -20,8 +20,8 @@ use crate::decryption::Decryption;
 use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::execution::Execution;
 use crate::ingress::{self, Ingress};
-use crate::job::Output;
-use crate::ledger::Ledger;
+use crate::job_output::Output;
+use crate::ledger::{Ledger, VerifiedDealing};
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::peers::{OwnState, Peers};
@@ -207,7 +207,7 @@ impl Replica {
                 directory,
                 write_count,
             } => self.context.handle_synced(directory, write_count),
-            Event::JobDone(output) => self.handle_output(output.0),
+            Event::JobDone(output) => self.handle_output(output.into_output()),
             Event::BatchUnreadable(id) => self.mempool.handle_unreadable(&self.context, id),
             Event::ApiStalled(is_stalled) => self.ingress.service.is_api_stalled = is_stalled,
             Event::Request {
@@ -350,7 +350,7 @@ impl Replica {
                 self.execution.handle_verdicts(context, mempool, verdicts)
             }
             Output::Execution(output) => self.execution.handle_output(context, mempool, output),
-            Output::FinalPlan(output) => {
+            Output::FinalPlan(FinalPlan(output)) => {
                 if let Err(missing) = self.checkpointer.handle_final_plan(context, output) {
                     self.execution.refetch_batch(context, mempool, missing);
                 }
@@ -358,8 +358,8 @@ impl Replica {
             Output::Screened(screened) => self.serve_clients(|ingress, environment| {
                 ingress.handle_screened(environment, screened)
             }),
-            Output::Dealing(dealing) => ledger.handle_dealing_check(dealing),
-            Output::ManifestCheck(digest, defect) => {
+            Output::Dealing(VerifiedDealing(dealing)) => ledger.handle_dealing_check(dealing),
+            Output::ManifestCheck(ManifestCheck(digest, defect)) => {
                 self.approval.handle_manifest_check(digest, defect)
             }
             Output::UncountedItems(items) => self.ingress.uncounted.handle_items(items),

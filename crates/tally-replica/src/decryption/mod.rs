@@ -26,14 +26,12 @@ use tally_protocol::{
 };
 
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
-pub use self::reports::ChunkReport;
 use self::reports::{ReportOutput, Reports};
-pub use self::search::SearchLimits;
 use self::search::SharedSearch;
 use crate::context::Context;
-use crate::job::Output;
 use crate::ledger::{Endorsements, FinalKeys};
 use crate::mempool::Mempool;
+use crate::message::ChunkReport;
 use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{BatchId, BatchSource};
@@ -357,7 +355,7 @@ impl Decryption {
         let (keys, share_context) = (keys.clone(), set.get_share_context(index as u32));
         context.run_job("decrypt_totals", move |source, _| {
             let result = decrypt_chunk(&keys, &share_context, &totals, &candidates, source);
-            Output::Decryption(DecryptionOutput::Chunk(index, result))
+            DecryptionOutput::Chunk(index, result)
         });
         chunk.is_running = true;
         self.running_job_count += 1;

@@ -15,7 +15,6 @@ use zeroize::Zeroizing;
 use crate::context::Context;
 use crate::dkg::{ReleaseGate, Secrets};
 use crate::execution::{Execution, TotalError, Totals};
-use crate::job::Output;
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
@@ -220,7 +219,7 @@ impl PartialDecryption {
                     totals,
                     chunks,
                 };
-                Output::PartialDecryption(PartialDecryptionOutput::Draft(accepted_count, draft))
+                PartialDecryptionOutput::Draft(accepted_count, draft)
             });
         }
     }
@@ -236,11 +235,11 @@ fn start_sum(context: &mut Context, set: &Arc<ClosedSet>, chunk: usize, totals: 
                 bid_count: set.lanes[lane.0 as usize].bid_count,
             })
         });
-        Output::PartialDecryption(PartialDecryptionOutput::Chunk {
+        PartialDecryptionOutput::Chunk {
             set: set.digest,
             chunk,
             progress: Progress::Summed(sums.collect()),
-        })
+        }
     });
 }
 
@@ -256,10 +255,10 @@ fn start_shares(
     let (totals, key_set, share) = (totals.clone(), key_set.clone(), share.clone());
     context.run_job("create_shares", move |_, rng| {
         let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
-        Output::PartialDecryption(PartialDecryptionOutput::Chunk {
+        PartialDecryptionOutput::Chunk {
             set: digest,
             chunk,
             progress: Progress::Shared(Zeroizing::new(shares)),
-        })
+        }
     });
 }

@@ -7,38 +7,18 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::{LanePlaintext, ReportedPlaintext};
 use tally_crypto::threshold::{
     FoldedChunk, KeyShare, PlaintextCheck, ThresholdError, create_decryption_shares,
 };
-use tally_protocol::encoding::hash;
 use tally_protocol::{ClosedSet, Digest, NodeId};
 
 use super::{DecryptionOutput, MAX_CHUNKS, PartialDecryption, RoundKeys};
 use crate::context::Context;
-use crate::job::Output;
-use crate::{BatchId, Message};
+use crate::{BatchId, ChunkReport, Message};
 
 /// A share set for one total of 256 elements.
 const MAX_CHECK_SHARES_SIZE: usize = 32 * (256 + 7);
-
-/// "These records of shares are valid, and decrypt this chunk to this plaintext."
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ChunkReport {
-    /// The index of the chunk in the closed set.
-    pub chunk: u32,
-    /// A quorum's records.
-    pub records: Vec<BatchId>,
-    /// The plaintext.
-    pub plaintext: Arc<ReportedPlaintext>,
-}
-
-impl ChunkReport {
-    fn hash_plaintext(&self) -> Digest {
-        hash("tally v3 chunk report", &self.plaintext)
-    }
-}
 
 pub(crate) enum ReportOutput {
     /// `None` if the plaintext of the chunk at this index is malformed.
@@ -282,7 +262,5 @@ fn run_job(
     name: &'static str,
     work: impl FnOnce(&mut dyn rand_core::CryptoRng) -> ReportOutput + Send + 'static,
 ) {
-    context.run_job(name, move |_, rng| {
-        Output::Decryption(DecryptionOutput::Report(work(rng)))
-    });
+    context.run_job(name, move |_, rng| DecryptionOutput::Report(work(rng)));
 }

@@ -12,34 +12,12 @@ use tally_protocol::{NodeId, NodeSet};
 
 use crate::Message;
 use crate::context::Context;
-use crate::job::Output;
 
 /// The trails or solutions that are read from one message: twice what a job yields.
 const MAX_MESSAGE_ENTRIES: usize = 8 * Walks::DEFAULT_COUNT;
 
 /// A search of a corrupt total never ends. A long search is only logged, since it proves nothing.
 const WARNING_INTERVAL: Duration = Duration::from_secs(120);
-
-/// How a node decodes totals. Only simulations, whose lanes have few bids, change it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SearchLimits {
-    /// See [`Decoder::with_candidate_limit`].
-    pub max_local_candidates: u64,
-    /// The number of walks in a job.
-    pub walk_count: usize,
-    /// The fewest chunks that the nodes divide among themselves.
-    pub min_divided_chunk_count: usize,
-}
-
-impl Default for SearchLimits {
-    fn default() -> Self {
-        Self {
-            max_local_candidates: Decoder::DEFAULT_CANDIDATE_LIMIT,
-            walk_count: Walks::DEFAULT_COUNT,
-            min_divided_chunk_count: 2,
-        }
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct SharedSearch {
@@ -91,7 +69,7 @@ impl SharedSearch {
             state.direct_walks(&mut walks);
             context.run_job("search_totals", move |_, rng| {
                 walks.run_steps(rng);
-                Output::Walks(walks)
+                walks
             });
             self.running_job_count += 1;
         }

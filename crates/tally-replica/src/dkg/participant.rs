@@ -9,7 +9,6 @@ use tally_protocol::{NodeId, NodeSet, RecordBody, TimeoutPhase};
 
 use super::Secrets;
 use crate::context::Context;
-use crate::job::Output;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -166,7 +165,7 @@ impl Participant {
             let parameters = parameters.clone();
             context.run_job("create_dealing", move |_, rng| {
                 let progress = Progress::Dealt(create_dealing(&parameters, node.0, rng));
-                Output::Keys(KeyOutput { attempt, progress })
+                KeyOutput { attempt, progress }
             });
         }
         let Some(dealers) = state.candidate else {
@@ -189,7 +188,7 @@ impl Participant {
             context.run_job("open_dealings", move |_, rng| {
                 let share = open_dealings(&parameters, &dealings, node.0, &secret, rng);
                 let progress = Progress::Opened(dealers, share);
-                Output::Keys(KeyOutput { attempt, progress })
+                KeyOutput { attempt, progress }
             });
         }
         if let (Some(keys), None) = (&state.keys, &ledger.round)

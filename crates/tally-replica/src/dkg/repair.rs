@@ -18,7 +18,6 @@ use tally_protocol::{NodeId, NodeSet};
 use super::Secrets;
 use crate::Message;
 use crate::context::Context;
-use crate::job::Output;
 use crate::ledger::FinalKeys;
 use crate::peers::Peers;
 use crate::resolver::Resolver;
@@ -76,7 +75,7 @@ impl Repair {
         let (key_set, share) = (keys.key_set.clone(), share.clone());
         context.run_job("create_repair_contribution", move |_, rng| {
             let contribution = create_repair_contribution(&key_set, &share, &request, rng).ok();
-            Output::Repair(RepairOutput::Contributed(request, contribution))
+            RepairOutput::Contributed(request, contribution)
         });
     }
 
@@ -210,7 +209,7 @@ impl Repair {
                 .map(|(node, bytes)| (*node, &bytes[..]))
                 .collect();
             let result = combine_repair_contributions(&key_set, &request, &secret, &contributions);
-            Output::Repair(RepairOutput::Combined(dealers, result))
+            RepairOutput::Combined(dealers, result)
         });
     }
 }

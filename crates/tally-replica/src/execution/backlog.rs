@@ -11,7 +11,6 @@ use super::scheduler::JOB_SIZE;
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::job::Output;
 use crate::mempool::Mempool;
 use crate::{Batch, BatchId};
 
@@ -129,9 +128,7 @@ impl Backlog {
                 self.running_job_count += 1;
                 let verifier = verifier.clone();
                 context.run_job("verify_backlog", move |source, rng| {
-                    Output::Execution(ExecutionOutput::BacklogVerdicts(
-                        verifier.verify(inputs, source, rng),
-                    ))
+                    ExecutionOutput::BacklogVerdicts(verifier.verify(inputs, source, rng))
                 });
             }
         }

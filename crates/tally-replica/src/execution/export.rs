@@ -10,7 +10,6 @@ use super::ExecutionOutput;
 use super::receipts::Receipts;
 use super::stored::{count_exported_blocks, read_certificate};
 use crate::context::Context;
-use crate::job::Output;
 use crate::timer::Timer;
 use crate::{CertifiedOutcomes, Message};
 
@@ -69,11 +68,7 @@ impl Exporter {
                         outcomes,
                     })
                 });
-                Output::Execution(ExecutionOutput::Exported(
-                    peer,
-                    requested.start,
-                    certified.collect(),
-                ))
+                ExecutionOutput::Exported(peer, requested.start, certified.collect())
             });
         }
     }

@@ -10,7 +10,6 @@ use tally_protocol::{PublishedResult, VerifiedRound};
 use super::ExecutionOutput;
 use super::scheduler::JOB_SIZE;
 use crate::context::Context;
-use crate::job::Output;
 use crate::{AcceptedItems, BatchId, BatchSource};
 
 /// A cache of 64 bytes for each bid.
@@ -93,7 +92,7 @@ impl FoldPrefetcher {
         context.run_job("fold_bids", move |source, _| {
             // A declaration that needs an unreadable batch has it fetched again.
             indices.for_each(|index| _ = bids.load_batch(index, source));
-            Output::Execution(ExecutionOutput::BidsFolded)
+            ExecutionOutput::BidsFolded
         });
     }
 }

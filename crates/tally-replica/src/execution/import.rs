@@ -12,7 +12,6 @@ use tally_protocol::NodeId;
 use super::ExecutionOutput;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::job::Output;
 use crate::peers::Peers;
 use crate::resolver::Resolver;
 use crate::timer::Timer;
@@ -166,7 +165,7 @@ impl Importer {
                         && block.is_valid(&committee, round))
                     .then_some(block)
                 });
-            Output::Execution(ExecutionOutput::Imported(peer, valid.collect()))
+            ExecutionOutput::Imported(peer, valid.collect())
         });
     }
 

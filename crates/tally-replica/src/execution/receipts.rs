@@ -17,7 +17,6 @@ use super::ExecutionOutput;
 use super::stored::{Roots, read_certificate};
 use crate::certified_outcomes::{build_tree, get_tree_root};
 use crate::context::Context;
-use crate::job::Output;
 use crate::timer::Timer;
 use crate::{Action, CacheWrite, Message};
 
@@ -295,9 +294,7 @@ impl Receipts {
             .collect();
         context.run_job("read_certificates", move |source, _| {
             let read = |(index, root)| (index, read_certificate(source, index, &root));
-            Output::Execution(ExecutionOutput::Certificates(
-                roots.into_iter().map(read).collect(),
-            ))
+            ExecutionOutput::Certificates(roots.into_iter().map(read).collect())
         });
     }
 

@@ -19,7 +19,6 @@ use super::stored::{OutcomeRecord, Roots, StoredBlock, load_records, read_certif
 use super::totals::{Location, SnapshotLoader, Totals, TotalsSnapshot};
 use super::verify::Verifier;
 use crate::context::Context;
-use crate::job::Output;
 use crate::timer::Timer;
 use crate::{Action, BatchSource, CacheKey, CacheWrite};
 
@@ -78,9 +77,7 @@ impl Snapshotter {
                 })
                 .into()
             };
-            Output::Execution(ExecutionOutput::Snapshot(
-                totals.take_snapshot(outcome_count).map(encode),
-            ))
+            ExecutionOutput::Snapshot(totals.take_snapshot(outcome_count).map(encode))
         });
     }
 
@@ -116,9 +113,7 @@ pub(crate) struct Restored {
 /// `block_ids` are the ids of the committed blocks, from height 1.
 pub(super) fn start_job(context: &mut Context, round: Arc<VerifiedRound>, block_ids: Vec<Digest>) {
     context.run_job("restore_execution", move |source, _| {
-        Output::Execution(ExecutionOutput::Restored(Box::new(restore_execution(
-            round, &block_ids, source,
-        ))))
+        ExecutionOutput::Restored(Box::new(restore_execution(round, &block_ids, source)))
     });
 }
 

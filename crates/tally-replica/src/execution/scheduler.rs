@@ -10,7 +10,6 @@ use tally_protocol::ItemKind;
 
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::context::Context;
-use crate::job::Output;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};
 
@@ -184,7 +183,7 @@ impl Scheduler {
             let inputs = self.take_job_inputs(kind);
             let verifier = verifier.clone();
             context.run_job("verify_batches", move |source, rng| {
-                Output::Verdicts(verifier.verify(inputs, source, rng))
+                verifier.verify(inputs, source, rng)
             });
         }
     }

@@ -17,7 +17,7 @@ use super::duplicates::Duplicates;
 use super::queue::{Admitted, Position, Queue};
 use super::screening::{Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
-use crate::job::Output;
+use crate::job_output::Output;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};

@@ -13,7 +13,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{ItemId, ItemKind};
 
 use crate::context::Context;
-use crate::job::Output;
+use crate::job_output::Output;
 use crate::ledger::Ledger;
 use crate::timer::Timer;
 use crate::{BatchId, Write};

@@ -35,7 +35,6 @@ pub(crate) use self::succession::check_candidate;
 use self::voiding::Voiding;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::job::Output;
 use crate::mempool::Mempool;
 use crate::{BatchId, Deadline};
 
@@ -88,6 +87,9 @@ enum DealingCheck {
     Running,
     Done(Option<Arc<Dealing>>),
 }
+
+/// A job's result: the dealing that the ledger waits for, or `None` if it is invalid.
+pub(crate) struct VerifiedDealing(pub Option<Arc<Dealing>>);
 
 #[derive(Default)]
 pub(crate) struct Ledger {
@@ -423,7 +425,7 @@ impl Ledger {
                         context.run_job("verify_dealing", move |_, _| {
                             let dealing =
                                 Dealing::verify_with_backend(&parameters, node.0, &bytes, backend);
-                            Output::Dealing(dealing.ok().map(Arc::new))
+                            VerifiedDealing(dealing.ok().map(Arc::new))
                         });
                         return None;
                     }
