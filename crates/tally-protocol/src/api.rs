@@ -171,7 +171,7 @@ define_json! {
         IncompatiblePeer,
         /// The node's verdicts or totals contradict its recorded outcomes, so it releases no share.
         ExecutionHalted,
-        /// Too few live nodes hold key shares to decrypt the round.
+        /// A quorum is live, but too few of its nodes hold key shares to decrypt the round.
         KeyShareShortage,
     }
 
