@@ -159,6 +159,7 @@ fn start_api_tasks(
 fn start_backfill(
     inventory: &Arc<Inventory>,
     node: NodeId,
+    worker_count: usize,
     inbox: &Arc<Inbox>,
     transport: Transport,
     storage: Arc<Storage>,
@@ -167,7 +168,7 @@ fn start_backfill(
         let round = storage.get_current_round();
         transport.send(peers, &tally_replica::Envelope { round, message });
     };
-    Backfill::start(inventory, node, inbox, Arc::new(send_message))
+    Backfill::start(inventory, node, worker_count, inbox, Arc::new(send_message))
 }
 
 /// A running node. Dropping it stops it.
@@ -242,8 +243,14 @@ impl Node {
             "started the node"
         );
 
-        let backfill =
-            start_backfill(&inventory, node, &inbox, transport.clone(), storage.clone())?;
+        let backfill = start_backfill(
+            &inventory,
+            node,
+            worker_count,
+            &inbox,
+            transport.clone(),
+            storage.clone(),
+        )?;
         let (policy, limits) = (config.policy, config.limits);
         let host = Host {
             config: tally_replica::Config {

@@ -33,6 +33,8 @@ pub(super) struct Client {
     pub inventory: Arc<Inventory>,
     pub node: NodeId,
     pub peers: NodeSet,
+    /// The threads of an audit. They inherit this thread's niceness.
+    pub audit_thread_count: usize,
     pub send_message: SendMessage,
     pub replies: Receiver<(NodeId, Vec<u8>)>,
     pub awaited: Arc<Mutex<(u64, NodeSet)>>,

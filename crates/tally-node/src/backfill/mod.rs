@@ -134,6 +134,7 @@ impl Backfill {
     pub fn start(
         inventory: &Arc<Inventory>,
         node: NodeId,
+        audit_thread_count: usize,
         inbox: &Arc<Inbox>,
         send_message: SendMessage,
     ) -> Result<Self> {
@@ -143,6 +144,7 @@ impl Backfill {
             inventory: inventory.clone(),
             node,
             peers: inventory.committee.nodes().difference(node.into()),
+            audit_thread_count,
             send_message: send_message.clone(),
             replies: reply_receiver,
             awaited: Arc::default(),

@@ -28,6 +28,7 @@ impl Client {
         let sources = [vec![peer], self.rank_peers(sources.difference(peer.into()))].concat();
         let mut restoration = self.inventory.storage.start_restoration(round)?;
         let byte_count = self.fetch_batches(round, &sources, &plan, &mut restoration)?;
+        tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
         let has_receipts = |files: RoundFiles| {
             StoredOutcomes::load(&files, &plan)
@@ -173,7 +174,8 @@ impl Client {
                         anyhow::Ok(writer.write_all(&piece.encode(batches)?)?)
                     })
             });
-            let audit = tally_audit::audit_archive(&chain, BufReader::new(reader), 1);
+            let reader = BufReader::new(reader);
+            let audit = tally_audit::audit_archive(&chain, reader, self.audit_thread_count);
             // An archive that stops after its result also passes the audit.
             let written = thread.join().expect("encoding an archive does not panic");
             let report = audit.context("the archive fails the audit")?;

@@ -99,8 +99,9 @@ fn run_backfill_without(
         }
     };
     let node = committee.find_node(&identity.public_key()).unwrap();
-    let backfill =
-        Arc::new(Backfill::start(&target, node, &Arc::default(), Arc::new(send_message)).unwrap());
+    let backfill = Arc::new(
+        Backfill::start(&target, node, 2, &Arc::default(), Arc::new(send_message)).unwrap(),
+    );
     receiver.set(Arc::downgrade(&backfill)).unwrap();
     let deadline = Instant::now() + Duration::from_secs(120);
     while target.find_pending().is_some() {
