@@ -249,6 +249,6 @@ pub struct ReceiptRow {
     pub receipt: Option<String>,
     /// The round.
     pub round: RoundId,
-    /// Further evidence of a refusal, in base64 (protocol.md 8.7).
+    /// Further evidence of a refusal, in base64 (protocol.md 8.6).
     pub evidence: Option<String>,
 }
