@@ -17,7 +17,6 @@ use super::duplicates::Duplicates;
 use super::queue::{Admitted, Position, Queue};
 use super::screening::{Omission, Screened, screen_group};
 use super::uncounted::OmissionLog;
-use crate::job_output::Output;
 use crate::mempool::Mempool;
 use crate::timer::Timer;
 use crate::{Batch, BatchId};
@@ -280,7 +279,7 @@ impl Batcher {
         self.jobs.insert(job_number, job);
         context.schedule(Timer::ScreeningTimeout, SCREENING_TIMEOUT);
         context.run_job("screen_bids", move |_, rng| {
-            Output::Screened(screen_group(&round, job_number, &group, &statuses, rng))
+            screen_group(&round, job_number, &group, &statuses, rng)
         });
     }
 }

@@ -13,7 +13,6 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{ItemId, ItemKind};
 
 use crate::context::Context;
-use crate::job_output::Output;
 use crate::ledger::Ledger;
 use crate::timer::Timer;
 use crate::{BatchId, Write};
@@ -86,12 +85,12 @@ impl UncountedItems {
         self.is_reading = true;
         let ids: Vec<_> = self.batches.extract_if(.., is_closed).collect();
         context.run_job("read_uncounted", move |source, _| {
-            let mut items = Vec::new();
+            let mut items: Vec<ItemId> = Vec::new();
             for batch in ids.iter().filter_map(|id| source.read_batch(id)) {
                 let submissions = batch.submissions().iter();
                 items.extend(submissions.flat_map(|submission| &submission.header().item_ids));
             }
-            Output::UncountedItems(items)
+            items
         });
     }
 
