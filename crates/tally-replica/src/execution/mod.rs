@@ -60,6 +60,9 @@ use crate::{Action, Batch, BatchId, CacheWrite, CertifiedOutcomes};
 /// The batches of the next blocks that are fetched at once. Later blocks may yet be imported, and
 /// fetching theirs would delay the batches that no quorum has verified.
 const PREFETCHED_BATCH_COUNT: usize = 256;
+/// Unordered batches are in the totals once they are verified, so a draft of the closed set has to read
+/// and subtract each. A long split leaves thousands.
+const MAX_IDLE_BATCH_COUNT: usize = 32;
 /// About 200 ms of verification.
 const BUSY_ITEMS_PER_WORKER: usize = 1_024;
 /// The outcomes after which one poll imports no further block.
@@ -251,9 +254,11 @@ impl Execution {
             && self.diverged_height.is_none()
     }
 
-    /// Returns whether no block waits for execution, and no batch for a verification job.
+    /// Returns whether no block waits for execution, no batch for a verification job, and few to be ordered.
     pub fn is_idle(&self) -> bool {
-        self.blocks.is_empty() && self.backlog() == 0
+        self.blocks.is_empty()
+            && self.backlog() == 0
+            && self.scheduler.batch_count() <= MAX_IDLE_BATCH_COUNT
     }
 
     /// Returns a function that builds the set of the bids accepted so far, and their totals, unless a

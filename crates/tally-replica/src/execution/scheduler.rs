@@ -65,6 +65,11 @@ impl Scheduler {
         self.queued_item_count
     }
 
+    /// The number of batches that are not executed, whether or not they are verified.
+    pub fn batch_count(&self) -> usize {
+        self.entries.len()
+    }
+
     fn create_queue_key(&mut self, priority: Priority) -> (Priority, u64) {
         self.sequence += 1;
         (priority, self.sequence)
