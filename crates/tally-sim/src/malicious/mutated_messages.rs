@@ -15,24 +15,29 @@ const MAX_REPLAYED_MESSAGES: usize = 64;
 /// would take minutes to reach the signer's quota, so it stops after this many.
 const MAX_MUTATED_RECORDS: usize = 256;
 const MAX_FLOODED_PEERS: usize = 9;
+/// Batches of submissions multiply in the same way, and only `max_origin_bytes` would end that.
+const MAX_MUTATED_ITEM_BATCHES: usize = 256;
 
 #[derive(Default)]
 pub(super) struct MutatedMessages {
     sent_messages: Vec<Message>,
     mutated_record_count: usize,
+    mutated_item_batch_count: usize,
 }
 
 impl Behaviour for MutatedMessages {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
         let is_record = matches!(&message, Message::Batch(batch) if batch.record().is_some());
-        let is_exempt = is_record
-            && self.mutated_record_count >= MAX_MUTATED_RECORDS
+        let is_item_batch = matches!(&message, Message::Batch(_)) && !is_record;
+        let is_exempt = (is_record && self.mutated_record_count >= MAX_MUTATED_RECORDS
+            || is_item_batch && self.mutated_item_batch_count >= MAX_MUTATED_ITEM_BATCHES)
             && context.peers().len() > MAX_FLOODED_PEERS;
         if !is_exempt
             && context.random.random_bool(0.3)
             && let Some(mutated) = mutate_message(context, message.clone())
         {
             self.mutated_record_count += usize::from(is_record);
+            self.mutated_item_batch_count += usize::from(is_item_batch);
             let mutated = sign_again(context, mutated);
             context.send_forgery(recipients, mutated);
         }
