@@ -3,8 +3,10 @@
 
 use std::convert::Infallible;
 use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Query, Request};
 use axum::http::{HeaderName, StatusCode, header};
@@ -17,6 +19,8 @@ use http_body_util::BodyExt;
 use tally_protocol::api::{HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
+
+use crate::http::Connection;
 
 /// An answer that is ready within this time, such as an error, replaces the acknowledgement.
 const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
@@ -43,7 +47,11 @@ pub(super) struct AcknowledgeParameters {
 
 /// With `acknowledge=true`, answers 202 once the handler has read the request's body. The handler's
 /// answer or error follows as the body of that response.
-pub(super) async fn acknowledge_body(request: Request, next: Next) -> Response {
+pub(super) async fn acknowledge_body(
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+    next: Next,
+) -> Response {
     let parameters = Query::<AcknowledgeParameters>::try_from_uri(request.uri());
     if !parameters.is_ok_and(|parameters| parameters.acknowledge == Some(true)) {
         return next.run(request).await;
@@ -61,14 +69,17 @@ pub(super) async fn acknowledge_body(request: Request, next: Next) -> Response {
         biased;
         response = &mut response => response,
         () = receiver.then(|_| sleep(ACKNOWLEDGEMENT_DELAY)) => {
-            let wait_for_answer = async |response: Option<BoxFuture<'static, Response>>| {
-                let mut response = response?;
+            let wait_for_answer = async |pending: Option<(BoxFuture<'static, Response>, Arc<Connection>)>| {
+                let (mut response, connection) = pending?;
+                // The socket ignores writes as small as a line feed.
+                connection.record_output();
                 Some(match timeout(KEEP_ALIVE_INTERVAL, &mut response).await {
                     Ok(response) => (response.into_body(), None),
-                    Err(_) => (Body::from(LINE_FEED), Some(response)),
+                    Err(_) => (Body::from(LINE_FEED), Some((response, connection))),
                 })
             };
-            let parts = stream::unfold(Some(response), wait_for_answer).flat_map(Body::into_data_stream);
+            let parts = stream::unfold(Some((response, connection)), wait_for_answer)
+                .flat_map(Body::into_data_stream);
             let body = stream::once(ready(Ok(LINE_FEED))).chain(parts);
             let headers = create_streaming_headers("application/json");
             (StatusCode::ACCEPTED, headers, Body::from_stream(body)).into_response()

@@ -76,6 +76,11 @@ impl Connection {
         self.release(byte_count.unwrap_or(0));
     }
 
+    /// Restarts the idle timeout, for a handler that still runs after its response has started.
+    pub fn record_output(&self) {
+        self.activity.lock().last_output = Instant::now();
+    }
+
     /// Charges the processor time `cost` to the client's address.
     pub fn charge_work(&self, cost: Duration) {
         let now = Instant::now();

@@ -1,11 +1,15 @@
 //! Acknowledged uploads and heartbeats.
 
+use std::time::{Duration, Instant};
+
 use reqwest::StatusCode;
+use serde_json::{Value, json};
 use tally_protocol::api::ErrorCode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::committee::create_http_client;
 use crate::http::{send_raw, start_first_node};
+use crate::rounds::{open_round_with_bids, start_committee};
 
 #[tokio::test]
 async fn heartbeats_arrive_while_an_unfinished_upload_is_not_acknowledged() {
@@ -38,4 +42,19 @@ async fn heartbeats_arrive_while_an_unfinished_upload_is_not_acknowledged() {
         reply.contains(&serde_json::to_string(&ErrorCode::Malformed).unwrap()),
         "{reply}"
     );
+}
+
+/// The wait is longer than `client_timeout_ms`, which ends a response that sends nothing.
+#[tokio::test]
+async fn acknowledged_request_lasts_for_the_longest_wait() {
+    let (nodes, client) = start_committee().await;
+    open_round_with_bids(&client, Duration::from_secs(3_600), 1_000).await;
+    let path = "/v1/rounds/1/outcomes?acknowledge=true&wait_ms=30000";
+    let query = json!({ "kind": "bid", "ids": ["00".repeat(32)] });
+    let request = (create_http_client().build().unwrap()).post(nodes.get_api_url(0, path));
+    let start_time = Instant::now();
+    let response = request.body(query.to_string()).send().await.unwrap();
+    let answers: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+    assert!(start_time.elapsed() >= Duration::from_secs(29), "{answers}");
+    assert_eq!(answers["items"][0]["status"], "unknown", "{answers}");
 }
