@@ -47,7 +47,7 @@ the nodes cause alone still excuses nothing.
 
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
-| 31004648 | A hold that was shown lasts 3 s of 24 | Three nodes sealed, lost their data, and voted for a hold. The log ordered those votes first, and their old seals next. | In a held round the log counts only seals that are dated after the hold, and a node that sealed earlier seals again. |
+| 31004648 | A hold that was shown lasts 3 s of 24 | Three nodes sealed, lost their data, and voted for a hold. The log ordered those votes first, and their old seals next. | In a held round the log counts no seal until a weak quorum has logged the hold's expiry, and a node that sealed earlier seals again. |
 | 31005224 | **The log forks** | The simulator left the fault bound. Two of four nodes lost their keys with no block in between, and with them the locks of a block that one had committed. | The simulator ends a key loss two blocks after the recovery, as the threat model has always said. It had ended it at the recovery. |
 | 31001367 | A bid that reached a node in time is `late` | The node crashed during a sync that a slow disk had started. The checker saw the disk as fast again once its fault had ended. | A slow sync counts until it ends. |
 | 32001723 | The same | The bid waited 504 ms for a slow worker, and its node crashed. The screening timeout starts with the job, not with the admission. | The ids of bids that wait for a worker are logged. A timeout from the admission would waste more screening in an overload. |
@@ -57,5 +57,6 @@ the nodes cause alone still excuses nothing.
 | 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
-Storing the vote in the key directory would not have covered that. I could not stage the first seed by hand: in 800 runs of similar faults, no hold was overtaken.
+Storing the vote in the key directory would not have covered that. My first fix required seals to be dated `outage_hold` after the close. A review broke it with an outage longer than the hold,
+which runs from the quorum's return. I could not stage the first seed by hand: in 800 runs of similar faults, no hold was overtaken.
 So unit tests cover the two new rules, and a scenario covers a hold that is decided after the first seals.

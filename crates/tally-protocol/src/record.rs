@@ -234,6 +234,11 @@ pub enum RecordBody {
     ApproveSuccessor(Arc<Candidate>),
     /// This node's signature, with its succession key, on the adopted successor's digest.
     SignSuccessor(Signature),
+    /// The outage hold has expired at this node. No archive has this record.
+    HoldExpired {
+        /// The close of bidding that is held.
+        close_time: Timestamp,
+    },
 }
 
 impl RecordBody {

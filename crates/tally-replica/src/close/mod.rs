@@ -287,7 +287,6 @@ impl OpenSet {
                     self.steady_peers,
                 ),
             was_held: environment.ledger.hold.decision == HoldDecision::Held,
-            min_seal_time: environment.ledger.get_min_seal_time(self.deadline()),
             is_released: self.monitor.hold() == Hold::Released,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }

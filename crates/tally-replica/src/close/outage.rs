@@ -46,6 +46,7 @@ pub(super) struct OutageMonitor {
     hold: Hold,
     /// Whether this node has published `Hold`. It then seals only if the log decides against that.
     has_voted_to_hold: bool,
+    has_published_expiry: bool,
     last_update: Option<Duration>,
     last_available: Option<Duration>,
     /// The monotonic time and the content of the last write.
@@ -60,6 +61,7 @@ impl OutageMonitor {
             effective_deadline: uptime.deadline.time,
             hold: Hold::Undecided,
             has_voted_to_hold: false,
+            has_published_expiry: false,
             last_update: None,
             last_available: None,
             last_write: None,
@@ -156,19 +158,24 @@ impl OutageMonitor {
         let has_sealed = has_sealed || ledger.get_sealers().contains(context.node);
         let (remaining, finding) = (self.get_remaining(), self.evaluate_reports(context, peers));
         self.hold = match ledger.hold.decision {
-            _ if remaining.is_zero() => Hold::Released,
-            HoldDecision::Held => Hold::Held { remaining },
-            HoldDecision::NotHeld => Hold::Released,
+            _ if ledger.hold.is_in_force() => Hold::Held { remaining },
+            HoldDecision::Held | HoldDecision::NotHeld => Hold::Released,
+            HoldDecision::Pending if remaining.is_zero() => Hold::Released,
             HoldDecision::Pending if self.has_voted_to_hold => Hold::Undecided,
             HoldDecision::Pending if has_sealed || finding == Some(false) => Hold::Released,
             HoldDecision::Pending => Hold::Undecided,
         };
+        let close_time = self.uptime.deadline.time;
+        if ledger.hold.is_in_force()
+            && remaining.is_zero()
+            && !std::mem::replace(&mut self.has_published_expiry, true)
+        {
+            context.publish_record(RecordBody::HoldExpired { close_time });
+        }
         // A node that votes after the decision adds its signature to the archive's evidence.
         let is_voting = self.hold != Hold::Released && finding == Some(true);
         if is_voting && !std::mem::replace(&mut self.has_voted_to_hold, true) {
-            context.publish_record(RecordBody::Hold {
-                close_time: self.uptime.deadline.time,
-            });
+            context.publish_record(RecordBody::Hold { close_time });
         }
     }
 

@@ -46,9 +46,8 @@ pub(super) struct Observation {
     pub may_have_unordered_batch: bool,
     /// Whether a timely batch is still in transit to or from this node.
     pub is_awaiting_batch: bool,
-    /// Whether the log has decided on an outage hold, and the earliest date of a seal that it counts.
+    /// Whether the log has decided on an outage hold.
     pub was_held: bool,
-    pub min_seal_time: Timestamp,
     /// Whether there is no outage hold, or it has ended.
     pub is_released: bool,
     pub are_frozen_batches_ordered: bool,
@@ -62,8 +61,7 @@ impl State {
     /// Returns the state after one transition, or `self` if none applies.
     pub fn get_next(self, timing: &CloseTiming, observation: &Observation) -> Self {
         let expiry = observation.deadline + timing.grace;
-        let seal_time = expiry.max(observation.min_seal_time);
-        let is_confirmed = observation.is_current && observation.quorum_time >= Some(seal_time);
+        let is_confirmed = observation.is_current && observation.quorum_time >= Some(expiry);
         let is_drained = |end| observation.now >= end;
         match self {
             // Every later state lapses if the time returns.

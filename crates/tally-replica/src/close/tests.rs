@@ -141,8 +141,7 @@ fn restarted_node_drains_for_a_whole_grace_period_after_catching_up() {
 
 #[test]
 fn seal_waits_for_a_quorum_of_clocks_the_hold_and_the_frozen_batches() {
-    let obstacles: [fn(&mut Observation); 5] = [
-        |observation| observation.min_seal_time = Timestamp(CLOSE_MS + 50_000),
+    let obstacles: [fn(&mut Observation); 4] = [
         |observation| observation.quorum_time = None,
         |observation| observation.quorum_time = Some(Timestamp(CLOSE_MS + 1_999)),
         |observation| observation.is_released = false,

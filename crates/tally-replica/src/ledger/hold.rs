@@ -2,13 +2,12 @@
 //!
 //! A node's first `Hold` or seal is its vote. Any 14 votes include 8 holds or 7 seals, and the
 //! count that the log reaches first is final. A hold is decided with at most 6 seals in the log, and
-//! further ones must be dated after it. So seals that were in transit cannot overtake it, even if
-//! their signers have lost their data since and voted again.
+//! no further one counts until it is released. So seals that were in transit cannot overtake it, even
+//! if their signers have lost their data since and voted again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use tally_protocol::{Committee, NodeId, Timestamp};
+use tally_protocol::{Committee, NodeId, NodeSet};
 
 use super::Position;
 
@@ -24,8 +23,9 @@ pub(crate) enum HoldDecision {
 #[derive(Default)]
 pub(crate) struct HoldBallot {
     pub decision: HoldDecision,
-    /// Whether the exchange has released the close from its hold.
+    /// Whether the exchange has released the close from its hold, or that has expired at a weak quorum.
     pub is_released: bool,
+    expiry_signers: NodeSet,
     records: BTreeMap<NodeId, Position>,
 }
 
@@ -51,12 +51,13 @@ impl HoldBallot {
         }
     }
 
-    /// Returns the earliest date of a seal of the bids that counts.
-    pub(super) fn get_min_seal_time(&self, deadline: Timestamp, hold: Duration) -> Timestamp {
-        match self.decision == HoldDecision::Held && !self.is_released {
-            true => deadline + hold,
-            false => deadline,
-        }
+    pub(super) fn add_expiry(&mut self, committee: &Committee, node: NodeId) {
+        self.expiry_signers.insert(node);
+        self.is_released |= self.expiry_signers.len() >= committee.weak_quorum();
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        self.decision == HoldDecision::Held && !self.is_released
     }
 
     pub fn has_hold_of(&self, node: NodeId) -> bool {
@@ -66,29 +67,6 @@ impl HoldBallot {
     fn decide(&mut self, decision: HoldDecision) {
         if self.decision == HoldDecision::Pending {
             self.decision = decision;
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn seal_must_be_dated_after_a_hold_that_is_not_released() {
-        for (decision, is_released, expected_ms) in [
-            (HoldDecision::Pending, false, 1_000),
-            (HoldDecision::NotHeld, false, 1_000),
-            (HoldDecision::Held, false, 61_000),
-            (HoldDecision::Held, true, 1_000),
-        ] {
-            let ballot = HoldBallot {
-                decision,
-                is_released,
-                ..HoldBallot::default()
-            };
-            let time = ballot.get_min_seal_time(Timestamp(1_000), Duration::from_secs(60));
-            assert_eq!(time, Timestamp(expected_ms));
         }
     }
 }

@@ -151,13 +151,6 @@ impl Ledger {
         })
     }
 
-    /// Returns the earliest date with which a seal of `deadline` counts.
-    pub fn get_min_seal_time(&self, deadline: Deadline) -> Timestamp {
-        let terms = (self.terms.as_ref()).filter(|_| deadline.kind == ItemKind::Bid);
-        let hold_ms = terms.map_or(0, |terms| terms.manifest.outage_hold_ms);
-        (self.hold).get_min_seal_time(deadline.time, Duration::from_millis(hold_ms))
-    }
-
     pub fn is_cancelled(&self) -> bool {
         matches!(self.stage, Stage::Cancelled(_))
     }
@@ -347,11 +340,7 @@ impl Ledger {
                 if let Some(terms) = &self.terms
                     && let Some((kind, time)) = body.get_sealed_deadline(terms.manifest.format)
                 {
-                    let deadline = Deadline { kind, time };
-                    let min_time = self.get_min_seal_time(deadline);
-                    if !matches!(body, RecordBody::DatedSeal { time, .. } if *time < min_time) {
-                        self.add_seal(context, node, deadline, position);
-                    }
+                    self.add_seal(context, node, Deadline { kind, time }, position);
                 }
             }
             RecordBody::Hold { close_time } => {
@@ -359,6 +348,12 @@ impl Ledger {
                 if self.stage == Stage::Open(Deadline { kind, time }) {
                     let records = self.hold.add_hold(context.committee(), node, position);
                     self.transcript.extend(records);
+                }
+            }
+            RecordBody::HoldExpired { close_time } => {
+                let (kind, time) = (ItemKind::Bid, *close_time);
+                if self.stage == Stage::Open(Deadline { kind, time }) {
+                    self.hold.add_expiry(context.committee(), node);
                 }
             }
             RecordBody::EndorseResult {
@@ -530,7 +525,7 @@ impl Ledger {
         deadline: Deadline,
         position: Position,
     ) {
-        if self.stage != Stage::Open(deadline) {
+        if self.stage != Stage::Open(deadline) || self.hold.is_in_force() {
             return;
         }
         self.seals.entry(node).or_insert(position);

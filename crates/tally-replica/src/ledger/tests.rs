@@ -40,8 +40,10 @@ fn seals_that_were_in_transit_do_not_end_a_hold() {
     for (signers, body, is_closed) in [
         (1..=8, RecordBody::Hold { close_time }, false),
         (8..=21, create_seal(5_000), false),
-        (8..=21, create_seal(HOLD_MS - 1), false),
-        (8..=21, create_seal(HOLD_MS), true),
+        (1..=6, RecordBody::HoldExpired { close_time }, false),
+        (8..=21, create_seal(2 * HOLD_MS), false),
+        (7..=7, RecordBody::HoldExpired { close_time }, false),
+        (8..=21, create_seal(2 * HOLD_MS), true),
     ] {
         for signer in signers {
             let (round, body) = (ROUND, body.clone());

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, is_valid_transport_key};
@@ -30,8 +29,9 @@ pub(crate) struct LogModel {
     pub(crate) close_time: Option<Timestamp>,
     pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     seals: NodeSet,
-    /// The nodes that voted for a hold of this close, and whether they and the exchange have decided.
+    /// The nodes that voted for a hold of this close, and those at which it has expired.
     hold_voters: NodeSet,
+    expiry_signers: NodeSet,
     is_held: bool,
     is_released: bool,
     pub(crate) is_closed: bool,
@@ -137,9 +137,16 @@ impl LogModel {
                 kind: ItemKind::Bid,
                 deadline,
                 time,
-            } if Some(*deadline) == self.close_time && *time >= *deadline + self.get_hold() => {
+            } if time >= deadline
+                && Some(*deadline) == self.close_time
+                && (!self.is_held || self.is_released) =>
+            {
                 self.seals.insert(node);
                 self.is_closed = self.seals.len() == committee.threshold();
+            }
+            RecordBody::HoldExpired { close_time } if Some(*close_time) == self.close_time => {
+                self.expiry_signers.insert(node);
+                self.is_released |= self.expiry_signers.len() >= committee.weak_quorum();
             }
             RecordBody::Hold { close_time } if Some(*close_time) == self.close_time => {
                 self.hold_voters.insert(node);
@@ -148,12 +155,6 @@ impl LogModel {
             }
             _ => {}
         }
-    }
-
-    /// Returns how long after the close a seal must be dated.
-    fn get_hold(&self) -> Duration {
-        let manifest = (self.manifest.as_ref()).filter(|_| self.is_held && !self.is_released);
-        Duration::from_millis(manifest.map_or(0, |manifest| manifest.outage_hold_ms))
     }
 
     /// Executes a record after the close, when only voiding has an effect.
@@ -191,7 +192,8 @@ impl LogModel {
                 if self.close_time.is_some_and(|current| current < close_time) =>
             {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
-                (self.hold_voters, self.is_held, self.is_released) = Default::default();
+                (self.hold_voters, self.expiry_signers) = Default::default();
+                (self.is_held, self.is_released) = (false, false);
             }
             Motion::Release { close_time } => {
                 self.is_released |= Some(close_time) == self.close_time
