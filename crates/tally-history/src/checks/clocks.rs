@@ -132,6 +132,12 @@ impl Run<'_> {
                 corroborated_ms.map_or(witnessed_ms, |error_ms| witnessed_ms.min(*error_ms));
 
             let mut own_ms = get_error_ms(node);
+            if direction == Direction::Ahead {
+                // After a step back, the node's floor keeps the lead that its clock had.
+                let states = timeline.get_states(node, &(i64::MIN..=*interval.start()));
+                let last_correct = states.filter(|state| self.is_correct(*state)).last();
+                own_ms = own_ms.max(last_correct.map_or(own_ms, |state| state.clock_offset_ms));
+            }
             let states = peers
                 .iter()
                 .flat_map(|peer| timeline.get_states(peer, &interval));
