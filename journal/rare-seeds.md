@@ -12,8 +12,11 @@ Seeds 422, 1221 and 8033283 failed. Of 24,000 new seeds, 12 more failed and two 
 | 20013388 | The set never closes | A node had lost many batches to corruption. Peers asked for them again before their turn came to ask for an intact one. | A batch that all holders lack goes to the back. |
 | 20003880, 20014880 | 44 and 31 million messages | Malicious signers used up their quotas of records. Honest nodes then fetched the surplus from each other, dropped it, and fetched it again. | A node remembers the signer of a record that it dropped: 2.0 and 2.8 million messages. |
 
-I took the last two for an endless loop. They passed after ten minutes, and took three or four after the fix. In a committee of 21, a malicious node now signs at most 256 mutated
-records, so only smaller committees reach the quota. The runner now names a seed that does not end.
+I took the last two for an endless loop. They passed after ten minutes, and took three or four after the fix. The runner now names a seed that does not end.
+
+Mutated batches of bids multiply in the same way: with 6 malicious nodes of 21, their messages doubled every 0.5 s of simulated time, and a test was stopped after 14 minutes at 9.7 GB.
+That is the flood which the threat model allows up to the quotas. In a committee of 21, a node now mutates 256 batches of each kind and then four a second, so only smaller committees reach a quota.
+A fixed cap, which records had first, would leave the late ones, such as seals and shares, intact.
 
 ## Queues in a deep buffer
 
