@@ -82,7 +82,7 @@ The collapse is gone, but the second and third rows are not solved. The machines
 - The 26 bids on capped links were sent 1.2 s before the close, at one moment, and probably queued behind batches.
 - 47,000 bids/s on 8 vCPUs, the outages across the close at full size, and the ten random overloads have not been run on this design.
 
-[The manual](../docs/performance.md#a-full-round) has the runs of the brief's load on the final build. Its last rows are the first of floods and of a restart of all nodes
+The performance page as of `19395d1` has the runs of the brief's load on the final build. Its last rows are the first of floods and of a restart of all nodes
 with separate clients, and they are much worse than the pooled figures of 0.2.0: a p99 of 0.69 to 1.25 s under floods and bulk uploads, a result 7.5 s after the close
 despite the restart, and no bid lost. I do not know how much of that is the separate clients and how much this design, since 0.2.0 was not run the same way. The flood of duplicates
 is the first to examine: receipts fell to 2,200 a second, and clients sent 1.65 times their payload.

@@ -1,6 +1,6 @@
 # The figures of 0.2.0 against their targets
 
-[The performance page](../docs/performance.md) has the figures, and [its predecessor](performance-0.1.0.md) those of 0.1.0.
+The performance page as of `19395d1` has the figures, and [its predecessor](performance-0.1.0.md) those of 0.1.0.
 They are not all of the final build. Several changes to the client and the replica landed while they were measured.
 
 | Section | Build |
