@@ -58,6 +58,8 @@ the nodes cause alone still excuses nothing.
 | 32005439 | The same | The node's disk silently corrupted the batch, and the client then repeated the upload there. | The check counts the loss of data from the first admission. |
 | 32005902 | A timely bid is lost | All nodes were paused for 8 s in the millisecond of its arrival, and the checker took it to have arrived after the pause. | It allows for the rounding. |
 | 33009679 | A bid sent 83 ms before the close is `late` | Its node was cut off, and its clock, 261 ms ahead, had stepped back. It kept the lead, as it should, and the checker did not. | The checker keeps it too. |
+| 34004497 | A timely duplicate is `late` | Its entry node needed the first bid's receipt, which took minutes, and the client stopped asking after 30 s. | A client remembers that an entry node has said that it holds the bid. |
+| 34009884 | No result for 90 s | After a corruption, a node kept requesting 80 unordered batches that no running node had. Each batch that it needed waited behind them. | Such a batch is fetched only when a peer acknowledges it. |
 | 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tally_protocol::api::StorageState;
 use tally_protocol::{
     Answer, Answers, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason, Refusal,
     RefusalScope, Signed, Submission, VerifiedRound,
@@ -52,6 +53,8 @@ pub(super) struct ItemTracker {
     items: Vec<ItemReport>,
     /// For each item, the latest refusal of each node.
     refusals: Vec<Vec<NodeRefusal>>,
+    /// Whether a node that got an upload has said that it holds the submission, and so that it was on time.
+    is_admitted: bool,
 }
 
 impl ItemTracker {
@@ -65,6 +68,7 @@ impl ItemTracker {
         let items: Vec<_> = submission.items().map(create_report).collect();
         Self {
             round: None,
+            is_admitted: false,
             refusals: vec![Vec::new(); items.len()],
             items,
         }
@@ -141,6 +145,8 @@ impl ItemTracker {
         latency: Duration,
     ) -> Result<Refused, EvidenceError> {
         let get_subject = |id| Subject::new(submission, id);
+        self.is_admitted |= entry_nodes.contains(node)
+            && (answers.storage).is_some_and(|storage| storage.state != StorageState::Missing);
         let mut firsts = Vec::new();
         for (id, answer) in answers.items {
             let is_pending = |item: &ItemReport| item.id == id && item.latency.is_none();
@@ -206,9 +212,10 @@ impl ItemTracker {
             };
             if matching().count() >= committee.weak_quorum() {
                 let is_unrecorded = is_matching(reason, Reason::Late)
-                    && refusals
-                        .iter()
-                        .any(|(other, node, _)| implies_admission(*other, *node, entry_nodes));
+                    && (self.is_admitted
+                        || refusals
+                            .iter()
+                            .any(|(other, node, _)| implies_admission(*other, *node, entry_nodes)));
                 item.verdict = Verdict::Refused {
                     reason: if is_unrecorded {
                         Reason::NotRecordedBeforeClose

@@ -466,11 +466,14 @@ impl Mempool {
         }
     }
 
-    /// Fetches a stored batch again, because the disk did not return it.
+    /// Fetches a stored batch again, because the disk did not return it. An unordered batch of submissions
+    /// may have no other copy, so it waits for a peer's acknowledgement like a new one.
     pub fn handle_unreadable(&mut self, context: &Context, id: BatchId) {
         if self.store.remove_synced(context, &id) {
             tracing::warn!(batch = %id.digest, "a stored batch is unreadable; fetching it again");
-            self.require(context, id);
+            if id.kind.is_none() || self.availability.is_ordered(&id) {
+                self.require(context, id);
+            }
         }
     }
 

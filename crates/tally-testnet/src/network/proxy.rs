@@ -29,7 +29,11 @@ pub(super) async fn accept_connections(
                 relay.clone(),
             ))),
             // Out of file descriptors: the connection waits in the listener's backlog.
-            Err(_) => sleep(Duration::from_millis(50)).await,
+            Err(error) => {
+                static REPORT: std::sync::Once = std::sync::Once::new();
+                REPORT.call_once(|| eprintln!("warning: a proxy cannot accept a connection, so bids may be lost outside the nodes: {error}"));
+                sleep(Duration::from_millis(50)).await
+            }
         }
     }
 }
