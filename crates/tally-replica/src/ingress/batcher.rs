@@ -97,9 +97,28 @@ impl Batcher {
         (mempool.contains(id) || mempool.availability.is_settled(id)).then_some(*id)
     }
 
-    /// Checks that the queue has room for `admitted`, `time_left` before admission ends.
-    pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
-        let is_penalized = self.queue.is_penalized(admitted.carrier);
+    /// Returns the number of known duplicates in `admitted`, and whether it is penalized. A submission
+    /// of nothing else is, so that a node with slow workers never publishes it unscreened on a timeout.
+    fn classify_submission(&self, environment: &Environment, admitted: &Admitted) -> (usize, bool) {
+        let submission = &admitted.submission;
+        let duplicates = submission.items().filter(|(id, item)| {
+            submission.header().kind == ItemKind::Bid
+                && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
+        });
+        let count = duplicates.count();
+        let is_penalized =
+            count == submission.items().len() || self.queue.is_penalized(admitted.carrier);
+        (count, is_penalized)
+    }
+
+    /// Checks that the queue has room for `admitted`.
+    pub fn check_capacity(
+        &self,
+        environment: &Environment,
+        admitted: &Admitted,
+    ) -> Result<(), ApiError> {
+        let (_, is_penalized) = self.classify_submission(environment, admitted);
+        let time_left = environment.close.admission_time_left();
         if self.queue.get_size(is_penalized).byte_count >= MAX_QUEUED_BYTES {
             let message = "too many submissions wait for this node's workers";
             return Err(ApiError::new(ErrorCode::Overloaded, message));
@@ -129,13 +148,11 @@ impl Batcher {
         if (self.find_batch(environment.mempool, &submission.id())).is_some() {
             return;
         }
-        let duplicates = submission.items().filter(|(id, item)| {
-            submission.header().kind == ItemKind::Bid
-                && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
-        });
-        let (now, duplicate_count) = (environment.context.now.monotonic, duplicates.count());
+        let now = environment.context.now.monotonic;
+        let (duplicate_count, is_penalized) = self.classify_submission(environment, &admitted);
         self.unlogged_ids.extend(&submission.header().item_ids);
-        self.queue.push_submission(now, admitted, duplicate_count);
+        self.queue
+            .push_submission(now, admitted, duplicate_count, is_penalized);
     }
 
     /// Returns why this node left item `id` out of its batches.

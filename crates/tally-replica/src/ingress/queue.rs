@@ -88,8 +88,13 @@ impl Queue {
         self.entries.keys().next().copied()
     }
 
-    pub fn push_submission(&mut self, now: Duration, admitted: Admitted, duplicate_count: usize) {
-        let is_penalized = self.is_penalized(admitted.carrier);
+    pub fn push_submission(
+        &mut self,
+        now: Duration,
+        admitted: Admitted,
+        duplicate_count: usize,
+        is_penalized: bool,
+    ) {
         let carrier = self.carriers.entry(admitted.carrier).or_default();
         let cost = admitted.submission.items().len() + DUPLICATE_COST * duplicate_count;
         carrier.virtual_time = carrier.virtual_time.max(now) + ITEM_TIME * cost as u32;

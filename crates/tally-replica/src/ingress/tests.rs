@@ -497,6 +497,19 @@ fn duplicates_of_all_carriers_reach_the_log_at_a_bounded_rate() {
     assert_eq!(duplicates, [30, 21, 1]);
 }
 
+#[test]
+fn stalled_screening_publishes_no_submission_of_known_duplicates() {
+    let mut entry = EntryNode::start();
+    let [first, duplicate] = [None, Some(0)].map(|step| entry.create_priced_bid(0, 0, step));
+    entry.submit_items(0, &[first]);
+    entry.finish_jobs();
+    entry.submit_items(0, &[duplicate]);
+    entry.submit_valid_bids(1, 0..2);
+    (0..40).for_each(|_| entry.node.advance_time(50));
+    let sizes = entry.take_batch_sizes().into_iter();
+    assert_eq!(Vec::from_iter(sizes.map(|size| size.0)), [1, 2]);
+}
+
 /// From seed 32001723.
 #[test]
 fn bid_that_waits_for_a_worker_is_known_after_a_restart() {
