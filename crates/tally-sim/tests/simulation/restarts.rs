@@ -31,7 +31,9 @@ fn repeated_restarts_with_damaged_caches_give_the_right_totals() {
 
 #[test]
 fn node_that_imports_from_lying_peers_is_needed_for_the_result() {
-    for seed in 0..8 {
+    // A run in which the node asks only honest peers is checked like the others, and does not count.
+    let mut deceived_count = 0;
+    for seed in 0..16 {
         let (start, handover) = (
             Milestone::Open.offset_by(500),
             Milestone::Close.offset_by(-2_000),
@@ -52,9 +54,10 @@ fn node_that_imports_from_lying_peers_is_needed_for_the_result() {
             .map(|node| (NodeId(node), MaliciousBehaviour::FalseOutcomes))
             .into();
         let report = run_to_result(&scenario);
-        assert!(report.malicious_action_count > 0);
+        deceived_count += usize::from(report.malicious_action_count > 0);
         assert!(report.job_counts["verify_backlog"] > 0);
     }
+    assert!(deceived_count >= 8, "{deceived_count}");
 }
 
 /// The node misses dozens of blocks, and two of the peers that it asks for them lie.
