@@ -20,9 +20,9 @@ Each node's machine applied its own faults. A split is a route that drops packet
 | Seven absent: pending receipts; result | 5 s; 50 s | The first after 6 s, and most after 13 to 21 s; 71 s | **No** |
 | From the heal of a long split to the result | 35 s | 53 s, twice | **No** |
 | Honest p99 in a flood: invalid; forged | 1 s | 0.70 s; 0.91 s | Yes |
-| The same with duplicates | 1 s | 7.1 to 9.5 s | **No** |
-| Small submissions beside bulk uploads | 1 s | 1.05 and 1.67 s | **No** |
-| Sustained on 8 vCPUs | 45,000/s | 36,000. 45,000 has 1.11 s. | **No** |
+| The same with duplicates | 1 s | 1.4 and 1.7 s | **No** |
+| Small submissions beside bulk uploads | 1 s | 1.05, 1.67 and 1.08 s | **No** |
+| Sustained on 8 vCPUs | 45,000/s | 36,000. 45,000 has 1.11, 1.02 and 1.05 s. | **No** |
 | Sustained on 2 vCPUs; the rising load | 10,000/s; 1 s | 6,500; 9.6 s | **No** |
 | Receipts at twice that target | 90% of the sustained rate | 2,000 to 2,400 a second, or about 35%, and timely bids are lost | **No** |
 | At 80% of a link cap | 1.5 s | 2.7 s | **No** |
@@ -37,7 +37,8 @@ Not measured again: the floods from one address, slow uplinks, a restart after t
 
 ## Every run
 
-Build A is `19395d1`, A′ the same with a screening timeout of 2 s for 400 ms, B `3d91bca` and C `f82fea1`. Times are in seconds. The p99 covers every row;
+Build A is `19395d1`, A′ the same with a screening timeout of 2 s for 400 ms, B `3d91bca`, C `f82fea1`, and D `4e6dabf` with the change of `7d7b241`.
+Times are in seconds. The p99 covers every row;
 that of honest submissions of up to 50 bids is in parentheses. *Uncounted* is `on_time_uncounted`, and *verified* runs from the result to the last page.
 *Steal* is the percent of a vCPU that the host withheld in the last 20 s, for the median and the worst node. No result was held, and the generators' p99 lag was at most 16 ms.
 
@@ -71,14 +72,21 @@ that of honest submissions of up to 50 bids is in parentheses. *Uncounted* is `o
 | Duplicate flood | A′ | 4102 | 22.22 (8.83) | 0 | 188 | 11.5 | 10.0 | 1.58 | 3.5 | 982 | 22/29 |
 | Duplicate flood | C | 27290 | 31.23 (7.92) | 0 | 299 | 13.0 | 0.6 | 1.78 | 3.9 | 1096 | 20/34 |
 | Duplicate flood | C | 19135 | 25.89 (7.12) | 0 | 567 | 13.0 | 0.7 | 1.78 | 3.7 | 1038 | 14/32 |
+| Duplicate flood | D | 63283 | 3.54 (1.70) | 0 | 106 | 5.1 | 0.5 | 1.12 | 2.6 | 458 | 11/29 |
+| Duplicate flood | D | 51295 | 2.54 (1.36) | 0 | 134 | 5.0 | 0.5 | 1.08 | 2.4 | 440 | 10/23 |
 | Bulk uploads | A | 4103 | 2.32 (1.05) | 0 | 4072 | 5.1 | 0.8 | 1.04 | 2.1 | 434 | 6/15 |
 | Bulk uploads | A′ | 4103 | 2.99 (1.04) | 0 | 3980 | 5.1 | 0.8 | 1.05 | 2.1 | 460 | 5/15 |
 | Bulk uploads | C | 93298 | 4.05 (1.67) | 0 | 2154 | 5.1 | 0.3 | 1.08 | 2.4 | 491 | 13/26 |
+| Bulk uploads | D | 28738 | 1.66 (1.08) | 0 | 7103 | 4.8 | 0.8 | 1.01 | 2.2 | 420 | 8/17 |
+| Bulk uploads that start at the close | D | 23673 | 0.64 (0.62) | 0 | 31334 | 5.4 | 0.9 | 0.85 | 2.1 | 374 | 1/12 |
 | 8 vCPUs, 200,000 pages | C | 11965 | 0.68 | 0 | 258 | 3.8 | 6.5 | 1.04 | 1.1 | 1183 | 6/315 |
 | 8 vCPUs, 28,000/s | C | 32422 | 0.69 | 0 | 3463 | 4.0 | 0.9 | 1.04 | 1.7 | 993 | 7/167 |
 | 8 vCPUs, 36,000/s | C | 8897 | 0.71 | 0 | 2699 | 4.1 | 1.1 | 1.04 | 1.7 | 1147 | 7/105 |
 | 8 vCPUs, 45,000/s | C | 68017 | 1.11 | 0 | 5302 | 4.2 | 1.2 | 1.05 | 1.9 | 1837 | 8/76 |
+| 8 vCPUs, 45,000/s | D | 26026 | 1.02 | 0 | 4787 | 4.0 | 1.9 | 1.05 | 1.8 | 1841 | 8/63 |
+| 8 vCPUs, 45,000/s | D | 7762 | 1.05 | 0 | 4567 | 4.0 | 1.5 | 1.04 | 1.8 | 1854 | 6/75 |
 
+Seed 23673 started the bulk uploads too late for nearly all their bids, so the manual omits that run.
 The second full round's memory includes its declarations. The rising load has `--lead-ms 60000`. The slow nodes are two with 300 ms of added delay, two beside four
 busy loops, and three that pause for 1 to 6 s every 3 to 12 s. The run with 200,000 pages has 9,400 bidders, and that of 45,000 bids/s has 60,000.
 
@@ -99,7 +107,7 @@ and it serves about 6,700 receipts a second. **Verification is under 40% of the 
 So workers that cost nothing would give only about 12,700 bids/s.
 
 On 8 vCPUs a node receives 3,410 bytes a bid from its peers, or 1.23 Gbit/s at 45,000. [The tunnel](closing-burst.md#roofline) carries 51,000 to 56,000 bids/s.
-That run had 1.8 vCPUs idle and no backlog, so it is at about 80% of both limits. One node, whose host withheld 0.7 vCPUs, fell behind.
+The first such run had 1.8 vCPUs idle and no backlog, so it is at about 80% of both limits. One node, whose host withheld 0.7 vCPUs, fell behind.
 
 ## Why the misses
 
@@ -107,7 +115,7 @@ That run had 1.8 vCPUs idle and no backlog, so it is at about 80% of both limits
   Once the uploads end, the same nodes answer 13,000 a second.
 - **The lost bids** were the ends of long uploads. The clients' history of the second run shows four carriers that started 1.1 to 1.7 s before the close.
   A client starts with two parts of 11 bids in flight, and a saturated node acknowledged them after 350 to 750 ms. So 93 bids took three rounds on a link that sends them in 45 ms.
-- **Duplicates** are still replicated and verified, which saturates the nodes as 10,000 valid bids/s do. Bounding those that a node logs gave 7.9 and 7.1 s for 9.5 s, on other seeds.
+- **Duplicates** saturate the nodes in the first seconds of the flood. After 6 s the median is back at 0.5 s.
 - **The split.** Blocks resume within 1 s. Moving the other side's bids takes 25 to 29 s with the CPU saturated, verifying them 17 s more, and decryption 7 to 10 s.
   Drafting no shares under a backlog did not change the total.
 - **Seven absent nodes** must each verify 577,000 bids, and all are needed. The fastest was done 31 s after its return, and the slowest after 65 s.
@@ -118,7 +126,9 @@ That run had 1.8 vCPUs idle and no backlog, so it is at about 80% of both limits
 
 - A lagging node withheld the result from its pages until it had decrypted everything itself, for up to 45 s. It now relays the certificate. The last page
   waited 4.1 s for 22.4 after the split, and 0.6 s for 11.4 in the duplicate flood. The other rows of build A still have the old delay.
-- I suspected that the screening timeout let floods through. With 2 s, the forged flood and bulk uploads hardly changed, and saturated runs gained 15 to 20%
+- Duplicates were replicated and verified as if they were new bids, with an honest p99 of 9.5 s. Bounding those that a node logs gave 7.9 and 7.1 s.
+  Never publishing known duplicates on a screening timeout then gave 1.7 and 1.4 s. The seeds differ.
+- I first tried a longer screening timeout for that. With 2 s, the forged flood and bulk uploads hardly changed, and saturated runs gained 15 to 20%
   in one pair each. It was not adopted.
 - I took the segment counts for small TCP packets. The nodes' connections have an MSS of 59,948, and the counters add the tunnel's own packets.
   Larger offloads gave 10.3 s between two runs of 11.3 and 12.8 s.
