@@ -86,6 +86,20 @@ signatures are unchecked at that point, so a malicious node could lock any carri
 carrier's undecided items at one per lane plus 256. The worst case for 3,000 lanes is then 85,000 items across the
 committee, where 0.1.0 allowed 22,000 through each node.
 
+## A flood of duplicates with separate clients
+
+With separate clients, 300 carriers' duplicates at twice the honest rate put 75,000 to 87,000 of them into the log in 20 s. Each figure is one run on 2 vCPUs.
+
+| Guess | Change | Honest p99, s |
+|---|---|---|
+| | None | 9.5 |
+| The 400 ms timeout lets them through | A timeout of 2 s. It also failed a simulator test, and was dropped. | 8.8 |
+| Each carrier spends its 32 logged duplicates at many nodes | At most 10 a second for all carriers | 7.9, 7.1 |
+| The nodes with the slowest workers publish them unscreened. One had sent over 40% of what it received. | A submission of known duplicates is penalized from its admission | 1.7, 1.4 |
+
+The last change was measured only together with the one before. Afterwards I limited `quota_exceeded` to penalized carriers again, since the simulator found an honest duplicate that
+it made `late`. That build has not been on separate machines. The target of 1 s is missed.
+
 ## What remains
 
 A carrier with a clean record can send its flood in the last moments, when nothing is screened. That delays the

@@ -213,7 +213,10 @@ impl<'a> Simulation<'a> {
             is_due.then(|| add_offset(time, trigger.offset_ms))
         };
         for (index, fault) in self.scenario.faults.iter().enumerate() {
-            if let Some(start_time) = get_time(fault.start) {
+            // If bidding opens late, steps that were to come in turn would otherwise coincide.
+            let is_missed =
+                |time: &Duration| matches!(fault.fault, Fault::ClockStep(..)) && *time < self.now();
+            if let Some(start_time) = get_time(fault.start).filter(|time| !is_missed(time)) {
                 self.schedule_fault_task(start_time, Task::StartFault(index));
             }
             if let FaultEnd::At(trigger) = fault.end

@@ -132,11 +132,18 @@ impl Run<'_> {
                 corroborated_ms.map_or(witnessed_ms, |error_ms| witnessed_ms.min(*error_ms));
 
             let mut own_ms = get_error_ms(node);
-            if direction == Direction::Ahead {
-                // After a step back, the node's floor keeps the lead that its clock had.
-                let states = timeline.get_states(node, &(i64::MIN..=*interval.start()));
-                let last_correct = states.filter(|state| self.is_correct(*state)).last();
-                own_ms = own_ms.max(last_correct.map_or(own_ms, |state| state.clock_offset_ms));
+            // While its clock is wrong, a node's floor can take and then keep any correct clock's lead.
+            let past = i64::MIN..=*interval.end();
+            let is_correct = |state: &NodeState| self.is_correct(*state);
+            if direction == Direction::Ahead
+                && !timeline
+                    .get_states(node, &past)
+                    .all(|state| is_correct(&state))
+            {
+                let states =
+                    (honest_nodes.iter()).flat_map(|node| timeline.get_states(node, &past));
+                let leads_ms = states.filter(is_correct).map(|state| state.clock_offset_ms);
+                own_ms = leads_ms.fold(own_ms, i64::max);
             }
             let states = peers
                 .iter()

@@ -97,28 +97,9 @@ impl Batcher {
         (mempool.contains(id) || mempool.availability.is_settled(id)).then_some(*id)
     }
 
-    /// Returns the number of known duplicates in `admitted`, and whether it is penalized. A submission
-    /// of nothing else is, so that a node with slow workers never publishes it unscreened on a timeout.
-    fn classify_submission(&self, environment: &Environment, admitted: &Admitted) -> (usize, bool) {
-        let submission = &admitted.submission;
-        let duplicates = submission.items().filter(|(id, item)| {
-            submission.header().kind == ItemKind::Bid
-                && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
-        });
-        let count = duplicates.count();
-        let is_penalized =
-            count == submission.items().len() || self.queue.is_penalized(admitted.carrier);
-        (count, is_penalized)
-    }
-
-    /// Checks that the queue has room for `admitted`.
-    pub fn check_capacity(
-        &self,
-        environment: &Environment,
-        admitted: &Admitted,
-    ) -> Result<(), ApiError> {
-        let (_, is_penalized) = self.classify_submission(environment, admitted);
-        let time_left = environment.close.admission_time_left();
+    /// Checks that the queue has room for `admitted`, `time_left` before admission ends.
+    pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
+        let is_penalized = self.queue.is_penalized(admitted.carrier);
         if self.queue.get_size(is_penalized).byte_count >= MAX_QUEUED_BYTES {
             let message = "too many submissions wait for this node's workers";
             return Err(ApiError::new(ErrorCode::Overloaded, message));
@@ -148,11 +129,17 @@ impl Batcher {
         if (self.find_batch(environment.mempool, &submission.id())).is_some() {
             return;
         }
-        let now = environment.context.now.monotonic;
-        let (duplicate_count, is_penalized) = self.classify_submission(environment, &admitted);
-        self.unlogged_ids.extend(&submission.header().item_ids);
-        self.queue
-            .push_submission(now, admitted, duplicate_count, is_penalized);
+        let duplicates = submission.items().filter(|(id, item)| {
+            submission.header().kind == ItemKind::Bid
+                && (self.duplicates).is_duplicate(environment, admitted.carrier, item.lane, id)
+        });
+        let (now, duplicate_count) = (environment.context.now.monotonic, duplicates.count());
+        let ids = submission.header().item_ids.clone();
+        match (self.queue.push_submission(now, admitted, duplicate_count)).is_penalized {
+            // Its screening has no timeout.
+            true => ids.into_iter().for_each(|id| self.omission_log.push(id)),
+            false => self.unlogged_ids.extend(ids),
+        }
     }
 
     /// Returns why this node left item `id` out of its batches.
@@ -190,18 +177,13 @@ impl Batcher {
     /// Starts the screening jobs that are due, and publishes what cannot wait for one.
     pub fn publish_batches(&mut self, environment: &mut Environment) {
         self.take_due_groups(environment);
-        let is_blocked = |position: Position| {
-            position.is_penalized || environment.context.now.monotonic >= self.next_group
-        };
-        match self.queue.get_first_position() {
-            None => self.unlogged_ids.clear(),
+        let is_due = environment.context.now.monotonic >= self.next_group
+            || self.queue.get_size(false).is_full_group();
+        if self.queue.get_size(false).item_count == 0 {
+            self.unlogged_ids.clear();
+        } else if is_due {
             // The wait for a worker has no bound, and a crash during it must not make a bid `late`.
-            Some(position)
-                if is_blocked(position) || self.queue.get_size(false).is_full_group() =>
-            {
-                (self.unlogged_ids.drain(..)).for_each(|id| self.omission_log.push(id))
-            }
-            Some(_) => {}
+            (self.unlogged_ids.drain(..)).for_each(|id| self.omission_log.push(id));
         }
         self.omission_log.flush_omissions(environment.context);
     }

@@ -372,7 +372,8 @@ impl Ingress {
                     "too many submissions wait for this node's disk",
                 ));
             }
-            self.batcher.check_capacity(environment, &admitted)?;
+            self.batcher
+                .check_capacity(&admitted, close.admission_time_left())?;
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
         if self.admission.admit(&admitted, claim_size) {

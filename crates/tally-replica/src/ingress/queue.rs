@@ -61,7 +61,7 @@ impl Size {
 #[derive(Clone, Copy, Default)]
 struct Carrier {
     virtual_time: Duration,
-    /// Its omitted bids minus its published ones.
+    /// Its omitted bids and its waiting penalized ones, minus its published ones.
     omission_balance: i64,
 }
 
@@ -88,14 +88,20 @@ impl Queue {
         self.entries.keys().next().copied()
     }
 
+    /// A submission of nothing but known duplicates is penalized too, and counts against its carrier while
+    /// it waits. A node with slow workers would otherwise publish a flood of them unscreened.
     pub fn push_submission(
         &mut self,
         now: Duration,
         admitted: Admitted,
         duplicate_count: usize,
-        is_penalized: bool,
-    ) {
+    ) -> Position {
+        let is_all_duplicates = duplicate_count == admitted.submission.items().len();
+        let is_penalized = is_all_duplicates || self.is_penalized(admitted.carrier);
         let carrier = self.carriers.entry(admitted.carrier).or_default();
+        if is_penalized {
+            carrier.omission_balance += admitted.submission.items().len() as i64;
+        }
         let cost = admitted.submission.items().len() + DUPLICATE_COST * duplicate_count;
         carrier.virtual_time = carrier.virtual_time.max(now) + ITEM_TIME * cost as u32;
         self.sequence_number += 1;
@@ -106,6 +112,7 @@ impl Queue {
         };
         self.sizes[usize::from(is_penalized)].add_submission(&admitted.submission);
         self.entries.insert(position, admitted);
+        position
     }
 
     /// Removes the submissions of the next batch, the first of which is at `first`.
@@ -120,6 +127,10 @@ impl Queue {
         {
             size.add_submission(&entry.get().submission);
             group.push(entry.remove());
+        }
+        for admitted in group.iter().filter(|_| first.is_penalized) {
+            let carrier = self.carriers.entry(admitted.carrier).or_default();
+            carrier.omission_balance -= admitted.submission.items().len() as i64;
         }
         let total = &mut self.sizes[usize::from(first.is_penalized)];
         total.item_count -= size.item_count;
