@@ -205,10 +205,10 @@ lagged by up to 0.8 s, which may be the cause.
 that waits at a paused node until its timeout. In three of the drawn runs a power loss also fell in that interval.
 
 **A node restarted in the claim period had no archive 100 s after the round's end.** This was node 8 of seed 302, whose host took 40% of its CPU time.
-The other 20 served it. The cause was not found.
+The other 20 served it. The check did not find the cause; see [the later analysis](late-archive.md).
 
 **A split logs an error about key shares.** In all five runs with a split, nodes logged "too few live nodes hold key shares to decrypt this round",
-also in the one that lost no share.
+also in the one that lost no share. The alarm now needs a live quorum.
 
 ### Two changed tests
 
