@@ -43,6 +43,8 @@ pub struct NodeState {
     pub lossy_peers: NodeSet,
     /// The longest time that faults add to a message's way to its disk.
     pub added_delay_ms: u32,
+    /// The largest random delay of its messages on a lossy link.
+    pub jitter_ms: u32,
     /// Its wall clock minus the true time.
     pub clock_offset_ms: i64,
     /// How often a fault has removed or damaged synced content of its data directory.

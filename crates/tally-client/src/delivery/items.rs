@@ -184,9 +184,23 @@ impl ItemTracker {
                 self.set_verdict(id, &verdict, latency);
             }
         }
+        self.add_refusal(committee, submission, node, entry_nodes, &refusal, latency)
+    }
+
+    /// Records the verified `refusal` of `node`, and the verdicts that it completes.
+    fn add_refusal(
+        &mut self,
+        committee: &Committee,
+        submission: &Submission,
+        node: NodeId,
+        entry_nodes: NodeSet,
+        refusal: &Arc<Signed<Refusal>>,
+        latency: Duration,
+    ) -> Result<Refused, EvidenceError> {
         let (mut is_relevant, mut needs_bytes) = (false, false);
         for (item, refusals) in self.items.iter_mut().zip(&mut self.refusals) {
-            let Some(reason) = get_subject(item.id).find_reason(&refusal.statement) else {
+            let Some(reason) = Subject::new(submission, item.id).find_reason(&refusal.statement)
+            else {
                 continue;
             };
             is_relevant = true;
@@ -197,10 +211,10 @@ impl ItemTracker {
                 } = &mut item.verdict
             {
                 *reported = Reason::NotRecordedBeforeClose;
-                evidence.extend((*reported == reason).then(|| Arc::clone(&refusal)));
+                evidence.extend((*reported == reason).then(|| Arc::clone(refusal)));
             }
             refusals.retain(|(_, earlier, _)| *earlier != node);
-            refusals.push((reason, node, Arc::clone(&refusal)));
+            refusals.push((reason, node, Arc::clone(refusal)));
             if item.latency.is_some() {
                 continue;
             }

@@ -37,7 +37,15 @@ impl Run<'_> {
         let (mut total_ms, mut undetected_until_ms) = (0, i64::MIN);
         for (times, period) in self.history.timeline.list_periods() {
             if self.has_quorum(period) {
-                undetected_until_ms = times.end().saturating_add(DETECTION_TIMEOUT_MS);
+                // A heartbeat stays fresh for two round trips longer.
+                let nodes = self.committee.nodes();
+                let jitter_ms = nodes
+                    .iter()
+                    .map(|node| period.get_state(node).jitter_ms)
+                    .max();
+                let timeout_ms = DETECTION_TIMEOUT_MS + 4 * i64::from(jitter_ms.unwrap_or(0));
+                undetected_until_ms =
+                    undetected_until_ms.max(times.end().saturating_add(timeout_ms));
             }
             let end_ms = undetected_until_ms.min(*times.end()).min(*interval.end());
             total_ms += end_ms

@@ -343,19 +343,14 @@ impl Ledger {
                     self.add_seal(context, node, Deadline { kind, time }, position);
                 }
             }
-            RecordBody::Hold { close_time } => {
-                let (kind, time) = (ItemKind::Bid, *close_time);
-                if self.stage == Stage::Open(Deadline { kind, time }) {
-                    let records = self.hold.add_hold(context.committee(), node, position);
-                    self.transcript.extend(records);
-                }
+            RecordBody::Hold { close_time } if self.is_bidding_until(*close_time) => {
+                let records = self.hold.add_hold(context.committee(), node, position);
+                self.transcript.extend(records);
             }
-            RecordBody::HoldExpired { close_time } => {
-                let (kind, time) = (ItemKind::Bid, *close_time);
-                if self.stage == Stage::Open(Deadline { kind, time }) {
-                    self.hold.add_expiry(context.committee(), node);
-                }
+            RecordBody::HoldExpired { close_time } if self.is_bidding_until(*close_time) => {
+                self.hold.add_expiry(context.committee(), node)
             }
+            RecordBody::Hold { .. } | RecordBody::HoldExpired { .. } => {}
             RecordBody::EndorseResult {
                 summary,
                 signature,
@@ -516,6 +511,11 @@ impl Ledger {
                 time: terms.close_time,
             });
         }
+    }
+
+    fn is_bidding_until(&self, time: Timestamp) -> bool {
+        let kind = ItemKind::Bid;
+        self.stage == Stage::Open(Deadline { kind, time })
     }
 
     fn add_seal(

@@ -76,8 +76,13 @@ impl Checker<'_> {
                 Fault::ClockStep(nodes, step_ms) if nodes.contains(node) => {
                     state.clock_offset_ms += step_ms
                 }
-                Fault::UnreliableLinks { nodes, .. } if nodes.contains(node) => {
-                    state.lossy_peers = peers
+                Fault::UnreliableLinks {
+                    nodes,
+                    max_delay_ms,
+                    ..
+                } if nodes.contains(node) => {
+                    state.lossy_peers = peers;
+                    state.jitter_ms = state.jitter_ms.max(max_delay_ms as u32);
                 }
                 // A limited link adds no delay: the queue in its buffer is the nodes' own.
                 Fault::SlowBulkLinks(nodes, delay_ms) if nodes.contains(node) => {
