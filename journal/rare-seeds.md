@@ -64,6 +64,7 @@ the nodes cause alone still excuses nothing.
 | 35025649, 35026508 | A timely duplicate is `late` | My change against [floods of duplicates](entry-screening.md#a-flood-of-duplicates-with-separate-clients): one waited unlogged for its screening, and one was declined with the flood's limit. | Such ids are logged at once, and only a penalized carrier is declined. |
 | 35027976 | The claim period lasts an hour | Bidding opened after its close, so clock steps that were drawn in turn started together, on four of seven nodes. | The simulator skips a step whose time has passed. |
 | 35037961 | The claim period has a quorum for 13.5 s of 15 | Links with up to 2.5 s of jitter kept heartbeats fresh for 4 s after the quorum was lost, as specified. The checker allowed a fixed time. | It adds two round trips of that jitter. |
+| 36002437 | No verdict in time | Two entry nodes had missed the round's end, and found no peer with every certificate of its outcomes. | A backfill continues at the next peer where one lacks a certificate. |
 | 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.

@@ -2,7 +2,7 @@
 
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{Answers, NodeId, RoundId};
-use tally_replica::{EndedItems, Event, ReceivedItems, Request, StoredOutcomes};
+use tally_replica::{BatchSource, EndedItems, Event, ReceivedItems, Request, StoredOutcomes};
 
 use crate::Violation;
 use crate::disk::RoundFiles;
@@ -54,9 +54,14 @@ impl Simulation<'_> {
         };
         let peers = self.scenario.get_honest_nodes();
         let holders = [node].into_iter().chain(peers.iter().filter(is_reachable));
-        let (source, plan, outcomes) = holders
-            .filter_map(load)
-            .find(|(files, _, outcomes)| outcomes.has_every_certificate(*files))
+        let holders = Vec::from_iter(holders.filter_map(load));
+        let sources = Vec::from_iter(holders.iter().map(|(files, ..)| *files as &dyn BatchSource));
+        let is_complete =
+            |outcomes: &StoredOutcomes, sources: &[_]| outcomes.has_every_certificate(sources);
+        // A backfill takes each certificate from any peer, so a peer that has them all is the closest model.
+        let (source, plan, outcomes) = (holders.into_iter())
+            .filter(|(.., outcomes)| is_complete(outcomes, &sources))
+            .min_by_key(|(files, _, outcomes)| !is_complete(outcomes, &[*files]))
             .or_else(|| load(node))?;
         let load_received = |files: &RoundFiles| {
             ReceivedItems::load(files, &plan, &files.batch_order, &files.omissions)

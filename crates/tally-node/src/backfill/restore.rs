@@ -32,13 +32,10 @@ impl Client {
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
         let has_receipts = |files: RoundFiles| {
             StoredOutcomes::load(&files, &plan)
-                .is_some_and(|stored| stored.has_every_certificate(&files))
+                .is_some_and(|stored| stored.has_every_certificate(&[&files]))
         };
         if plan.result.is_some() && !has_receipts(restoration.open_files()?) {
-            let mut results = sources
-                .iter()
-                .map(|peer| self.fetch_outcomes(round, *peer, &plan, &restoration));
-            if !results.any(|result| result.is_ok()) {
+            if !self.restore_outcomes(round, &sources, &plan, &restoration) {
                 self.sleep(Duration::ZERO)?;
                 tracing::warn!(%round, "no peer supplied the receipts of an ended round");
             }
@@ -58,15 +55,13 @@ impl Client {
             let replies = self.ask_peers(self.peers, round, Query::State, STATE_TIMEOUT);
             let is_complete =
                 |reply: &_| matches!(reply, Reply::State(ArchiveState::Complete { .. }));
-            let mut holders = replies.into_iter().filter(|(_, reply)| is_complete(reply));
-            holders.find(|(peer, _)| {
-                self.fetch_outcomes(round, *peer, &plan, &restoration)
-                    .is_ok()
-            })
+            let holders = replies.into_iter().filter(|(_, reply)| is_complete(reply));
+            let holders = Vec::from_iter(holders.map(|(peer, _)| peer));
+            Some(self.restore_outcomes(round, &holders, &plan, &restoration))
         };
         let rounds = lost.lock().clone();
         for round in rounds {
-            if !storage.has_batches(round) || restore_outcomes(round).is_some() {
+            if !storage.has_batches(round) || restore_outcomes(round) == Some(true) {
                 lost.lock().remove(&round);
             }
         }
@@ -188,38 +183,60 @@ impl Client {
         })
     }
 
-    /// Each block is certified, but a peer can leave one out. [`StoredOutcomes::load`] notices that
-    /// unless the block has only refusals.
+    /// Returns whether the outcomes could be fetched, starting with any one of `sources`.
+    fn restore_outcomes(
+        &self,
+        round: RoundId,
+        sources: &[NodeId],
+        plan: &ArchivePlan,
+        restoration: &Restoration,
+    ) -> bool {
+        (0..sources.len()).any(|start| {
+            let order = [&sources[start..], &sources[..start]].concat();
+            self.fetch_outcomes(round, &order, plan, restoration)
+                .is_ok()
+        })
+    }
+
+    /// Where one of `sources` has lost a certificate, the next continues. Each block is certified, but a
+    /// peer can leave one out. [`StoredOutcomes::load`] notices that unless the block has only refusals.
     fn fetch_outcomes(
         &self,
         round: RoundId,
-        peer: NodeId,
+        sources: &[NodeId],
         plan: &ArchivePlan,
         restoration: &Restoration,
     ) -> Result<()> {
         restoration.delete_caches()?;
         let chain = self.inventory.storage.get_chain();
         let (files, mut index, mut height) = (restoration.open_files()?, 0, 0);
-        while let Reply::Outcomes(blocks) = self.fetch_part(peer, round, Query::Outcomes(index))?
-            && !blocks.is_empty()
+        let (mut peers, mut failure_count) = (sources.iter().cycle(), 0);
+        while failure_count < sources.len()
+            && let Some(peer) = peers.next()
         {
-            for block in blocks {
-                let previous_height =
-                    std::mem::replace(&mut height, block.certificate.statement.height);
-                ensure!(
-                    height > previous_height && block.is_valid(&chain, round),
-                    "the outcomes of block {height} are invalid"
-                );
-                block
-                    .into_writes(index)
-                    .into_iter()
-                    .try_for_each(|write| files.cache.write(write))?;
-                index += 1;
+            let start = index;
+            while let Ok(Reply::Outcomes(blocks)) =
+                self.fetch_part(*peer, round, Query::Outcomes(index))
+                && !blocks.is_empty()
+            {
+                for block in blocks {
+                    let previous_height =
+                        std::mem::replace(&mut height, block.certificate.statement.height);
+                    ensure!(
+                        height > previous_height && block.is_valid(&chain, round),
+                        "the outcomes of block {height} are invalid"
+                    );
+                    (block.into_writes(index).into_iter())
+                        .try_for_each(|write| files.cache.write(write))?;
+                    index += 1;
+                }
             }
+            files.cache.sync()?;
+            if StoredOutcomes::load(&files, plan).is_some() {
+                return Ok(());
+            }
+            failure_count = if index > start { 0 } else { failure_count + 1 };
         }
-        files.cache.sync()?;
-        StoredOutcomes::load(&files, plan)
-            .map(drop)
-            .context("the outcomes are incomplete")
+        bail!("the outcomes end at block {index}")
     }
 }

@@ -156,6 +156,18 @@ fn lost_outcomes_are_restored_without_a_transfer_of_the_archive() {
     assert!(is_restored);
 }
 
+/// From seed 36002437. Every other reply ends early, as that of a peer which lacks a certificate.
+#[test]
+fn outcomes_are_combined_from_peers_that_each_have_only_some() {
+    let reply_count = AtomicUsize::new(0);
+    let (_, is_restored, _) = run_backfill_without(Some("outcomes"), "0.3.0", move |reply| {
+        if let Reply::Outcomes(blocks) = reply {
+            blocks.truncate(1 - reply_count.fetch_add(1, Ordering::Relaxed) % 2);
+        }
+    });
+    assert!(is_restored);
+}
+
 #[test]
 fn archive_that_no_peer_has_is_lost_or_expired() {
     for (peer_state, expected) in [

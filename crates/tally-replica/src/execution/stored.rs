@@ -202,11 +202,13 @@ impl StoredOutcomes {
         Some(Self { roots, outcomes })
     }
 
-    /// Returns whether `source` has the certificate of every block. A node that stopped just after it
-    /// had executed a block has only the outcomes.
-    pub fn has_every_certificate(&self, source: &dyn BatchSource) -> bool {
-        (0..self.roots.count())
-            .all(|index| read_certificate(source, index, self.roots.get(index)).is_some())
+    /// Returns whether the certificate of every block is in one of `sources`. A node that stopped just
+    /// after it had executed a block has only the outcomes.
+    pub fn has_every_certificate(&self, sources: &[&dyn BatchSource]) -> bool {
+        (0..self.roots.count()).all(|index| {
+            let root = self.roots.get(index);
+            (sources.iter()).any(|source| read_certificate(*source, index, root).is_some())
+        })
     }
 
     /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
