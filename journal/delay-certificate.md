@@ -81,3 +81,9 @@ from the earlier runs', so the gain may not be this change's. The other runs of 
 | A full round; all nodes restart 10 s before the close | 3.5 s | 0 | 6.6 s |
 | 60 s; 3 nodes starved of CPU and 4 that keep pausing | 3.1 s | 0 | 6.4 s |
 | 60 s; 5 paused and 2 starved at the close. The last page had the result 32 s later. | 0.73 s | 0 | 5.8 s |
+
+## An entry node that is cut off in an overload
+
+In [the promise check](promise-check-0.3.0.md), four nodes were cut off 4.5 s before the close, and thousands of bids that they had acknowledged were lost. Their clients had asked a second node,
+which under a proven delay waits 5 s for its fetch before it answers `missing`. Shortening that wait near the deadline would turn every slow fetch into a copy. The second node now
+answers as soon as every holder of the batch is silent, which takes about a second. A unit test covers that. It has not been measured on separate machines.

@@ -34,11 +34,12 @@ impl Client {
             StoredOutcomes::load(&files, &plan)
                 .is_some_and(|stored| stored.has_every_certificate(&[&files]))
         };
-        if plan.result.is_some() && !has_receipts(restoration.open_files()?) {
-            if !self.restore_outcomes(round, &sources, &plan, &restoration) {
-                self.sleep(Duration::ZERO)?;
-                tracing::warn!(%round, "no peer supplied the receipts of an ended round");
-            }
+        if plan.result.is_some()
+            && !has_receipts(restoration.open_files()?)
+            && !self.restore_outcomes(round, &sources, &plan, &restoration)
+        {
+            self.sleep(Duration::ZERO)?;
+            tracing::warn!(%round, "no peer supplied the receipts of an ended round");
         }
         restoration.finish(&plan, checkpoint, end_time)?;
         tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
@@ -191,22 +192,23 @@ impl Client {
         plan: &ArchivePlan,
         restoration: &Restoration,
     ) -> bool {
-        (0..sources.len()).any(|start| {
+        let fetch = |start| {
             let order = [&sources[start..], &sources[..start]].concat();
-            self.fetch_outcomes(round, &order, plan, restoration)
-                .is_ok()
-        })
+            self.fetch_outcomes(round, &order, plan, restoration).ok()
+        };
+        (0..sources.len()).find_map(fetch) == Some(true)
     }
 
     /// Where one of `sources` has lost a certificate, the next continues. Each block is certified, but a
     /// peer can leave one out. [`StoredOutcomes::load`] notices that unless the block has only refusals.
+    /// Returns `false` if no peer has any.
     fn fetch_outcomes(
         &self,
         round: RoundId,
         sources: &[NodeId],
         plan: &ArchivePlan,
         restoration: &Restoration,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         restoration.delete_caches()?;
         let chain = self.inventory.storage.get_chain();
         let (files, mut index, mut height) = (restoration.open_files()?, 0, 0);
@@ -233,10 +235,11 @@ impl Client {
             }
             files.cache.sync()?;
             if StoredOutcomes::load(&files, plan).is_some() {
-                return Ok(());
+                return Ok(true);
             }
             failure_count = if index > start { 0 } else { failure_count + 1 };
         }
-        bail!("the outcomes end at block {index}")
+        ensure!(index == 0, "the outcomes end at block {index}");
+        Ok(false)
     }
 }

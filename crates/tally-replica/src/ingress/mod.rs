@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
-    Answer, Answers, Certificate, Checkpoint, Conclusion, Digest, ItemId, ItemKind, Reason,
-    Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
+    Answer, Answers, Certificate, Checkpoint, Conclusion, Digest, ItemId, ItemKind, NodeSet,
+    Reason, Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
@@ -75,6 +75,8 @@ struct Waiter {
     deadline: Duration,
     /// The submission that the request is or names.
     submission_id: Option<Digest>,
+    /// The batch that is fetched for it.
+    batch: Option<BatchId>,
 }
 
 #[derive(Default)]
@@ -89,6 +91,7 @@ pub(crate) struct Ingress {
     /// What the waiters have last been checked against, besides receipts.
     completeness: [bool; 4],
     was_admitting: bool,
+    live_peers: NodeSet,
 }
 
 impl Ingress {
@@ -114,9 +117,9 @@ impl Ingress {
         max_wait: Duration,
     ) {
         let (round, kind, ids) = request.get_subject();
-        let (submission_id, query) = match &request {
+        let (submission_id, batch) = match &request {
             Request::Submit(submission) => (Some(submission.id()), None),
-            Request::Query { query, .. } => (query.submission, Some(query.batch)),
+            Request::Query { query, .. } => (query.submission, query.batch),
         };
         let waiter = Waiter {
             kind,
@@ -124,9 +127,13 @@ impl Ingress {
             resolved_count: 0,
             deadline: environment.context.now.monotonic + max_wait,
             submission_id,
+            batch: batch.map(|digest| BatchId {
+                kind: Some(kind),
+                digest,
+            }),
         };
         let response = match self.start_request(environment, request, round, kind, &waiter.ids) {
-            Ok(None) => self.start_wait(environment, id, waiter, query),
+            Ok(None) => self.start_wait(environment, id, waiter),
             response => response,
         };
         if let Some(response) = response.transpose() {
@@ -134,19 +141,16 @@ impl Ingress {
         }
     }
 
-    /// Returns the response, or `None` if the request waits. `query` is the batch that a query names.
+    /// Returns the response, or `None` if the request waits.
     fn start_wait(
         &mut self,
         environment: &mut Environment,
         id: RequestId,
         mut waiter: Waiter,
-        query: Option<Option<Digest>>,
     ) -> Result<Option<Answers>, ApiError> {
         let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
-        let is_fetching = query.flatten().is_some_and(|digest| {
-            let kind = Some(waiter.kind);
-            (environment.mempool).expedite_batch(environment.context, BatchId { kind, digest })
-        });
+        let is_fetching = (waiter.batch)
+            .is_some_and(|batch| (environment.mempool).expedite_batch(environment.context, batch));
         if is_resolved || !is_fetching && self.needs_upload(environment, &waiter) {
             return Ok(Some(self.get_answers(environment, &waiter)));
         }
@@ -400,14 +404,27 @@ impl Ingress {
                 waiter.resolve(environment, &self.uncounted, &self.batcher)
             }));
         }
-        // After an extension, a client that waits for a refusal can still upload.
-        let is_admitting = environment.close.admission.is_some();
-        if !std::mem::replace(&mut self.was_admitting, is_admitting) && is_admitting {
+        // A client that waits should upload after an extension, and once every holder of its batch is silent.
+        let (is_admitting, live) = (
+            environment.close.admission.is_some(),
+            environment.peers.live(),
+        );
+        let is_reopened = !std::mem::replace(&mut self.was_admitting, is_admitting) && is_admitting;
+        let lost_peers = std::mem::replace(&mut self.live_peers, live).difference(live);
+        if is_reopened || is_admitting && !lost_peers.is_empty() {
+            let is_stranded = |batch: BatchId| {
+                let holders = environment.mempool.availability.get_acknowledgers(&batch);
+                !holders.intersection(lost_peers).is_empty()
+                    && holders.intersection(live).is_empty()
+                    && !environment.mempool.contains(&batch)
+            };
             let waiters = std::mem::take(&mut self.waiters).into_iter();
-            let (reopened, others): (BTreeMap<_, _>, _) =
-                waiters.partition(|(_, waiter)| self.needs_upload(environment, waiter));
+            let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {
+                (is_reopened || waiter.batch.is_some_and(is_stranded))
+                    && self.needs_upload(environment, waiter)
+            });
             self.waiters = others;
-            finished.extend(reopened);
+            finished.extend(uploading);
         }
         while let Some(&(deadline, id)) = self.deadlines.first()
             && environment

@@ -356,6 +356,21 @@ fn query_gets_missing_at_once_unless_the_batch_is_announced_and_arrives() {
 }
 
 #[test]
+fn query_gets_missing_once_the_last_holder_of_its_batch_is_silent() {
+    let mut entry = EntryNode::start();
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    let id = Batch::from_submissions(ItemKind::Bid, vec![submission.clone()]).id();
+    entry.node.acknowledge(2..=3, id);
+    entry.query_submission(&submission, Some(id));
+    for (peer, expected) in [(2, &[][..]), (3, &[StorageState::Missing])] {
+        let event = Event::Disconnected(NodeId(peer));
+        entry.node.replica.handle_event(entry.node.now, event);
+        entry.node.poll();
+        assert_eq!(entry.take_states(), expected);
+    }
+}
+
+#[test]
 fn node_without_a_quorum_after_its_start_keeps_a_query_waiting() {
     let mut entry = EntryNode::start();
     let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);

@@ -109,7 +109,7 @@ impl Availability {
         self.unordered.get(id).map(|entry| &entry.certificate)
     }
 
-    pub(super) fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
+    pub fn get_acknowledgers(&self, id: &BatchId) -> NodeSet {
         self.get_certificate(id)
             .map(PartialCertificate::signers)
             .unwrap_or_default()
