@@ -65,7 +65,12 @@ the nodes cause alone still excuses nothing.
 | 35027976 | The claim period lasts an hour | Bidding opened after its close, so clock steps that were drawn in turn started together, on four of seven nodes. | The simulator skips a step whose time has passed. |
 | 35037961 | The claim period has a quorum for 13.5 s of 15 | Links with up to 2.5 s of jitter kept heartbeats fresh for 4 s after the quorum was lost, as specified. The checker allowed a fixed time. | It adds two round trips of that jitter. |
 | 36002437 | No verdict in time | Two entry nodes had missed the round's end, and found no peer with every certificate of its outcomes. | A backfill continues at the next peer where one lacks a certificate. |
+| 37036225 | **A timely bid is lost** | The last batch of a backlog had arrived at the node that its weak certificate needed, and was not synced yet. That node neither awaited it nor froze it, and sealed. | A node counts itself among those that can still acknowledge. |
+| 37014861 | A bid sent 131 ms before the close is `late` | As 33009679, with a step within `grace`. | The checker keeps that lead too. |
 | 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
+
+I ran new seeds after each group of fixes. One in about 1,500 failed at first. The last full run, on `e18dccd`, had 5 in 50,000, of which
+[three remain](../docs/fault-testing.md#known-failures). About half of all failures were the checker's or the simulator's.
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
 Storing the vote in the key directory would not have covered that. My first fix required seals to be dated `outage_hold` after the close. A review broke it with an outage longer than the hold,

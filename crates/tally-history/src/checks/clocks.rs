@@ -132,16 +132,19 @@ impl Run<'_> {
                 corroborated_ms.map_or(witnessed_ms, |error_ms| witnessed_ms.min(*error_ms));
 
             let mut own_ms = get_error_ms(node);
-            // While its clock is wrong, a node's floor can take and then keep any correct clock's lead.
-            let past = i64::MIN..=*interval.end();
-            let is_correct = |state: &NodeState| self.is_correct(*state);
-            if direction == Direction::Ahead
-                && !timeline
+            // A node's floor keeps a lead that its clock has had. While that clock is wrong, the floor can
+            // take the lead of any correct one.
+            if direction == Direction::Ahead {
+                let past = i64::MIN..=*interval.end();
+                let is_correct = |state: &NodeState| self.is_correct(*state);
+                let sources = match timeline
                     .get_states(node, &past)
                     .all(|state| is_correct(&state))
-            {
-                let states =
-                    (honest_nodes.iter()).flat_map(|node| timeline.get_states(node, &past));
+                {
+                    true => node.into(),
+                    false => honest_nodes,
+                };
+                let states = (sources.iter()).flat_map(|node| timeline.get_states(node, &past));
                 let leads_ms = states.filter(is_correct).map(|state| state.clock_offset_ms);
                 own_ms = leads_ms.fold(own_ms, i64::max);
             }

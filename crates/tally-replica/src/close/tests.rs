@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, Timestamp};
+use tally_protocol::{ItemKind, NodeId, Timestamp};
 
 use super::state::{Observation, State};
 use super::timing::CloseTiming;
@@ -313,4 +313,18 @@ fn announcement_stays_timely_across_a_restart_after_the_expiry() {
         node.receive(2, Message::Batch(batch.clone()));
         assert_eq!(node.has_stored(batch.id()), is_timely);
     }
+}
+
+/// From seed 37036225. The batch has arrived, and its weak certificate needs this node.
+#[test]
+fn drain_waits_for_a_batch_that_this_node_has_yet_to_acknowledge() {
+    let mut node = create_open_node();
+    let batch = node.create_bid_batch();
+    node.acknowledge(2..=7, batch.id());
+    let replica = &mut node.replica;
+    let view = replica.close.get_view(&replica.context);
+    let (context, mempool) = (&mut replica.context, &mut replica.mempool);
+    mempool.handle_batch(context, &view, &replica.peers, NodeId(2), batch);
+    let peers = (2..=7).map(NodeId).collect();
+    assert!(mempool.is_awaiting_batch(context, &view, peers, peers));
 }

@@ -154,6 +154,8 @@ impl Mempool {
         steady: NodeSet,
     ) -> bool {
         let weak_quorum = context.committee().weak_quorum();
+        // This node's own acknowledgement follows only the sync of a batch that has just arrived.
+        let steady = steady.union(context.node.into());
         (self.availability.iterate_timely(view)).any(|(id, holders)| {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
