@@ -76,7 +76,7 @@ impl Connection {
         self.release(byte_count.unwrap_or(0));
     }
 
-    /// Restarts the idle timeout, for a handler that still runs after its response has started.
+    /// Restarts the idle timeout, after a large write or while a handler runs whose response has started.
     pub fn record_output(&self) {
         self.activity.lock().last_output = Instant::now();
     }

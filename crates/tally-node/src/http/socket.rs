@@ -95,7 +95,7 @@ impl AsyncWrite for ClientSocket {
         };
         self.charge_transfer(byte_count);
         if byte_count >= MIN_PROGRESS_SIZE {
-            self.connection.activity.lock().last_output = Instant::now();
+            self.connection.record_output();
         }
         Poll::Ready(Ok(byte_count))
     }
