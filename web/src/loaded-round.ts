@@ -20,6 +20,9 @@ import { formatError } from "./ui/dom";
 /** The time after which a document that no node served is requested again. */
 export const RETRY_INTERVAL_MS = 5_000;
 
+/** The curves of this many lanes are a smaller download than a carrier's receipts. */
+const MAX_PRELOADED_CURVE_COUNT = 100;
+
 /** The path of each document below `/v1/rounds/{round}`. */
 const RESOURCES: Record<DocumentKind, string> = {
   terms: "terms",
@@ -156,6 +159,17 @@ export class LoadedRound {
   async hasStoredResult(): Promise<boolean> {
     const resource = RESOURCES[this.terms.hasPublicClaims ? "result" : "overview"];
     return (await this.store.readDocument(this.terms.id, resource)) !== undefined;
+  }
+
+  /** Whether curves are loaded on demand. A round with public claims has only the whole result. */
+  get isLoadedOnDemand(): boolean {
+    return !this.terms.hasPublicClaims && this.lanes.length > MAX_PRELOADED_CURVE_COUNT;
+  }
+
+  /** Loads the clearing prices, and the curves unless `isLoadedOnDemand`. */
+  async loadResult(): Promise<void> {
+    if (!this.terms.hasPublicClaims) await this.loadDocument("overview");
+    if (!this.isLoadedOnDemand) await this.loadDocument("result");
   }
 
   loadDocument(kind: DocumentKind): Promise<void> {

@@ -23,8 +23,6 @@ import { formatError } from "./ui/dom";
 
 export type { LoadedRound };
 
-/** The curves of this many lanes are a smaller download than a carrier's receipts. */
-const MAX_PRELOADED_CURVE_COUNT = 100;
 /** Nodes delete old rounds, so a missing ending is requested again only rarely. */
 const ENDING_RETRY_INTERVAL_MS = 60_000;
 
@@ -242,12 +240,9 @@ export class Monitor extends Observable {
     }
     const isPublished = phase === "claiming" || phase === "concluding" || phase === "completed";
     if (phase ? !isPublished : !(await round.hasStoredResult())) return;
-    const { hasPublicClaims } = round.terms;
-    if (!hasPublicClaims) await round.loadDocument("overview");
-    if (hasPublicClaims || round.lanes.length <= MAX_PRELOADED_CURVE_COUNT)
-      await round.loadDocument("result");
+    await round.loadResult();
     // In a large round, the user asks for the first counts.
-    else if (!round.documents.totals) return;
+    if (round.isLoadedOnDemand && !round.documents.totals) return;
     const isPosted = this.hasAwards && id === this.selectedRound && !this.#requestedAwards.has(id);
     if (phase !== "completed" || (round.documents.totals && !isPosted)) return;
     await round.loadAwardCounts();

@@ -2,8 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::encoding::hash;
-use crate::{Claim, DeclarationSummary, Digest, NodeSet, ResultSummary, RoundId, Statement};
+use crate::{DeclarationSummary, Digest, NodeSet, ResultSummary, RoundId, Statement};
 
 /// How a round ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,14 +39,6 @@ impl Conclusion {
         match *self {
             Self::Cancelled(proposal) | Self::VoidedLate { proposal, .. } => Some(proposal),
             Self::Completed { .. } | Self::Declared { .. } => None,
-        }
-    }
-
-    /// Returns the conclusion of a version 1 round with this result and these sorted claims.
-    pub fn completed(result: ResultSummary, claims: &[Claim]) -> Self {
-        Self::Completed {
-            result,
-            claims: hash("tally v1 claims", claims),
         }
     }
 }

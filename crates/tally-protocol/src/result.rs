@@ -164,6 +164,14 @@ impl ClosedSet {
     }
 }
 
+impl VerifiedRound {
+    /// Returns whether the result's certificate also verifies without the curves, as it does from
+    /// version 2 on.
+    pub fn has_result_overview(&self) -> bool {
+        self.manifest().format != Format::V1
+    }
+}
+
 /// How a lane ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -181,18 +181,7 @@ impl VerifiedRound {
         &self.encryption_key
     }
 
-    /// Returns whether the round has public claims in place of declarations, as those of version 1 do.
-    pub fn has_public_claims(&self) -> bool {
-        self.manifest().format == crate::Format::V1
-    }
-
-    /// Returns whether the result's certificate also verifies without the curves, as it does from
-    /// version 2 on.
-    pub fn has_result_overview(&self) -> bool {
-        self.manifest().format != crate::Format::V1
-    }
-
-    /// The key that declarations are encrypted to. That of a version 1 round is a placeholder.
+    /// The key that declarations are encrypted to.
     pub fn award_key(&self) -> &AwardKey {
         &self.award_key
     }
@@ -213,7 +202,7 @@ impl VerifiedRound {
         hash("tally v1 bid context", &(self.digest, carrier, lane)).0
     }
 
-    /// Returns the context of a declaration, or a version 1 claim, by `carrier` on `lane`.
+    /// Returns the context of an [`ItemKind::Claim`](crate::ItemKind::Claim) by `carrier` on `lane`.
     pub fn get_claim_context(&self, carrier: &PublicKey, lane: LaneIndex) -> Context {
         hash("tally v1 claim context", &(self.digest, carrier, lane)).0
     }

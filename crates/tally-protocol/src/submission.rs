@@ -37,7 +37,6 @@ pub enum ItemKind {
     /// An encrypted bid with its proof.
     Bid,
     /// A declaration: a bid's answer at the clearing price, encrypted to the exchange, with a proof.
-    /// In a version 1 round, the bid followed by a public proof that it says yes.
     Claim,
 }
 

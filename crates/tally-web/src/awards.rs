@@ -93,6 +93,12 @@ impl Awards {
         self.0.is_awaiting_notice()
     }
 
+    /// Whether the notice is loaded, which [`Self::export_proof`] requires.
+    #[wasm_bindgen(getter, js_name = hasNotice)]
+    pub fn has_notice(&self) -> bool {
+        self.0.notice.is_some()
+    }
+
     /// Whether the last [`Self::list_outcomes`] is final.
     #[wasm_bindgen(getter, js_name = isFinal)]
     pub fn is_final(&self) -> bool {

@@ -106,7 +106,7 @@ function renderEnding(session: Session, actions: Actions): Child[] {
     saveFile(`round-${session.round.terms.id}.dispute`, session.exportDispute());
   const saveProof = () =>
     saveFile(`round-${session.round.terms.id}.award`, session.exportAwardProof());
-  const canProve = countLanes("awarded") > 0 && !session.round.terms.hasPublicClaims;
+  const canProve = countLanes("awarded") > 0 && session.awards.hasNotice;
   return [
     createElement("p", {}, `You were awarded ${formatCount(countLanes("awarded"), "lane")}.`),
     canProve && createRow(actions.createButton("Download the proof", saveProof)),

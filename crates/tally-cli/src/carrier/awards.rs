@@ -1,9 +1,9 @@
 //! `tally carrier awards`: the carrier's outcome on each lane, with the exchange's notice checked.
 
 use serde::Serialize;
-use tally_client::{AwardRecord, CarrierAwards, ClientError, LaneOutcome, OutcomeKind};
+use tally_client::{AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind};
 use tally_protocol::api::Phase;
-use tally_protocol::{LaneStatus, LaneSummary, Price, SigningKey};
+use tally_protocol::{LaneStatus, LaneSummary, Price};
 
 use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
@@ -68,26 +68,6 @@ impl<'a> OutcomeRow<'a> {
     }
 }
 
-/// Fills in `awards` as far as the nodes have its documents.
-async fn fetch_awards(
-    session: &Session,
-    key: &SigningKey,
-    awards: &mut CarrierAwards,
-) -> Result<(), ClientError> {
-    let (client, round) = (&session.client, &session.round);
-    if round.has_public_claims() {
-        awards.public_awards = Some(client.get_public_awards(round).await?);
-        return Ok(());
-    }
-    let standing = awards
-        .standing
-        .insert(client.get_standing(round, key).await?);
-    if !standing.standing.lanes.is_empty() {
-        awards.notice = Some(client.get_notice(round, key, standing).await?);
-    }
-    Ok(())
-}
-
 /// What the carrier has of a round's end.
 struct Documents {
     summaries: Vec<LaneSummary>,
@@ -113,10 +93,8 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
         .describe_current_phase()
         .map(|phase| format!("it {phase}"))
         .or_else(|| {
-            let error = session
-                .runtime
-                .block_on(fetch_awards(session, &carrier.key, &mut awards))
-                .err()?;
+            let request = (session.client).fetch_carrier_awards(round, &carrier.key, &mut awards);
+            let error = session.runtime.block_on(request).err()?;
             Some(match awards.is_awaiting_notice() {
                 true => "the exchange has not posted its notices".to_owned(),
                 false => error.to_string(),

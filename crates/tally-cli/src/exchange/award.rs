@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use serde::Serialize;
 use serde_json::json;
 use tally_client::{Awards, Client, Publication};
@@ -196,10 +196,6 @@ async fn fetch_documents(
 ) -> anyhow::Result<(Arc<VerifiedRound>, Vec<LaneSummary>, PublishedDeclarations)> {
     let fetch = async {
         let round = client.get_round(id).await?;
-        ensure!(
-            !round.has_public_claims(),
-            "round {id} has format version 1, whose awards are public; see `tally round awards`"
-        );
         let (summaries, published) = tokio::try_join!(
             client.get_lane_summaries(&round),
             client.get_declarations(&round, key)

@@ -64,7 +64,7 @@ impl RecordedItems {
 }
 
 /// Finds the price of one bid of [`RecoveryStep::OpenBids`]. It fails if the bid's randomness was
-/// not derived from `key`, as in version 1.
+/// not derived from `key`.
 pub fn recover_bid(round: &VerifiedRound, key: &SigningKey, item: &Item) -> Option<PreparedBid> {
     let (root, context) = (
         key.derive_root_secret(),

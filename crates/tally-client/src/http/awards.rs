@@ -17,8 +17,8 @@ use tokio::time::{Instant, timeout_at};
 use super::driver::Driver;
 use super::{Client, ClientError, check_response};
 use crate::{
-    Document, Download, Publication, RecordedItems, decode_declarations, decode_notice,
-    decode_openings, decode_standing, decode_totals,
+    CarrierAwards, Document, Download, Publication, RecordedItems, decode_claims,
+    decode_declarations, decode_notice, decode_openings, decode_standing, decode_totals,
 };
 
 /// A request takes no further notice once it has this many bytes.
@@ -91,8 +91,30 @@ impl Client {
         round: &VerifiedRound,
     ) -> Result<Vec<LaneAward>, ClientError> {
         let result = self.get_result(round).await?;
-        let claims = self.get_claims(round, &result).await?.claims;
-        Ok(draw_awards(round.manifest(), &result, &claims))
+        let decode = |bytes: &[u8]| decode_claims(round, &result, bytes);
+        let published = self
+            .get_document(round.id(), "claims", None, decode)
+            .await?;
+        Ok(draw_awards(round.manifest(), &result, &published.claims))
+    }
+
+    /// Adds to `awards` the documents that decide the outcomes of the carrier with `key`, for an
+    /// ended round of any version. After an error, `awards` keeps those that were downloaded.
+    pub async fn fetch_carrier_awards(
+        &self,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        awards: &mut CarrierAwards,
+    ) -> Result<(), ClientError> {
+        if round.has_public_claims() {
+            awards.public_awards = Some(self.get_public_awards(round).await?);
+            return Ok(());
+        }
+        let standing = awards.standing.insert(self.get_standing(round, key).await?);
+        if !standing.standing.lanes.is_empty() {
+            awards.notice = Some(self.get_notice(round, key, standing).await?);
+        }
+        Ok(())
     }
 
     /// Returns the certified declarations of an ended round.

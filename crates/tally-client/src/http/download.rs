@@ -9,14 +9,14 @@ use futures_util::stream::FuturesUnordered;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, LaneCurve, LaneIndex, PublicKey, PublishedClaims, PublishedResult, ResultOverview,
-    RosterEntry, RoundId, SignedProposal, SigningKey, Statement, VerifiedRound,
+    Digest, LaneCurve, LaneIndex, PublicKey, PublishedResult, ResultOverview, RosterEntry, RoundId,
+    SignedProposal, SigningKey, Statement, VerifiedRound,
 };
 
 use super::driver::Driver;
 use super::{Client, ClientError, check_response};
 use crate::{
-    Document, DocumentError, Download, decode_claims, decode_curve, decode_overview, decode_result,
+    Document, DocumentError, Download, decode_curve, decode_overview, decode_result,
     decode_roster_entry, decode_round, decode_whole_round,
 };
 
@@ -175,18 +175,6 @@ impl Client {
         );
         self.get_document(round, &resource, None, |bytes| {
             decode_curve(overview, lane, bytes)
-        })
-        .await
-    }
-
-    /// Returns the certified claims of a completed round.
-    pub async fn get_claims(
-        &self,
-        round: &VerifiedRound,
-        result: &PublishedResult,
-    ) -> Result<PublishedClaims, ClientError> {
-        self.get_document(round.id(), "claims", None, |bytes| {
-            decode_claims(round, result, bytes)
         })
         .await
     }

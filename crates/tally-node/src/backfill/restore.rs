@@ -46,8 +46,8 @@ impl Client {
         Ok(())
     }
 
-    /// Fetches the lost outcomes of rounds whose archive this node has. Peers need not have any: rounds
-    /// of version 1 stored none.
+    /// Fetches the lost outcomes of rounds whose archive this node has. Peers need not have
+    /// stored any.
     pub fn backfill_outcomes(&self) {
         let (storage, lost) = (&self.inventory.storage, &self.inventory.lost_outcomes);
         let restore_outcomes = |round| {

@@ -1,11 +1,14 @@
 //! The public claims of a version 1 round, and the draw among them.
+//!
+//! In such a round, an item of the kind `Claim` is the bid, followed by a public proof that it says yes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::get_draw_key;
+use crate::encoding::hash;
 use crate::{
-    CarrierIndex, Certificate, Checkpoint, Conclusion, LaneAward, LaneIndex, Manifest,
-    PublishedResult, ResultError, VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Conclusion, Format, LaneAward, LaneIndex, Manifest,
+    PublishedResult, ResultError, ResultSummary, VerifiedRound,
 };
 
 /// An accepted claim: the carrier proved that its bid says yes at the lane's clearing price.
@@ -15,6 +18,23 @@ pub struct Claim {
     pub lane: LaneIndex,
     /// The carrier.
     pub carrier: CarrierIndex,
+}
+
+impl VerifiedRound {
+    /// Returns whether the round has public claims in place of declarations, as those of version 1 do.
+    pub fn has_public_claims(&self) -> bool {
+        self.manifest().format == Format::V1
+    }
+}
+
+impl Conclusion {
+    /// Returns the conclusion of a version 1 round with this result and these sorted claims.
+    pub fn completed(result: ResultSummary, claims: &[Claim]) -> Self {
+        Self::Completed {
+            result,
+            claims: hash("tally v1 claims", claims),
+        }
+    }
 }
 
 /// The accepted claims of a completed round, as a node serves them.

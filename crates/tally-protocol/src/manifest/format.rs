@@ -1,4 +1,4 @@
-//! The encodings of a manifest (protocol.md 5.1 and 12).
+//! The encodings and digests of a manifest (protocol.md 5.1 and 12).
 //!
 //! A manifest's version selects the rules of its whole round. Signatures cover the encoding, so a
 //! manifest is always written in the version in which it was read.
@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{BidderList, Carrier, Lane, Manifest, Roster};
-use crate::{Price, Timestamp};
+use crate::encoding::hash;
+use crate::{Digest, Price, Timestamp};
 
 /// The format version of a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,6 +27,30 @@ pub enum Format {
 impl Format {
     /// The version of new rounds and of the peer protocol.
     pub const CURRENT: Self = Self::V3;
+}
+
+impl Manifest {
+    /// Returns the hash that the round's keys are bound to.
+    pub fn get_digest(&self) -> Digest {
+        match self.format {
+            Format::V1 => hash("tally v1 manifest", self),
+            Format::V2 | Format::V3 => hash("tally v2 manifest", &self.get_terms()),
+        }
+    }
+
+    /// Returns the smallest manifest with the same digest: from version 2 on, without the roster.
+    pub fn get_terms(&self) -> Self {
+        Self {
+            title: self.title.clone(),
+            detail_names: self.detail_names.clone(),
+            lanes: self.lanes.clone(),
+            carriers: match self.format {
+                Format::V1 => self.carriers.clone(),
+                Format::V2 | Format::V3 => self.carriers.to_omitted(),
+            },
+            ..*self
+        }
+    }
 }
 
 /// Precedes the version byte of a manifest. In version 1 the four bytes are the title's length, which
@@ -55,6 +80,7 @@ struct ManifestV1 {
     carriers: Vec<Carrier>,
 }
 
+/// The fields that version 1 lacks get their defaults, so `award_key` is a placeholder.
 impl From<ManifestV1> for Manifest {
     fn from(manifest: ManifestV1) -> Self {
         let lanes = manifest.lanes.into_iter().map(|lane| Lane {

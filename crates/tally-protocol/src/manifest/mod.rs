@@ -16,8 +16,7 @@ use tally_crypto::bid::award::{AnswerScheme, AwardKey};
 pub use self::bidder_list::BidderList;
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
-use crate::encoding::hash;
-use crate::{CarrierIndex, Digest, LaneIndex, Price, Timestamp};
+use crate::{CarrierIndex, LaneIndex, Price, Timestamp};
 
 /// A lane with its price grid and demand.
 #[derive(
@@ -293,28 +292,6 @@ impl Manifest {
         let carrier_count = u32::try_from(self.carriers.len()).unwrap_or(u32::MAX);
         BidLayout::new(self.step_count, self.steps_per_element, carrier_count)
             .map_err(|error| ManifestError(error.to_string()))
-    }
-
-    /// Returns the hash that the round's keys are bound to.
-    pub fn get_digest(&self) -> Digest {
-        match self.format {
-            Format::V1 => hash("tally v1 manifest", self),
-            Format::V2 | Format::V3 => hash("tally v2 manifest", &self.get_terms()),
-        }
-    }
-
-    /// Returns the smallest manifest with the same digest: from version 2 on, without the roster.
-    pub fn get_terms(&self) -> Self {
-        Self {
-            title: self.title.clone(),
-            detail_names: self.detail_names.clone(),
-            lanes: self.lanes.clone(),
-            carriers: match self.format {
-                Format::V1 => self.carriers.clone(),
-                Format::V2 | Format::V3 => self.carriers.to_omitted(),
-            },
-            ..*self
-        }
     }
 
     /// Returns the terms that decide what others learn, for a carrier that is about to bid.
