@@ -218,7 +218,7 @@ export class LoadedRound {
         );
         this.#isEnrolled = true;
         this.#storeDocuments();
-        return identity.findCarrierId(this.core);
+        return this.core.findCarrierId(identity);
       } catch (error) {
         if (error instanceof AbsentDocumentError) return undefined;
         await new Wakeup().wait(RETRY_INTERVAL_MS);

@@ -6,6 +6,7 @@
 mod bids;
 mod claims;
 mod close;
+mod counted_bids;
 mod declarations;
 mod decryption;
 mod error;
@@ -29,8 +30,8 @@ use tally_protocol::{
     Checkpoint, Committee, Conclusion, DeclaredTotal, LaneIndex, Ranking, VerifiedRound,
 };
 
-pub use bids::{CountedBid, CountedBids};
 pub use close::{HoldEnd, OutageHold};
+pub use counted_bids::{CountedBid, CountedBids};
 pub use error::{AuditError, Finding};
 pub use export::{write_bids_csv, write_curves_csv, write_results_csv};
 pub use public::CountedCiphertexts;

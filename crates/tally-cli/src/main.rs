@@ -7,6 +7,7 @@ mod committee;
 #[cfg(feature = "testnet")]
 mod demo;
 mod exchange;
+mod exchange_key;
 mod exit;
 mod files;
 mod network;

@@ -7,7 +7,7 @@ use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use serde::Serialize;
-use tally_protocol::NodeId;
+use tally_protocol::{Lane, Manifest, NodeId};
 
 use crate::exit::ExitStatus;
 use crate::sheets::InputErrors;
@@ -208,6 +208,31 @@ pub fn format_columns(header: &[&str], rows: impl IntoIterator<Item = Vec<String
             + "\n"
     };
     rows.iter().map(format_row).collect()
+}
+
+/// Returns a table with each lane's id and route, the columns of `titles`, and its other terms.
+pub fn format_lane_table<'a, const N: usize>(
+    manifest: &Manifest,
+    titles: [&str; N],
+    rows: impl IntoIterator<Item = (&'a Lane, [String; N])>,
+) -> String {
+    let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
+    let mut header = [&["lane_id", "origin", "destination"][..], &titles].concat();
+    header.extend(has_currency.then_some("currency"));
+    header.extend(manifest.detail_names.iter().map(String::as_str));
+    let format_row = |(lane, cells): (&Lane, [String; N])| {
+        let terms = has_currency
+            .then_some(&lane.currency)
+            .into_iter()
+            .chain(&lane.details);
+        [&lane.id, &lane.origin, &lane.destination]
+            .into_iter()
+            .chain(&cells)
+            .chain(terms)
+            .cloned()
+            .collect()
+    };
+    format_columns(&header, rows.into_iter().map(format_row))
 }
 
 #[cfg(test)]

@@ -1,39 +1,12 @@
-//! Reads sheets, with errors that name their file and cell, and prints their lanes.
+//! Reads sheets, with errors that name their file and cell.
 
 use std::fmt;
 use std::path::Path;
 
 use serde::Serialize;
-use tally_protocol::{Lane, Manifest};
 use tally_sheets::{Errors, MAX_FILE_SIZE, SheetError};
 
 use crate::files::read_file;
-use crate::output::format_columns;
-
-/// Returns a table with each lane's id and route, the columns of `titles`, and its other terms.
-pub fn format_lane_table<'a, const N: usize>(
-    manifest: &Manifest,
-    titles: [&str; N],
-    rows: impl IntoIterator<Item = (&'a Lane, [String; N])>,
-) -> String {
-    let has_currency = manifest.lanes.iter().any(|lane| !lane.currency.is_empty());
-    let mut header = [&["lane_id", "origin", "destination"][..], &titles].concat();
-    header.extend(has_currency.then_some("currency"));
-    header.extend(manifest.detail_names.iter().map(String::as_str));
-    let format_row = |(lane, cells): (&Lane, [String; N])| {
-        let terms = has_currency
-            .then_some(&lane.currency)
-            .into_iter()
-            .chain(&lane.details);
-        [&lane.id, &lane.origin, &lane.destination]
-            .into_iter()
-            .chain(&cells)
-            .chain(terms)
-            .cloned()
-            .collect()
-    };
-    format_columns(&header, rows.into_iter().map(format_row))
-}
 
 /// One fault in an input file.
 #[derive(Debug, Serialize)]

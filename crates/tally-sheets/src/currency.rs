@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use crate::header::{is_listed, split_words};
+use crate::words::{is_listed, split_words};
 
 /// Each currency with the marks other than its code, which are recognized in any case. Those in
 /// lowercase are shared by the currencies in [`SHARED_MARKS`], or are the subunit of any.

@@ -1,7 +1,8 @@
 //! Columns that a reader does not use, but that say to leave a row out.
 
 use crate::grid::{Cell, Content};
-use crate::header::{Header, is_listed, normalize_name, split_words};
+use crate::header::Header;
+use crate::words::{is_listed, normalize_name, split_words};
 use crate::{Row, SheetError};
 
 /// What says that a row of one kind of sheet does not apply. Each list is separated by spaces, and

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use crate::Currency;
 use crate::grid::{Cell, Grid, GridRow};
+use crate::words::{is_listed, normalize_name, split_words};
 
 /// How many rows, not counting blank ones, are searched for the header.
 pub(crate) const HEADER_SEARCH_ROW_COUNT: usize = 102;
@@ -84,26 +85,6 @@ pub(crate) fn filter_headers(
 ) -> Vec<usize> {
     let is_match = |index: &usize| predicate(&headers[*index]) && !headers[*index].is_reference();
     (0..headers.len()).filter(is_match).collect()
-}
-
-/// Returns the runs of letters and digits in `text`.
-pub(crate) fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
-    text.split(|character: char| !character.is_alphanumeric())
-        .filter(|word| !word.is_empty())
-}
-
-/// Returns whether `word` is one of the space-separated `words`, in any case.
-pub(crate) fn is_listed(word: &str, words: &str) -> bool {
-    words
-        .split(' ')
-        .any(|other| other.eq_ignore_ascii_case(word))
-}
-
-/// Returns the letters and digits of `text` in lowercase.
-pub(crate) fn normalize_name(text: &str) -> impl Iterator<Item = char> {
-    text.chars()
-        .filter(|character| character.is_alphanumeric())
-        .flat_map(char::to_lowercase)
 }
 
 /// Returns whether a title of a worksheet, a table or a group of columns starts like `Last week`.

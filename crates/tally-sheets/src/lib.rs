@@ -25,6 +25,7 @@ mod exclusion;
 mod grid;
 mod header;
 mod identifiers;
+mod lane_columns;
 mod lanes;
 mod money;
 mod prices;
@@ -33,6 +34,7 @@ mod results;
 mod roster;
 mod row;
 mod table;
+mod words;
 mod write;
 
 pub use currency::Currency;

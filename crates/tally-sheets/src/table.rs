@@ -4,11 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::format_cell_name;
 use crate::grid::{Cell, Grid, GridRow, MAX_FILE_SIZE, decode_text, read_delimited, read_workbook};
-use crate::header::{
-    HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header, is_listed, is_past_period,
-    split_words,
-};
+use crate::header::{HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header, is_past_period};
 use crate::money::detect_separator;
+use crate::words::{is_listed, split_words};
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError};
 
 /// The rows below the header of a CSV file or worksheet.

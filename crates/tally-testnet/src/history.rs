@@ -16,8 +16,7 @@ use tally_protocol::{Committee, Reason, RoundId};
 
 use crate::conditions::Conditions;
 use crate::deployment::{Deployment, NODE_CONFIG_FILE_NAME, read_committee};
-use crate::replay::ARCHIVE_FILE_NAME;
-use crate::run::{RowOutcome, Run, RunRecord};
+use crate::run::{ARCHIVE_FILE_NAME, RowOutcome, Run, RunRecord};
 use crate::workload::{Action, Anchor, Fault, NodeName, Workload};
 
 /// The name of the clients' history in an output directory.

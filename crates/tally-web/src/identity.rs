@@ -6,7 +6,6 @@ use tally_protocol::{EnrolmentRequest, SigningKey};
 use wasm_bindgen::prelude::*;
 
 use crate::create_rng;
-use crate::round::Round;
 
 /// A signing key. Its text form is the key file of `tally carrier`.
 #[wasm_bindgen]
@@ -62,11 +61,5 @@ impl Identity {
     #[wasm_bindgen(js_name = createEnrolmentRequest)]
     pub fn create_enrolment_request(&self, carrier_id: &str) -> Result<String, JsError> {
         Ok(EnrolmentRequest::new(carrier_id, &self.0)?.to_toml())
-    }
-
-    /// Returns the id under which this key is on the roster of `round`, once its entry is loaded.
-    #[wasm_bindgen(js_name = findCarrierId)]
-    pub fn find_carrier_id(&self, round: &Round) -> Option<String> {
-        Some(round.find_entry(&self.0.public_key())?.carrier.id.clone())
     }
 }

@@ -263,6 +263,13 @@ impl Round {
         Ok(())
     }
 
+    /// Returns the id under which `identity` is on the roster, once its entry is loaded.
+    #[wasm_bindgen(js_name = findCarrierId)]
+    pub fn find_carrier_id(&self, identity: &Identity) -> Option<String> {
+        let entry = self.find_entry(&identity.0.public_key())?;
+        Some(entry.carrier.id.clone())
+    }
+
     /// Verifies and keeps the curve of `lane`.
     #[wasm_bindgen(js_name = addCurve)]
     pub fn add_curve(&mut self, lane: u32, bytes: &[u8]) -> Result<(), JsError> {

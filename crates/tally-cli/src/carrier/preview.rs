@@ -10,7 +10,7 @@ use tally_sheets::Offer;
 use super::bid::{describe_close, get_close_time};
 use super::session::{Carrier, Session};
 use super::status::format_bid_price;
-use crate::sheets::format_lane_table;
+use crate::output::format_lane_table;
 
 #[derive(Serialize)]
 struct PreviewRow<'a> {

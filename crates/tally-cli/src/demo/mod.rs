@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use tally_testnet::replay::{ARCHIVE_FILE_NAME, LOG_DIRECTORY_NAME, ReplayOptions};
+use tally_testnet::replay::{LOG_DIRECTORY_NAME, ReplayOptions};
+use tally_testnet::run::ARCHIVE_FILE_NAME;
 use tally_testnet::workload::{
     GenerateOptions, ScheduleOptions, Workload, generate_workload, parse_faults,
 };

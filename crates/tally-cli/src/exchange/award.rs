@@ -14,10 +14,10 @@ use tally_protocol::{
 };
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
-use super::key::KeyArgument;
 use super::relist::RelistArguments;
 use super::revoked::{RevokedAwards, RevokedWinner};
 use super::roster::RosterArgument;
+use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::network::block_on;

@@ -20,9 +20,9 @@ use super::proposal::{Decision, ProposalArguments, Proposer};
 use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
 use crate::network::block_on;
-use crate::output::{Output, format_fields};
+use crate::output::{Output, format_fields, format_lane_table};
 use crate::round::describe_phase;
-use crate::sheets::{InputErrors, format_lane_table};
+use crate::sheets::InputErrors;
 use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.

@@ -12,7 +12,6 @@ mod withdraw;
 
 use clap::Subcommand;
 
-pub use self::key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::output::Output;
 

@@ -11,7 +11,7 @@ use tally_protocol::{
 };
 use tokio::time::{Instant, sleep};
 
-use super::key::KeyArgument;
+use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::collect_statuses;

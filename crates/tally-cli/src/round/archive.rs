@@ -8,7 +8,7 @@ use tally_client::Client;
 use super::source::{Milestone, RoundArguments};
 use crate::archive::{ExpectedArchive, download_archive};
 use crate::audit::Summary;
-use crate::exchange::KeyArgument;
+use crate::exchange_key::KeyArgument;
 use crate::network::block_on;
 use crate::output::Output;
 

@@ -13,7 +13,7 @@ use tally_sheets::write_awards;
 use super::source::{Documents, Milestone};
 use super::tables::{self, format_optional};
 use crate::archive::require_full_archive;
-use crate::exchange::KeyArgument;
+use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::output::Output;
 

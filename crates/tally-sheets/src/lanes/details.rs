@@ -3,8 +3,9 @@
 use tally_protocol::Manifest;
 
 use super::LaneOptions;
-use crate::header::{Header, is_listed, normalize_name, split_words};
+use crate::header::Header;
 use crate::prices::{PRICE, ROUND};
+use crate::words::{is_listed, normalize_name, split_words};
 use crate::{Errors, SheetError, Table};
 
 /// The details that carriers need and that say nothing about money or other firms, in lowercase and

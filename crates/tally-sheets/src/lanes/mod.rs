@@ -10,45 +10,9 @@ use crate::header::Header;
 use crate::identifiers::{
     UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count, get_manifest_text,
 };
+use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError, Table};
 
-pub(crate) const LANE: Column = Column::required(
-    "lane_id",
-    &[
-        "lane",
-        "lane number",
-        "lane no",
-        "lane code",
-        "lane ref",
-        "lane reference",
-        "lane identifier",
-    ],
-);
-pub(crate) const CURRENCY: Column = Column::optional(
-    "currency",
-    &[
-        "ccy",
-        "curr",
-        "currency code",
-        "price currency",
-        "rate currency",
-        "bid currency",
-    ],
-);
-pub(crate) const ORIGIN: Column = Column::required(
-    "origin",
-    &["from", "orig", "origin city", "orig city", "origin market"],
-);
-pub(crate) const DESTINATION: Column = Column::required(
-    "destination",
-    &[
-        "to",
-        "dest",
-        "destination city",
-        "dest city",
-        "destination market",
-    ],
-);
 const MIN_PRICE: Column = Column::required(
     "min_price",
     &["minimum price", "lowest price", "min rate", "minimum rate"],

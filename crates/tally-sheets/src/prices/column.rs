@@ -9,9 +9,10 @@ use tally_protocol::{LaneIndex, Manifest};
 
 use super::{LANE, create_offer};
 use crate::grid::{Cell, Content};
-use crate::header::{Header, filter_headers, is_listed, normalize_name, split_words};
+use crate::header::{Header, filter_headers};
 use crate::money::{Amount, parse_amount};
 use crate::table::create_ambiguity_error;
+use crate::words::{is_listed, normalize_name, split_words};
 use crate::{Column, Currency, DecimalSeparator, Row, SheetError, Table};
 
 pub(crate) const PRICE: Column =

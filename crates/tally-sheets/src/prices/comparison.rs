@@ -3,7 +3,7 @@
 use unicode_normalization::UnicodeNormalization;
 use unicode_normalization::char::is_combining_mark;
 
-use crate::header::split_words;
+use crate::words::split_words;
 use crate::{DecimalSeparator, parse_money};
 
 /// Returns `text` without case and accents.

@@ -6,11 +6,12 @@ use super::comparison::{is_same_location, is_same_value, parse_date};
 use super::get_max_price;
 use super::route::RouteChecker;
 use crate::grid::Cell;
-use crate::header::{Header, normalize_name};
+use crate::header::Header;
+use crate::words::normalize_name;
 use crate::{Column, DecimalSeparator, Row, SheetError, Table};
 
-const ORIGIN: Column = crate::lanes::ORIGIN.to_optional();
-const DESTINATION: Column = crate::lanes::DESTINATION.to_optional();
+const ORIGIN: Column = crate::lane_columns::ORIGIN.to_optional();
+const DESTINATION: Column = crate::lane_columns::DESTINATION.to_optional();
 const DEMAND: Column = Column::optional("demand", &[]);
 const MIN_PRICE: Column = Column::optional("min_price", &[]);
 const MAX_PRICE: Column = Column::optional("max_price", &[]);

@@ -18,10 +18,11 @@ use self::echo::{ECHOED_COLUMNS, EchoChecker};
 use self::finder::LaneFinder;
 use crate::exclusion::PRICE_EXCLUSION;
 use crate::grid::{Cell, Content};
-use crate::header::{is_listed, is_past_period, normalize_name};
-use crate::lanes::{CURRENCY, LANE};
+use crate::header::is_past_period;
+use crate::lane_columns::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
 use crate::table::is_total_label;
+use crate::words::{is_listed, normalize_name};
 use crate::{Column, Currency, DecimalSeparator, Errors, MoneyError, Row, SheetError, Table};
 
 /// In place of a price, this word bids no at every step, which hides the lanes that a carrier wants.

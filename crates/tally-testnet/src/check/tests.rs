@@ -7,8 +7,8 @@ use tally_protocol::{
 
 use super::*;
 use crate::conditions::Conditions;
-use crate::replay::{CrowdRecord, RoundOptions, Shard};
-use crate::run::{RowAnswer, RowOutcome, RunRecord};
+use crate::replay::RoundOptions;
+use crate::run::{CrowdRecord, RowAnswer, RowOutcome, RunRecord, Shard};
 use crate::timeline::{Liveness, Timeline};
 use crate::workload::tests::read_bids;
 use crate::workload::{NodeAction, Workload};

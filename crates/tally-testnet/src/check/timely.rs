@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use tally_protocol::CarrierIndex;
 
-use crate::replay::UplinkRange;
+use crate::run::UplinkRange;
 use crate::workload::BidRow;
 
 /// A row is timely if its upload can end this long before the close.

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::Shard;
-use super::output::{ARCHIVE_FILE_NAME, clear_output_directory, finish_run, read_run};
-use crate::run::Run;
+use super::output::{clear_output_directory, finish_run, read_run};
+use crate::run::{ARCHIVE_FILE_NAME, Run, Shard};
 use crate::summary::Summary;
 use crate::workload::Workload;
 

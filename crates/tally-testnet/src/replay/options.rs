@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use super::{CrowdOptions, DeclarationOptions, RoundOptions, Shard};
+use super::{CrowdOptions, DeclarationOptions, RoundOptions};
 use crate::local::LocalOptions;
+use crate::run::Shard;
 
 /// The parameters of a replay.
 #[derive(Clone, Debug, clap::Parser)]

@@ -14,12 +14,10 @@ use tally_protocol::{CertifiedRound, NodeSet};
 use crate::check::Audit;
 use crate::deployment::{COMMITTEE_FILE_NAME, read_committee};
 use crate::history::{HISTORY_FILE_NAME, INVENTORY_DIRECTORY_NAME};
-use crate::run::{Run, read_outcomes, write_outcomes};
+use crate::run::{ARCHIVE_FILE_NAME, Run, read_outcomes, write_outcomes};
 use crate::summary::{Summary, summarize_run};
 use crate::workload::Workload;
 
-/// The name of the round's archive in an output directory.
-pub const ARCHIVE_FILE_NAME: &str = "archive";
 /// The name of the directory of the nodes' logs.
 pub const LOG_DIRECTORY_NAME: &str = "logs";
 const OUTCOMES: &str = "outcomes.csv";

@@ -1,64 +1,26 @@
 //! Encrypts and signs a workload's rows ahead of time.
 
 use std::collections::{HashMap, HashSet};
-use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
 use curve25519_dalek::RistrettoPoint;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use tally_client::{prepare_bid, sign_submissions_of_size};
 use tally_crypto::RootSecret;
 use tally_crypto::bid::{BidLayout, EncryptionKey, encrypt_bid, forge_bid};
-use tally_protocol::{CarrierIndex, Item, ItemKind, SigningKey, Submission, VerifiedRound};
+use tally_protocol::{Item, ItemKind, SigningKey, Submission, VerifiedRound};
 
 use super::RoundOptions;
 use crate::create_rng;
 use crate::progress::Progress;
+use crate::run::Shard;
 use crate::workload::{BidKind, Workload};
 
 /// Consecutive submissions share an allocation of at least this size. An allocator returns such a
 /// large one to the system once they are answered, and local nodes on a tmpfs need that memory.
 const BLOCK_SIZE: usize = 48 << 20;
-
-/// The carriers of one load generator: every `count`-th of the roster, from position `number`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Shard {
-    /// The generator's number, from 1.
-    pub number: u32,
-    /// The number of generators.
-    pub count: u32,
-}
-
-impl Shard {
-    /// All carriers.
-    pub const WHOLE: Self = Self {
-        number: 1,
-        count: 1,
-    };
-
-    pub(super) fn contains(self, carrier: CarrierIndex) -> bool {
-        carrier.0 % self.count == self.number - 1
-    }
-}
-
-impl FromStr for Shard {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        match text
-            .split_once('/')
-            .map(|(number, count)| (number.parse(), count.parse()))
-        {
-            Some((Ok(number), Ok(count))) if (1..=count).contains(&number) => {
-                Ok(Self { number, count })
-            }
-            _ => Err("expected I/N with I from 1 to N, such as 2/4".to_owned()),
-        }
-    }
-}
 
 /// The rows of one carrier and time.
 pub(super) struct ScheduledSubmission {

@@ -13,9 +13,10 @@ use tally_protocol::{Manifest, RoundId, Timestamp, VerifiedRound};
 
 use super::prepare::{ScheduledSubmission, measure_encryption_rate, prepare_submissions};
 use super::round::{Exchange, POLL_INTERVAL};
-use super::{CrowdOptions, RoundOptions, Shard};
+use super::{CrowdOptions, RoundOptions};
 use crate::get_wall_time_ms;
 use crate::progress::{Progress, Stage};
+use crate::run::Shard;
 use crate::workload::Workload;
 
 /// The time in which an extension must be adopted.

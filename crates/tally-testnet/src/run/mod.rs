@@ -1,5 +1,6 @@
 //! What a replay recorded.
 
+mod clients;
 mod outcomes;
 
 use std::sync::Arc;
@@ -8,10 +9,13 @@ use serde::{Deserialize, Serialize};
 use tally_protocol::{PublishedResult, Timestamp, VerifiedRound};
 
 use crate::local::NodeUsage;
-use crate::replay::{CrowdRecord, Shard};
 use crate::timeline::{Liveness, Timeline};
+pub use clients::{CrowdRecord, PageRecord, Shard, Traffic, UplinkRange};
 pub use outcomes::{RowAnswer, RowOutcome};
 pub(crate) use outcomes::{read_outcomes, write_outcomes};
+
+/// The name of the round's archive in an output directory.
+pub const ARCHIVE_FILE_NAME: &str = "archive";
 
 /// The content of `run.json`. A duration named `close_to_*` is `None` if its event did not occur.
 #[derive(Clone, Debug, Serialize, Deserialize)]

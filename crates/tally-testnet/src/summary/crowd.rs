@@ -5,8 +5,7 @@ use tally_protocol::Reason;
 
 use super::{Second, SentRow, compute_percentiles, find_worst_window, get_latency};
 use crate::check::UploadSchedule;
-use crate::replay::{CrowdRecord, PageRecord};
-use crate::run::Run;
+use crate::run::{CrowdRecord, PageRecord, Run};
 use crate::workload::{BidKind, BidRow};
 
 /// An upload is on time if it can end this long before the close, as `generate` allows by default.

@@ -6,29 +6,19 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tally_client::{Socket, SocketLayer};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::lock_mutex;
 
+use crate::run::Traffic;
+
 /// One write occupies the link for about this long, unless that is less than a TCP segment.
 const WRITE_DURATION: Duration = Duration::from_millis(10);
 const SEGMENT_SIZE: usize = 1_460;
 /// A timer fires up to this much late. The next write is backdated, so that the rate is kept.
 const TIMER_SLACK: Duration = Duration::from_millis(2);
-
-/// What has crossed a link, including TLS but not TCP and IP headers.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Traffic {
-    /// The bytes from the client.
-    pub sent_bytes: u64,
-    /// The bytes to the client.
-    pub received_bytes: u64,
-    /// The number of TCP connections that were established.
-    pub connection_count: u32,
-}
 
 #[derive(Debug)]
 pub(super) struct Link {

@@ -4,22 +4,19 @@ mod link;
 mod page;
 
 use std::collections::HashMap;
-use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 use tally_client::Client;
 use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
 use tokio::task::JoinSet;
 
 use self::link::Link;
-pub use self::link::Traffic;
 use self::page::Page;
-use super::Shard;
+use crate::run::{CrowdRecord, PageRecord, Shard, UplinkRange};
 use crate::workload::Workload;
 use crate::{get_wall_time_ms, sleep_until_wall_time};
 
@@ -35,33 +32,6 @@ pub enum ClientMode {
     Pooled,
     /// Each carrier has its own TLS connections, and follows the round as an open page does.
     Separate,
-}
-
-/// The range from which each carrier's upload rate is drawn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct UplinkRange {
-    min_kbit: u32,
-    max_kbit: u32,
-}
-
-impl FromStr for UplinkRange {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match crate::parse_range(text) {
-            Some((min_kbit @ 1.., max_kbit)) => Ok(Self { min_kbit, max_kbit }),
-            _ => Err("expected kbit/s above 0, or an ascending range such as 1000-50000"),
-        }
-    }
-}
-
-impl UplinkRange {
-    /// Returns the rate of `carrier`. Rates are log-uniform, so slow uplinks are common.
-    pub fn get_bytes_per_second(self, carrier: CarrierIndex) -> f64 {
-        let exponent = ChaCha8Rng::seed_from_u64(carrier.0.into()).random();
-        let (min_kbit, max_kbit) = (f64::from(self.min_kbit), f64::from(self.max_kbit));
-        125.0 * min_kbit * (max_kbit / min_kbit).powf(exponent)
-    }
 }
 
 /// The clients of a replay.
@@ -105,26 +75,6 @@ impl CrowdOptions {
     pub(super) fn get_lead_ms(&self, workload: &Workload) -> u64 {
         workload.get_lead_ms() + u64::from(self.is_separate()) * OPENING_LEAD_MS
     }
-}
-
-/// What one separate client did.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct PageRecord {
-    /// Its carrier, or `None` for an idle page.
-    pub carrier: Option<u32>,
-    /// When it had verified the result, relative to the close.
-    pub result_at_ms: Option<f64>,
-    /// Its bytes and connections.
-    pub traffic: Traffic,
-}
-
-/// What the separate clients did.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CrowdRecord {
-    /// Their upload rates, unless those are unlimited.
-    pub uplink: Option<UplinkRange>,
-    /// One entry per client.
-    pub pages: Vec<PageRecord>,
 }
 
 struct PageHandle {

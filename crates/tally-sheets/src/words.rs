@@ -1,0 +1,21 @@
+//! Splits and compares the words of titles and cells.
+
+/// Returns the runs of letters and digits in `text`.
+pub(crate) fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric())
+        .filter(|word| !word.is_empty())
+}
+
+/// Returns whether `word` is one of the space-separated `words`, in any case.
+pub(crate) fn is_listed(word: &str, words: &str) -> bool {
+    words
+        .split(' ')
+        .any(|other| other.eq_ignore_ascii_case(word))
+}
+
+/// Returns the letters and digits of `text` in lowercase.
+pub(crate) fn normalize_name(text: &str) -> impl Iterator<Item = char> {
+    text.chars()
+        .filter(|character| character.is_alphanumeric())
+        .flat_map(char::to_lowercase)
+}
