@@ -13,7 +13,7 @@ use crate::clock::get_wall_time;
 use crate::http::ApiCertificate;
 use crate::network::run_blocking;
 
-/// Checks the certificate for ever against the committee file on disk, whose pins can change.
+/// Checks the certificate periodically against the committee file on disk, whose pins can change.
 pub(crate) async fn monitor_certificate(
     certificate: Arc<ApiCertificate>,
     config: NodeConfig,

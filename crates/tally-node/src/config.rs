@@ -71,7 +71,7 @@ pub struct ApiConfig {
     pub max_connections_per_address: usize,
     /// The bytes that the requests and responses of open connections hold at once.
     pub max_buffered_bytes: usize,
-    /// The number of disk reads for clients at once. Any number of downloads take turns.
+    /// The number of disk reads for clients at once. Any number of downloads share them.
     pub max_archive_streams: usize,
     /// How long a client may take for a handshake or for request headers, and how long it may
     /// stall while it sends a body or reads a response.

@@ -1,6 +1,6 @@
 //! The JSON bodies of the public HTTP API. Binary bodies use [`encode_versioned`].
 //!
-//! `docs/api.md` lists the requests. Every response with a status other than 200 is an [`ApiError`].
+//! `docs/api.md` lists the requests. The body of an error is an [`ApiError`].
 
 use std::time::Duration;
 
@@ -62,7 +62,7 @@ define_json! {
         QuotaExceeded,
     }
 
-    /// The body of every response with a status other than 200.
+    /// The body of every response with a status of 400 or more, except 412 and 416.
     pub struct ApiError {
         /// The stable code.
         pub code: ErrorCode,

@@ -41,7 +41,7 @@ impl MerkleTree {
         self.levels.last()?.first().copied()
     }
 
-    /// Returns the siblings on the way from leaf `index` to the root.
+    /// Returns the siblings on the path from leaf `index` to the root.
     pub fn get_path(&self, index: u32) -> Vec<Digest> {
         let levels = self.levels.iter().enumerate();
         levels

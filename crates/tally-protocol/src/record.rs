@@ -123,7 +123,7 @@ impl SignedProposal {
     }
 }
 
-/// A phase of key generation that goes on without absent nodes after a timeout.
+/// A phase of key generation that continues without absent nodes after a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum TimeoutPhase {
     /// Waiting for transport keys.

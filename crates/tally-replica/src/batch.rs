@@ -52,7 +52,7 @@ impl Batch {
     /// An entry node adds no further submission to a batch of this many bytes. A link that carries one
     /// batch of each peer must still have a short queue.
     pub(crate) const FULL_SIZE: usize = 160 << 10;
-    /// The guess for the number of items of a batch that has not been read.
+    /// The estimated number of items of a batch that has not been read.
     pub(crate) const ASSUMED_ITEM_COUNT: usize = 32;
 
     /// Wraps `record`.

@@ -20,7 +20,7 @@ use crate::peers::Peers;
 use crate::timer::Timer;
 use crate::{ArchivePlan, BatchId, Write};
 
-/// How long a certified round goes on for live nodes that have not finished their archive, and for
+/// How long a certified round stays open for live nodes that have not finished their archive, and for
 /// this node's receipts.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(3);
 

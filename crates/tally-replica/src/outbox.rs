@@ -1,7 +1,7 @@
 //! Keeps this node's records in memory until the log has ordered them.
 //!
 //! A part publishes each record once. If the disk then damages the only copy, the round could wait
-//! for ever for a seal or a statement that its author believes to be on its way.
+//! indefinitely for a seal or a statement that its author believes to be in transit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

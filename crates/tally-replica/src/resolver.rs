@@ -1,6 +1,6 @@
 //! Chooses the peer for each request, and times the request out (`journal/request-resolver.md`).
 //!
-//! Peers take turns, so one that answers slowly cannot keep the requests from the others. A peer that
+//! Peers are chosen round-robin, so a slow one cannot receive all of the requests. A peer that
 //! has failed comes last until its backoff ends. The owner decides what is missing, sends the
 //! requests, checks the replies and supplies the time.
 

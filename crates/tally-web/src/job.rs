@@ -47,7 +47,7 @@ impl From<SheetFormat> for Format {
     }
 }
 
-/// A [`PreparedBid`] on its way to or from a worker.
+/// A [`PreparedBid`] in transit to or from a worker.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct EncodedBid {
     lane: LaneIndex,

@@ -38,7 +38,7 @@ enum Command {
     Scenarios(scenarios::Arguments),
     Up(up::Arguments),
     Init(init::Arguments),
-    /// Run a program that dies with its parent. Every node of a test committee starts this way.
+    /// Run a program that is killed when its parent exits. Every test node starts this way.
     #[command(hide = true)]
     Exec {
         parent_id: u32,

@@ -164,7 +164,7 @@ fn select_scenarios(arguments: &Arguments) -> Result<Vec<Scenario>> {
     Ok(scenarios)
 }
 
-/// Replays in a process of its own, which dies with this one. Returns its error, if it fails.
+/// Replays in a child process, which is killed when this one exits. Returns its error, if any.
 fn run_replay(scenario: &Scenario, seed: u64, directory: &Path) -> Result<Option<String>> {
     let log_path = directory.join("replay.log");
     let (program, log) = (std::env::current_exe()?, File::create(&log_path)?);

@@ -93,7 +93,7 @@ async fn get_encoder(api: Arc<Api>, id: RoundId, document: Document) -> HttpResu
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 struct CacheParameters {
-    /// The committee's fingerprint. It makes the URL name one document for ever, so that caches
+    /// The committee's fingerprint. It makes the URL name one immutable document, so that caches
     /// need not revalidate it.
     committee: Option<Digest>,
 }

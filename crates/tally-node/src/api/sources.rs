@@ -71,7 +71,7 @@ impl Api {
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        // The permit moves with the work, which goes on if the client disconnects.
+        // The permit moves with the work, which continues if the client disconnects.
         let permit = self.disk_readers.clone().acquire_owned().await;
         run_blocking(move || (read(), permit).0).await
     }

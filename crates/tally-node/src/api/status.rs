@@ -77,7 +77,7 @@ impl Api {
         Ok(self.get_snapshot().await?.status.clone())
     }
 
-    /// Takes snapshots, for ever, whenever a client needs one or waits for the state to change.
+    /// Takes a snapshot whenever a client needs one or waits for the state to change.
     pub async fn watch_state(self: Arc<Self>) {
         let cache = &self.status;
         loop {

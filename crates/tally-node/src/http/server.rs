@@ -79,7 +79,7 @@ impl Server {
         })
     }
 
-    /// Serves for ever. A connection that is refused or evicted is closed, and its client fails over.
+    /// Runs the accept loop. A refused or evicted connection is closed, and its client fails over.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
         let sockets = Arc::new(Semaphore::new(
             (self

@@ -131,7 +131,7 @@ impl<W> Drop for Writer<W> {
     }
 }
 
-/// Returns whether `write` is worth a sync before [`Store::MIN_GROUP_INTERVAL`] is over.
+/// Returns whether `write` needs a sync before [`Store::MIN_GROUP_INTERVAL`] is over.
 fn is_urgent(write: &Write) -> bool {
     match write {
         Write::Batch(batch) => batch.record().is_some(),

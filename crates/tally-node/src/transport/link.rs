@@ -42,7 +42,7 @@ pub(super) struct Link {
     pub tls: Arc<PeerTls>,
     /// Takes the connections that the peer has dialled. Each replaces the previous one.
     pub accepted: mpsc::Sender<Stream>,
-    /// Signalled when the peer has connected to this node, and so is worth dialling at once.
+    /// Signalled when the peer has connected to this node, which then dials it at once.
     pub peer_is_up: Notify,
     /// The received bytes that can wait for the replica. It outlives connections.
     pub allowance: Arc<Semaphore>,
@@ -91,7 +91,7 @@ impl Link {
         self.alarms.raise(Alarm { kind, peer, detail });
     }
 
-    /// Keeps the link connected for ever. `accepted` is the other end of [`Link::accepted`].
+    /// Reconnects the link after each failure. `accepted` is the other end of [`Link::accepted`].
     pub async fn run(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
         let mut first_connection = None;
         loop {

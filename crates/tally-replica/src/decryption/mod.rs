@@ -308,7 +308,7 @@ impl Decryption {
         }
     }
 
-    /// Lists the chunks that are worth decrypting now, most urgent first.
+    /// Lists the chunks to decrypt now, most urgent first.
     fn order_chunks(
         &mut self,
         context: &mut Context,

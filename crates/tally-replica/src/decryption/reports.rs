@@ -2,7 +2,7 @@
 //!
 //! Equal reports of a weak quorum show that this node's disk has valid shares of the chunk. That the
 //! plaintext is right rests on no such trust: a [`PlaintextCheck`] proves it before it is used.
-//! Nothing here is stored or repeated, since every node also goes on to decrypt every chunk.
+//! Nothing here is stored or repeated, since every node eventually decrypts every chunk.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

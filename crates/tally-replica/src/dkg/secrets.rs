@@ -158,7 +158,7 @@ impl Secrets {
         self.released_set == Some(set) && self.is_synced(context)
     }
 
-    /// Ciphertexts are public for ever, so nothing that could open them outlives the result.
+    /// Ciphertexts are permanently public, so nothing that could open them outlives the result.
     pub fn erase(&mut self, context: &mut Context) {
         if !self.is_erased {
             (self.transport_secret, self.key_share, self.is_erased) = (None, None, true);

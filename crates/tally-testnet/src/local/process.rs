@@ -26,7 +26,7 @@ use crate::workload::NodeAction;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Replaces this process with `program`, which then dies with the process `parent_id`.
+/// Replaces this process with `program`, which is killed when the process `parent_id` exits.
 ///
 /// Every node starts through `tally testnet exec`, which calls this. The alternative, a `pre_exec`
 /// hook, needs `unsafe`.

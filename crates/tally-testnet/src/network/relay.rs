@@ -23,7 +23,7 @@ const TICK: Duration = Duration::from_millis(1);
 const WINDOW_SIZE: usize = 4 << 20;
 const READ_SIZE: usize = 96 << 10;
 /// What a connection queues at a bottleneck at once. It queues more when that has almost left, so
-/// the connections with a backlog take turns, and a new one waits for one turn of each.
+/// the connections with a backlog are served round-robin, and a new one waits for one cycle.
 const QUANTUM_SIZE: usize = 16 << 10;
 /// How long before its queued bytes have left a connection queues more, so that a link never idles.
 const READ_AHEAD: Duration = Duration::from_millis(3);

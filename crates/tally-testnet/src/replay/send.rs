@@ -19,7 +19,7 @@ use crate::{get_wall_time_ms, lock_mutex, sleep_until_wall_time};
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(30 * 86_400);
 
 /// The peak rate that one client's connections carry. A connection is one task, and among too many
-/// waiting submissions it is polled too rarely to keep up (`journal/scale.md`).
+/// waiting submissions it is polled too rarely to sustain its rate (`journal/scale.md`).
 const SUBMISSIONS_PER_CLIENT_SECOND: usize = 1_500;
 /// Each client probes every node, and needs file descriptors for each.
 const MAX_CLIENT_COUNT: usize = 32;
