@@ -29,7 +29,7 @@ use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
 use crate::close_view::CloseView;
 use crate::context::Context;
-use crate::ledger::{HoldDecision, Ledger};
+use crate::ledger::{HoldDecision, Ledger, Stage};
 use crate::mempool::{Mempool, Relay};
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -75,6 +75,8 @@ struct OpenSet {
 #[derive(Default)]
 pub(crate) struct Close {
     set: Option<OpenSet>,
+    /// The expiry of the bids while peers have opened that set, and this node's ledger has not.
+    reported_expiry: Option<Timestamp>,
     /// What earlier runs measured, oldest first.
     stored_uptimes: Vec<Uptime>,
     /// Whether the node has a quorum, its clocks, and every block that the quorum has committed.
@@ -96,8 +98,11 @@ impl Close {
     }
 
     pub fn get_view(&self, context: &Context) -> CloseView {
-        let view = self.set.as_ref().map(|set| set.get_view(context));
-        view.unwrap_or_default()
+        match (&self.set, self.reported_expiry) {
+            (Some(set), _) => set.get_view(context),
+            (None, Some(expiry)) => create_view(context, ItemKind::Bid, expiry),
+            (None, None) => CloseView::default(),
+        }
     }
 
     /// Returns the view with the admission as it was `age` ago.
@@ -145,6 +150,12 @@ impl Close {
         let Environment { ledger, peers, .. } = environment;
         self.update_set(environment);
         let committee = context.committee();
+        // A node that still verifies the dealings can admit no bid, but can store its peers' batches.
+        let terms = (ledger.terms.as_ref()).filter(|_| ledger.stage == Stage::Preparing);
+        self.reported_expiry = terms.and_then(|terms| {
+            let deadline = peers.find_reported_deadline(committee.weak_quorum())?;
+            (deadline.kind == ItemKind::Bid).then(|| deadline.time + terms.manifest.grace())
+        });
         let voters = peers.get_voters().intersection(peers.get_reachable());
         // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
         let has_quorum = environment.is_ready
@@ -231,6 +242,18 @@ impl Close {
     }
 }
 
+/// Returns the view of a set of `kind` that admits no items, and collects batches until `expiry`.
+fn create_view(context: &Context, kind: ItemKind, expiry: Timestamp) -> CloseView {
+    let (now, time) = (context.now.monotonic, context.get_time());
+    CloseView {
+        kind: Some(kind),
+        expiry: (now.saturating_add(get_interval(time, expiry)))
+            .saturating_sub(get_interval(expiry, time)),
+        now,
+        ..CloseView::default()
+    }
+}
+
 impl OpenSet {
     fn deadline(&self) -> Deadline {
         self.monitor.uptime.deadline
@@ -242,13 +265,7 @@ impl OpenSet {
     }
 
     fn get_view(&self, context: &Context) -> CloseView {
-        let (kind, time) = (self.deadline().kind, context.get_time());
         let expiry = self.monitor.effective_deadline() + self.timing.grace;
-        let monotonic_expiry = (context
-            .now
-            .monotonic
-            .saturating_add(get_interval(time, expiry)))
-        .saturating_sub(get_interval(expiry, time));
         // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
         let is_cut_off = self.was_held
             && matches!(
@@ -256,11 +273,9 @@ impl OpenSet {
                 State::Drained | State::Frozen | State::Sealed { .. }
             );
         CloseView {
-            admission: self.get_admission(time),
-            kind: Some(kind),
-            expiry: monotonic_expiry,
-            now: context.now.monotonic,
+            admission: self.get_admission(context.get_time()),
             is_cut_off,
+            ..create_view(context, self.deadline().kind, expiry)
         }
     }
 

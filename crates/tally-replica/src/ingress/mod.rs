@@ -243,8 +243,9 @@ impl Ingress {
             };
         }
         // Storing an item needs no quorum. Only its verdict waits until the node has caught up.
-        let is_servable = round == context.round
-            && (environment.close.has_set(kind) || matches!(request, Request::Query { .. }));
+        let can_store = environment.round.is_some() && environment.close.has_set(kind);
+        let is_servable =
+            round == context.round && (can_store || matches!(request, Request::Query { .. }));
         if !environment.is_ready && !is_servable {
             return Err(create_recovering_error());
         }
