@@ -230,8 +230,7 @@ impl Execution {
 
     /// Returns whether both sets are closed, and every block of them is executed and certified.
     pub fn has_every_receipt(&self) -> bool {
-        self.is_complete(ItemKind::Claim)
-            && self.receipts.certified_count() == self.receipts.block_count()
+        self.receipts.has_every_certificate()
     }
 
     /// Returns whether this node has verified every block that arrived before the last moments.
@@ -412,6 +411,9 @@ impl Execution {
             .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
         self.exporter
             .start_jobs(context, &self.receipts, &self.outcomes.list);
+        if self.is_complete(ItemKind::Claim) {
+            self.receipts.start_scan(context);
+        }
         self.receipts.exchange_signatures(context);
         self.snapshotter.start_due_snapshot(
             context,

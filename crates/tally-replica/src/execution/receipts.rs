@@ -42,6 +42,7 @@ pub(crate) struct Receipts {
     /// The blocks whose stored certificate a client waits for.
     unread: BTreeSet<u32>,
     is_reading: bool,
+    has_started_scan: bool,
     /// The most recently built trees, by height.
     trees: VecDeque<(u64, MerkleTree)>,
     unsent: Vec<(u64, Signature)>,
@@ -296,6 +297,33 @@ impl Receipts {
             let read = |(index, root)| (index, read_certificate(source, index, &root));
             ExecutionOutput::Certificates(roots.into_iter().map(read).collect())
         });
+    }
+
+    /// Searches the disk once for lost certificates. A restart trusts those that its snapshot counts,
+    /// and no peer signs again after the round.
+    pub(super) fn start_scan(&mut self, context: &mut Context) {
+        if self.is_reading || std::mem::replace(&mut self.has_started_scan, true) {
+            return;
+        }
+        let is_unchecked = |index: &u32| {
+            !self.certificates.contains_key(index) && !self.uncertified.contains(index)
+        };
+        let indices = (0..self.block_count()).filter(is_unchecked);
+        let mut roots = Vec::from_iter(indices.map(|index| (index, self.roots.get(index).clone())));
+        self.is_reading = !roots.is_empty();
+        if self.is_reading {
+            context.run_job("scan_certificates", move |source, _| {
+                roots.retain(|(index, root)| read_certificate(source, *index, root).is_none());
+                ExecutionOutput::Certificates(
+                    roots.iter().map(|(index, _)| (*index, None)).collect(),
+                )
+            });
+        }
+    }
+
+    /// Returns whether the scan has ended, and every block has a certificate.
+    pub(super) fn has_every_certificate(&self) -> bool {
+        self.has_started_scan && !self.is_reading && self.uncertified.is_empty()
     }
 
     /// A certificate that the disk has lost is collected again.
