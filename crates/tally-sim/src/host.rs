@@ -426,6 +426,7 @@ impl Simulation<'_> {
         {
             return self.host_mut(node).backlog.push(job);
         }
+        tracing::trace!(now = ?self.now(), %node, name = job.name(), "job");
         *self.report.job_counts.entry(job.name()).or_default() += 1;
         let files = self.hosts[usize::from(node.0) - 1].disk.current_files();
         // A batch verification of signatures stops drawing at an invalid one, in hash table order.

@@ -15,8 +15,6 @@ use crate::{Batch, BatchId};
 
 /// A job takes no further batch once it has this many items.
 pub(super) const JOB_SIZE: usize = 256;
-/// The least that an unread batch counts for in a job. It bounds the job's memory if the guess is wrong.
-const MIN_GUESSED_ITEM_COUNT: usize = 8;
 /// How long a batch waits for a full job.
 const COALESCING_DELAY: Duration = Duration::from_millis(70);
 
@@ -196,9 +194,7 @@ impl Scheduler {
     /// Takes the next batches of `kind`. Those that an earlier run stored are usually as large as their
     /// neighbours, which may be one bid each.
     fn take_job_inputs(&mut self, kind: Option<ItemKind>) -> Vec<Input> {
-        let guess = self
-            .recent_item_count
-            .map(|count| count.max(MIN_GUESSED_ITEM_COUNT));
+        let guess = self.recent_item_count.map(|count| count.max(1));
         let (mut inputs, mut item_count) = (Vec::new(), 0);
         while item_count < JOB_SIZE
             && let Some((_, queued)) = self.peek()
@@ -270,7 +266,7 @@ mod tests {
     fn jobs_take_more_unread_batches_once_those_prove_small() {
         let harness = Harness::new(Limits::default(), StoredState::default());
         let (mut scheduler, kind) = (Scheduler::default(), Some(ItemKind::Bid));
-        for digest in (0..100).map(create_digest) {
+        for digest in (0..600).map(create_digest) {
             let input = Input::from_disk(BatchId { kind, digest });
             scheduler.add_batch(&harness.replica.context, input);
         }
@@ -288,6 +284,6 @@ mod tests {
             scheduler.handle_verdicts(inputs.iter().map(verify_batch).collect());
             inputs.len()
         };
-        assert_eq!([1, 1, 128, 128].map(run_job), [8, 32, 32, 2]);
+        assert_eq!([1, 1, 128, 128].map(run_job), [8, 256, 256, 2]);
     }
 }

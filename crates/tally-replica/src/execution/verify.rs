@@ -12,6 +12,10 @@ use super::declarations::ClosedBids;
 use super::totals::{Location, Totals};
 use crate::{Batch, BatchId, BatchSource};
 
+/// A job verifies what it has read once that has this many bytes. The size of a stored batch is only
+/// guessed, so this bounds the job's memory.
+const MAX_READ_SIZE: usize = 8 << 20;
+
 /// An item whose carrier signed it, with the verdict that follows from its bytes alone.
 #[derive(Clone, Copy)]
 pub(super) struct VerifiedItem {
@@ -74,16 +78,42 @@ impl Verifier {
         id.kind == Some(ItemKind::Bid) || self.closed_bids.is_some()
     }
 
-    /// Verifies all bids of `inputs` together, and adds the valid ones to the totals.
+    /// Verifies the items of `inputs`, and adds the valid bids to the totals.
     pub fn verify(
         &self,
-        mut inputs: Vec<Input>,
+        inputs: Vec<Input>,
         source: &dyn BatchSource,
         rng: &mut dyn CryptoRng,
     ) -> Verdicts {
-        for input in &mut inputs {
-            input.batch = input.batch.take().or_else(|| source.read_batch(&input.id));
+        let (mut batches, mut missing_bids) = (Vec::with_capacity(inputs.len()), None);
+        let mut inputs = inputs.into_iter();
+        while inputs.len() > 0 {
+            let (mut group, mut read_size) = (Vec::new(), 0);
+            while read_size < MAX_READ_SIZE
+                && let Some(mut input) = inputs.next()
+            {
+                if input.batch.is_none() {
+                    input.batch = source.read_batch(&input.id);
+                    read_size += input.batch.as_ref().map_or(0, |batch| batch.bytes().len());
+                }
+                group.push(input);
+            }
+            let verdicts = self.verify_together(group, source, rng);
+            batches.extend(verdicts.batches);
+            missing_bids = missing_bids.or(verdicts.missing_bids);
         }
+        Verdicts {
+            batches,
+            missing_bids,
+        }
+    }
+
+    fn verify_together(
+        &self,
+        inputs: Vec<Input>,
+        source: &dyn BatchSource,
+        rng: &mut dyn CryptoRng,
+    ) -> Verdicts {
         let batches = inputs.iter().flat_map(|input| &input.batch);
         let signatures = (batches.flat_map(|batch| batch.submissions()))
             .map(|submission| (submission.header(), submission.signature()));
