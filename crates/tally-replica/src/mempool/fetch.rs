@@ -263,6 +263,16 @@ impl Fetcher {
         self.batches.insert(id, batch);
     }
 
+    /// Returns whether the window counts all of `batch` as requested from `peer`.
+    pub fn is_in_window(&self, peer: NodeId, batch: &Batch) -> bool {
+        let mut requests = self
+            .sources
+            .get(&peer)
+            .into_iter()
+            .flat_map(|source| &source.requests);
+        requests.any(|request| request.id == batch.id() && request.size >= batch.bytes().len())
+    }
+
     /// Counts a `batch` that `peer` has sent, and returns whether this node had requested it from a
     /// holder that did not offer it.
     pub fn handle_arrival(

@@ -220,6 +220,9 @@ impl Mempool {
         batch: Arc<Batch>,
     ) {
         let id = batch.id();
+        // Requests stop while the disk is behind, so their replies exceed its limit by one window at most.
+        let has_write_capacity = self.store.unsynced_bytes() < context.limits().max_unsynced_bytes
+            || self.fetcher.is_in_window(sender, &batch);
         let is_relayed = self.fetcher.handle_arrival(context, peers, sender, &batch);
         let account = Account::select(&batch, sender, is_relayed);
         let limits = context.limits();
@@ -227,7 +230,7 @@ impl Mempool {
             return;
         }
         let is_timely = self.availability.is_timely(view, &id);
-        let is_admissible = self.store.unsynced_bytes() < limits.max_unsynced_bytes
+        let is_admissible = has_write_capacity
             && (self.is_required_or_certified(context, &id)
                 || self.availability.is_ordered(&id)
                 || is_timely && self.quotas.has_capacity(limits, view, account));
