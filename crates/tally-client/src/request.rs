@@ -13,7 +13,9 @@ use crate::{Document, MAX_DOCUMENT_SIZE};
 pub enum Call {
     /// Uploads a submission, and has the response start as soon as the node has all of it.
     Submit {
-        /// The submission.
+        /// The submissions that the same request has first. The node admits each as it arrives.
+        preceding: Vec<Submission>,
+        /// The submission that the node answers for.
         submission: Submission,
         /// How long the node may wait for the outcomes.
         wait: Duration,
@@ -151,10 +153,21 @@ impl Request {
                 "/v1/rounds/{round}/outcomes?wait_ms={}&acknowledge={is_first}&report_lag={is_first}",
                 wait.as_millis()
             ),
-            Call::Submit { wait, .. } => format!(
-                "/v1/submissions?wait_ms={}&acknowledge=true&report_lag=true",
-                wait.as_millis()
-            ),
+            Call::Submit {
+                preceding, wait, ..
+            } => {
+                let path = format!(
+                    "/v1/submissions?wait_ms={}&acknowledge=true&report_lag=true",
+                    wait.as_millis()
+                );
+                let sizes = preceding
+                    .iter()
+                    .map(|submission| submission.bytes().len().to_string());
+                match preceding.is_empty() {
+                    true => path,
+                    false => format!("{path}&preceding_sizes={}", Vec::from_iter(sizes).join(",")),
+                }
+            }
             Call::Status => "/v1/status".to_owned(),
             Call::StatusChange { since, wait } => {
                 format!(
@@ -170,8 +183,20 @@ impl Request {
     /// Returns the content type and body of a `POST`, or `None` for a `GET`.
     pub fn get_body(&self) -> Option<(&'static str, Bytes)> {
         match &self.call {
-            Call::Submit { submission, .. } => {
-                Some(("application/octet-stream", submission.bytes().clone()))
+            Call::Submit {
+                preceding,
+                submission,
+                ..
+            } => {
+                let parts = preceding
+                    .iter()
+                    .chain([submission])
+                    .map(|part| &part.bytes()[..]);
+                let body = match preceding.is_empty() {
+                    true => submission.bytes().clone(),
+                    false => Vec::from_iter(parts).concat().into(),
+                };
+                Some(("application/octet-stream", body))
             }
             Call::Outcomes { query, .. } => {
                 let body = serde_json::to_vec(query).expect("a query has only strings");

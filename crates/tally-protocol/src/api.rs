@@ -19,6 +19,8 @@ use crate::{
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The time after which a node ends that response.
 pub const HEARTBEAT_DURATION: Duration = Duration::from_secs(20);
+/// The most submissions that one request may have before its last.
+pub const MAX_PRECEDING_COUNT: usize = 256;
 
 macro_rules! define_json {
     ($($item:item)+) => {$(

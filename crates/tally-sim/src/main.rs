@@ -195,6 +195,7 @@ fn print_coverage(reports: &[Report]) {
     print_sum("delay certificates", &|report| {
         report.delay_certificate_count
     });
+    print_sum("pipelined submissions", &|report| report.pipelined_count);
     print_sum("clients", &|report| report.client_count);
     print_sum("their connections", &|report| report.connection_count);
     print_sum("their payload bytes", &|report| report.payload_size);

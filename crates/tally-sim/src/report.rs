@@ -79,6 +79,8 @@ pub struct Report {
     pub orphaned_duplicate_count: u64,
     /// The number of answers with a delay certificate.
     pub delay_certificate_count: u64,
+    /// The number of submissions that preceded another in one request.
+    pub pipelined_count: u64,
     /// The number of accepted claims.
     pub claim_count: u64,
     /// The number of claims that a client sent and got no receipt for.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `transfer` | Starts the submissions in order, and routes the responses |
 //! | `uplink` | How many bytes may be unacknowledged |
+//! | `pipeline` | How the last submissions share one request |
 //! | `submission` | Which node gets one submission, and which are asked for it |
 //! | `schedule` | When a late verdict makes it ask one more |
 //! | `attempt` | When a request has stalled |
@@ -14,6 +15,7 @@ mod attempt;
 mod items;
 mod late;
 mod own_check;
+mod pipeline;
 mod schedule;
 mod submission;
 mod transfer;

@@ -41,6 +41,8 @@ pub(super) struct Delivery {
     pub tracker: ItemTracker,
     pub late_check: LateCheck,
     pub attempts: Vec<Attempt>,
+    /// Whether it has made a request.
+    pub has_started: bool,
     /// The node that gets the next upload.
     pub target: Option<NodeId>,
     /// The first node that has said that it holds the submission, and has not lost it since.
@@ -79,6 +81,7 @@ impl Delivery {
             submission,
             late_check: LateCheck::default(),
             attempts: Vec::new(),
+            has_started: false,
             target: None,
             holder: None,
             batch: None,
@@ -102,11 +105,6 @@ impl Delivery {
 
     pub fn submission(&self) -> &Submission {
         &self.submission
-    }
-
-    /// Returns whether any node has got a request.
-    pub fn has_started(&self) -> bool {
-        !self.tried.is_empty() || !self.uploads.is_empty()
     }
 
     pub fn into_report(self) -> Report {
@@ -151,12 +149,15 @@ impl Delivery {
                     .all(|attempt| attempt.is_unheard(context))
                 && self.may_upload_copy(context);
         if self.target.is_some() || is_lost && !context.state.is_closing {
-            if let Some(node) = self
-                .target
-                .take()
-                .or_else(|| self.select_node(context, true))
+            // The submissions of a failed pipeline return to the window.
+            if self.uploaded.is_empty()
+                && self.uploads.len() == 1
+                && !context.state.uplink.has_room_after(0)
             {
-                self.start_upload(context, node);
+                return true;
+            }
+            if let Some(node) = self.select_entry_node(context) {
+                self.start_upload(context, node, Vec::new());
                 // Just before the deadline, every open connection gets a copy.
                 let next = context.health.choose_node(context.now, self.tried);
                 if self
@@ -303,11 +304,12 @@ impl Delivery {
         }
     }
 
-    fn start_upload(&mut self, context: &mut Context, node: NodeId) {
-        self.cancel_attempts(context, |attempt| attempt.node == node);
-        (self.attempts.iter()).for_each(|attempt| context.state.uplink.remove_flight(attempt.id));
-        self.polled.remove(node);
-        self.uploaded.insert(node);
+    pub fn select_entry_node(&mut self, context: &mut Context) -> Option<NodeId> {
+        (self.target.take()).or_else(|| self.select_node(context, true))
+    }
+
+    /// Notes that a request to `node` has the submission.
+    pub fn record_upload(&mut self, context: &Context, node: NodeId) {
         self.may_be_held = true;
         self.late_check.add_upload(node);
         self.uploads.push(Upload {
@@ -316,17 +318,54 @@ impl Delivery {
             acknowledged_after: None,
             answered_after: None,
         });
+    }
+
+    pub fn start_upload(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        preceding: Vec<Submission>,
+    ) -> RequestId {
+        self.cancel_attempts(context, |attempt| attempt.node == node);
+        (self.attempts.iter()).for_each(|attempt| context.state.uplink.remove_flight(attempt.id));
+        self.polled.remove(node);
+        self.record_upload(context, node);
         context.request_heartbeats(node);
         let (submission, wait) = (self.submission.clone(), context.limit_wait(USUAL_DELAY));
-        let size = submission.bytes().len();
+        let parts = preceding.iter().chain([&submission]);
+        let sizes = Vec::from_iter(parts.map(|part| part.bytes().len()));
         let id = context.send_request(
             node,
-            Call::Submit { submission, wait },
+            Call::Submit {
+                preceding,
+                submission,
+                wait,
+            },
             Pending::Delivery(self.index),
         );
-        let allowance = context.state.uplink.add_flight(context.now, id, node, size);
+        let allowance = context
+            .state
+            .uplink
+            .add_flight(context.now, id, node, &sizes);
         let allowance = allowance.max(2 * context.health.upload_delay) + USUAL_DELAY;
         self.add_attempt(context, id, node, Purpose::Upload { allowance, wait });
+        id
+    }
+
+    /// Continues after another submission's upload has carried this one. The query stands in for the
+    /// response to an upload of its own.
+    pub fn request_answers(&mut self, context: &mut Context) {
+        let upload = self.uploads.last_mut().expect("the upload was recorded");
+        upload.acknowledged_after = Some(context.get_age());
+        let (node, allowance, wait) = (upload.node, USUAL_DELAY, context.limit_wait(USUAL_DELAY));
+        let ids = self.tracker.get_unknown_ids();
+        self.start_query(
+            context,
+            node,
+            Purpose::Upload { allowance, wait },
+            ids,
+            wait,
+        );
     }
 
     pub fn start_query(
@@ -347,7 +386,7 @@ impl Delivery {
                 batch: self.batch,
             },
             wait,
-            is_first: purpose == Purpose::FirstQuery,
+            is_first: purpose != Purpose::Poll,
         };
         let id = context.send_request(node, call, Pending::Delivery(self.index));
         self.add_attempt(context, id, node, purpose);
@@ -371,8 +410,12 @@ impl Delivery {
         if let Some(time) = attempt.get_stall_time(context) {
             context.poll_deadline(time);
         }
+        if attempt.is_upload() {
+            self.uploaded.insert(node);
+        }
         self.tried.insert(node);
         self.attempts.push(attempt);
+        self.has_started = true;
     }
 
     /// Records that the response to request `id` has started, and returns whether that is the first
@@ -397,7 +440,7 @@ impl Delivery {
             .iter_mut()
             .rfind(|upload| upload.node == attempt.node)
         {
-            upload.acknowledged_after = Some(context.get_age());
+            upload.acknowledged_after.get_or_insert(context.get_age());
         }
         is_first
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tally_protocol::api::HEARTBEAT_DURATION;
 use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound};
 
+use super::pipeline::Pipeline;
 use super::submission::Delivery;
 use super::uplink::Uplink;
 use super::{DeliveryOptions, ItemReport, Report};
@@ -17,7 +18,7 @@ use crate::{Call, Command, NodeHealth, Operation, RequestId, Response};
 /// The submissions, oldest first, that ask other nodes because a verdict is late, or that collect
 /// refusals. A node fetches what it is asked for at once, which a bulk upload must not use to skip the queue.
 const MAX_ASKING_COUNT: usize = 8;
-/// This close to the deadline, all of them ask.
+/// This close to the deadline, all of them ask, and the queued ones go in one request.
 const FINAL_PERIOD: Duration = Duration::from_secs(3);
 /// The deadline shortens no wait below this.
 const MIN_WAIT: Duration = Duration::from_millis(200);
@@ -107,6 +108,8 @@ pub struct Transfer {
     deliveries: Vec<Delivery>,
     queued: VecDeque<usize>,
     active: Vec<usize>,
+    /// Unless it was acknowledged. One that has failed stays, so that there is no second.
+    pipeline: Option<Pipeline>,
     state: SharedState,
     /// The indices of the submission and the item of each verdict that the caller has not taken.
     new_verdicts: Vec<(usize, usize)>,
@@ -139,6 +142,7 @@ impl Transfer {
                 .map(create_delivery)
                 .collect(),
             active: Vec::new(),
+            pipeline: None,
             state: SharedState {
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
@@ -223,20 +227,34 @@ impl Operation for Transfer {
         let is_final = (context.state.deadline).is_some_and(|deadline| {
             context.poll_deadline(deadline.saturating_sub(FINAL_PERIOD)) && now < deadline
         });
-        let mut rank = 0;
+        if let Some(pipeline) = &self.pipeline {
+            pipeline.cancel_if_demoted(context, &mut self.deliveries);
+        }
+        // A delivery that only waits for the reason of a late item takes no other's turn.
+        let (mut position, mut rank) = (0, 0);
         loop {
             // A delivery without a request waits for the budget, and later ones must not overtake it.
             let has_room = || match context.state.is_closing {
-                true => self.active.len() < MAX_ASKING_COUNT,
+                true => rank < MAX_ASKING_COUNT,
                 false => {
                     let last = self.active.last().map(|index| &self.deliveries[*index]);
-                    context.state.uplink.has_room() && last.is_none_or(Delivery::has_started)
+                    context.state.uplink.has_room_after(0)
+                        && last.is_none_or(|last| last.has_started)
                 }
             };
-            if rank == self.active.len() && has_room() {
-                self.active.extend(self.queued.pop_front());
+            if position == self.active.len() && has_room() {
+                // An active delivery tests the node meanwhile.
+                let last_index = if is_final && rank > 0 && self.pipeline.is_none() {
+                    self.pipeline =
+                        Pipeline::start_upload(context, &mut self.deliveries, &mut self.queued);
+                    self.pipeline.as_ref().map(|pipeline| pipeline.last_index)
+                } else {
+                    None
+                };
+                self.active
+                    .extend(last_index.or_else(|| self.queued.pop_front()));
             }
-            let Some(&index) = self.active.get(rank) else {
+            let Some(&index) = self.active.get(position) else {
                 break;
             };
             // A question can lead to a copy, which would delay the submissions that no node has yet.
@@ -244,10 +262,11 @@ impl Operation for Transfer {
                 rank == 0 || self.queued.is_empty() && (is_final || rank < MAX_ASKING_COUNT);
             let delivery = &mut self.deliveries[index];
             if !has_timed_out && delivery.send_requests(context, may_ask) {
-                rank += 1;
+                position += 1;
+                rank += usize::from(!delivery.tracker.is_complete());
             } else {
                 delivery.cancel_attempts(context, |_| true);
-                self.active.remove(rank);
+                self.active.remove(position);
                 let verdicts = self.late_verdicts.extract_if(.., |late| late.0 == index);
                 self.new_verdicts.extend(verdicts);
             }
@@ -279,6 +298,15 @@ impl Operation for Transfer {
                 let context = &mut Context { now, health, state };
                 if self.deliveries[index].handle_acknowledgement(context, id) {
                     self.ends_at = now.saturating_add(self.options.timeout);
+                }
+                if let Some(pipeline) = self.pipeline.take_if(|pipeline| pipeline.id == id) {
+                    while let Some(index) = self
+                        .queued
+                        .pop_front_if(|index| *index < pipeline.last_index)
+                    {
+                        self.deliveries[index].request_answers(context);
+                        self.active.push(index);
+                    }
                 }
             }
             Some(&Pending::Heartbeats(node, _)) => state.uplink.handle_heartbeat(now, health, node),

@@ -28,6 +28,7 @@ const MAX_UPLOAD_DELAY: Duration = MAX_ACKNOWLEDGEMENT_INTERVAL.checked_div(2).u
 struct Flight {
     node: NodeId,
     size: usize,
+    submission_count: u32,
     sent_at: Duration,
     /// [`Uplink::acknowledged_size`] at `sent_at`.
     acknowledged_size: usize,
@@ -53,21 +54,24 @@ impl Uplink {
         self.flights.values().map(|flight| flight.size).sum()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.get_flight_size() < self.window
+    /// Returns whether an upload could start after `size` more bytes.
+    pub fn has_room_after(&self, size: usize) -> bool {
+        self.get_flight_size() + size < self.window
     }
 
-    /// Counts an upload as in flight, and returns how long the slowest uplink takes to deliver it.
+    /// Counts an upload of submissions with these `sizes` as in flight, and returns how long the slowest
+    /// uplink takes to deliver it.
     pub fn add_flight(
         &mut self,
         now: Duration,
         id: RequestId,
         node: NodeId,
-        size: usize,
+        sizes: &[usize],
     ) -> Duration {
         let flight = Flight {
             node,
-            size,
+            size: sizes.iter().sum(),
+            submission_count: sizes.len() as u32,
             sent_at: now,
             acknowledged_size: self.acknowledged_size,
         };
@@ -86,7 +90,10 @@ impl Uplink {
         if let Some(flight) = self.flights.values().find(|flight| flight.node == node) {
             let start = flight.sent_at.max(health.get_record(node).acknowledged_at);
             let elapsed = now.saturating_sub(start + 3 * health.get_round_trip(node));
-            health.upload_delay = health.upload_delay.max(elapsed).min(MAX_UPLOAD_DELAY);
+            health.upload_delay = health
+                .upload_delay
+                .max(elapsed / flight.submission_count)
+                .min(MAX_UPLOAD_DELAY);
         }
     }
 
@@ -113,6 +120,7 @@ impl Uplink {
             .clamp(MIN_WINDOW, MAX_WINDOW);
         health.upload_delay = (elapsed.saturating_sub(round_trip))
             .min(Duration::from_secs_f64(flight.size as f64 / rate))
+            .div_f64(flight.submission_count.into())
             .min(MAX_UPLOAD_DELAY);
     }
 }

@@ -23,6 +23,8 @@ use crate::link::{Link, Uplink, get_one_way_delay};
 pub const BID_SIZE: usize = 3_250;
 /// The heartbeats that fit into a new connection's congestion window.
 const UNACKNOWLEDGED_HEARTBEAT_COUNT: usize = 10;
+/// The submissions that fit into the receive buffer of a socket that is not read.
+const SOCKET_BUFFER_SUBMISSION_COUNT: usize = 4;
 
 pub const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -74,6 +76,8 @@ pub struct Scenario {
     pub uplink: Option<Uplink>,
     /// What each client adds to the one-way delay to every node.
     pub added_delay: Duration,
+    /// How long each node leaves a request unread.
+    pub read_delay: Duration,
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
     /// downloaded the round from one node, and near the close has the connections of [`WARM_UP_LEAD`].
     pub is_client_shared: bool,
@@ -98,6 +102,7 @@ impl Scenario {
             bid_count: 2,
             uplink: None,
             added_delay: Duration::ZERO,
+            read_delay: Duration::ZERO,
             is_client_shared: true,
             fault: Fault::Killed,
             faulty_count: 0,
@@ -230,6 +235,10 @@ impl Run {
 
 enum Event {
     Arrival(Request),
+    /// The client starts to send the submission of an upload that has this index.
+    Departure(Request, usize),
+    /// A submission arrives that precedes the last of its request. The id is that of its first item.
+    Preceding(Request, ItemId),
     /// A node checks whether it can answer a waiting request.
     Check(Request),
     /// A node sends the heartbeat with this number.
@@ -306,6 +315,23 @@ impl Model {
                 None if transfer.next_wakeup() == Some(now) => self.poll_transfer(now, index),
                 None => {}
                 Some(Event::Arrival(request)) => self.serve_request(now, key, request, true),
+                Some(Event::Departure(request, part_index)) => {
+                    self.send_part(now, key, request, part_index)
+                }
+                Some(Event::Preceding(request, id)) => match self.get_fault(now, request.node) {
+                    Some(Fault::Killed | Fault::Declining(_)) => {
+                        self.serve_request(now, key, request, true)
+                    }
+                    _ => {
+                        if let Some(error) = self.admit_submission(now, request.node, id) {
+                            self.schedule(
+                                now + get_one_way_delay(request.node),
+                                key,
+                                Event::Response(error),
+                            );
+                        }
+                    }
+                },
                 Some(Event::Check(request)) => self.serve_request(now, key, request, false),
                 Some(Event::Heartbeat(request, number)) => {
                     self.send_heartbeat(now, key, request, number)
@@ -347,13 +373,8 @@ impl Model {
                 Command::Send(id, request) => {
                     self.run.query_count +=
                         usize::from(matches!(request.call, Call::Outcomes { .. }));
-                    let size = request.get_body().map_or(0, |(_, body)| body.len());
-                    let arrival_time =
-                        self.clients[client_index]
-                            .1
-                            .send_request(now, request.node, size);
                     self.pending.insert((index, id), request.clone());
-                    self.schedule(arrival_time, (index, id), Event::Arrival(request));
+                    self.send_part(now, (index, id), request, 0);
                 }
             }
         }
@@ -361,6 +382,41 @@ impl Model {
             assert!(time > now, "a wakeup at {time:?} would spin");
             self.schedule(time, (index, RequestId(0)), None);
         }
+    }
+
+    /// Sends a request, or one submission of it. Its end, or a paused node's full socket, stops the rest.
+    fn send_part(&mut self, now: Duration, key: RequestKey, request: Request, part_index: usize) {
+        let (node, client_index) = (request.node, key.0 % self.clients.len());
+        let is_blocked = part_index >= SOCKET_BUFFER_SUBMISSION_COUNT
+            && self.get_fault(now, node) == Some(Fault::Paused);
+        if is_blocked || !self.pending.contains_key(&key) {
+            return;
+        }
+        let (part, size) = match &request.call {
+            Call::Submit {
+                preceding,
+                submission,
+                ..
+            } => {
+                let part = preceding.get(part_index);
+                (part, part.unwrap_or(submission).bytes().len())
+            }
+            _ => (None, request.get_body().map_or(0, |(_, body)| body.len())),
+        };
+        let arrival_time = self.clients[client_index].1.send_request(now, node, size);
+        let event = match part.map(|submission| submission.header().item_ids[0]) {
+            Some(id) => {
+                let sent_at = arrival_time - get_one_way_delay(node) - self.scenario.added_delay;
+                self.schedule(
+                    sent_at,
+                    key,
+                    Event::Departure(request.clone(), part_index + 1),
+                );
+                Event::Preceding(request, id)
+            }
+            None => Event::Arrival(request),
+        };
+        self.schedule(arrival_time + self.scenario.read_delay, key, event);
     }
 
     fn send_heartbeat(&mut self, now: Duration, key: RequestKey, request: Request, number: usize) {
@@ -431,7 +487,12 @@ impl Model {
                     ..Answers::default()
                 }))
             }
-            (Call::Submit { submission, wait }, _) => {
+            (
+                Call::Submit {
+                    submission, wait, ..
+                },
+                _,
+            ) => {
                 let ids = &submission.header().item_ids;
                 let error = is_new.then(|| self.admit_submission(now, node, ids[0]));
                 (error.flatten()).or_else(|| self.get_answers(now, key, &request, ids, *wait))

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tally_client::DeliveryOptions;
 use tally_protocol::Reason;
+use tally_protocol::api::ErrorCode;
 
 use crate::link::{Queueing, Uplink};
 use crate::model::{BID_SIZE, Fault, Scenario, ms};
@@ -134,5 +136,69 @@ fn copies_for_overloaded_nodes_make_no_unsent_bid_late() {
         }
         .run();
         assert_eq!(run.count_items(None), 5 * 200);
+    }
+}
+
+fn set_known_close(scenario: Scenario, close: Duration) -> Scenario {
+    let options = DeliveryOptions {
+        deadline: Some(close),
+        ..scenario.options
+    };
+    Scenario {
+        close,
+        options,
+        ..scenario
+    }
+}
+
+#[test]
+fn slow_acknowledgements_make_no_timely_bid_late() {
+    for (rate, bid_count) in [(1_000, 60), (5_000, 300), (50_000, 200), (50_000, 3_000)] {
+        for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+            let scenario = Scenario {
+                read_delay: ms(800),
+                ..scenario
+            };
+            let run = set_known_close(scenario, copy_time + ms(1_000)).run();
+            assert_eq!(run.count_items(None), 5 * bid_count, "{rate} kbit/s");
+        }
+    }
+}
+
+#[test]
+fn last_request_has_one_copy_and_counts_up_to_the_close() {
+    for (rate, bid_count) in [(128, 200), (1_000, 200), (5_000, 600)] {
+        for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+            let run = set_known_close(scenario, copy_time / 2).run();
+            let (accepted_count, total_count) = (run.count_items(None), 5 * bid_count);
+            assert!(
+                accepted_count >= total_count * 45 / 100,
+                "{rate}: {accepted_count}"
+            );
+            assert_eq!(
+                accepted_count + run.count_items(Some(Reason::Late)),
+                total_count
+            );
+            assert!(
+                run.sent_size < total_count * BID_SIZE * 11 / 10,
+                "{rate}: {}",
+                run.sent_size
+            );
+        }
+    }
+}
+
+#[test]
+fn last_request_to_a_faulty_node_makes_no_bid_late() {
+    let declining = Fault::Declining(ErrorCode::Overloaded);
+    for fault in [Fault::Killed, Fault::Paused, Fault::Censoring, declining] {
+        for (scenario, _) in create_scenarios(20_000, 200) {
+            let scenario = Scenario {
+                start_times: vec![ms(0); 20],
+                ..scenario
+            };
+            let run = set_known_close(scenario.with_fault(fault, 6, ms(0)), ms(2_900)).run();
+            assert_eq!(run.count_items(None), 20 * 200, "{fault:?}");
+        }
     }
 }

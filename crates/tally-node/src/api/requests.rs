@@ -8,10 +8,13 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use bytes::Bytes;
 use serde::Deserialize;
-use tally_protocol::api::{AnswersResponse, ErrorCode, OutcomesRequest, ProposalResponse};
+use tally_protocol::api::{
+    AnswersResponse, ApiError, ErrorCode, MAX_PRECEDING_COUNT, OutcomesRequest, ProposalResponse,
+};
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{RoundId, SignedProposal, Submission, SubmissionError};
+use tally_protocol::{Answers, RoundId, SignedProposal, Submission, SubmissionError};
 use tally_replica::Request;
 use tokio::sync::oneshot;
 
@@ -19,7 +22,7 @@ use super::openapi::Binary;
 use super::progress::AcknowledgeParameters;
 use super::{Api, ApiPath};
 use crate::clock::get_now;
-use crate::http::{Connection, HttpError, HttpResult, Reservation};
+use crate::http::{BodyReader, Connection, HttpError, HttpResult, Reservation};
 use crate::inbox::{Input, Priority};
 use crate::network::run_sized_work;
 use crate::responder::Responder;
@@ -43,6 +46,15 @@ pub(super) struct LagParameters {
     report_lag: Option<bool>,
 }
 
+#[derive(Deserialize, utoipa::IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct PipelineParameters {
+    /// The sizes in bytes, separated by commas, of up to 256 submissions that the body has first.
+    /// The node admits each as it arrives, and answers only for the last one.
+    preceding_sizes: Option<String>,
+}
+
+type PipelineQuery = Result<Query<PipelineParameters>, QueryRejection>;
 type LagQuery = Result<Query<LagParameters>, QueryRejection>;
 pub(super) type WaitQuery = Result<Query<WaitParameters>, QueryRejection>;
 
@@ -59,17 +71,45 @@ fn parse_wait(wait: WaitQuery, lag: LagQuery) -> HttpResult<(Duration, bool)> {
     Ok((get_max_wait(wait)?, lag.report_lag == Some(true)))
 }
 
+fn parse_preceding_sizes(query: PipelineQuery) -> HttpResult<Vec<usize>> {
+    let parse_size = |text: &str| {
+        text.parse()
+            .ok()
+            .filter(|size| *size <= Submission::MAX_SIZE)
+    };
+    let sizes: Option<Vec<_>> = query.ok().and_then(|query| {
+        let texts = query
+            .preceding_sizes
+            .iter()
+            .flat_map(|list| list.split(','));
+        texts.map(parse_size).collect()
+    });
+    (sizes.filter(|sizes| sizes.len() <= MAX_PRECEDING_COUNT)).ok_or_else(|| {
+        HttpError::malformed(format!(
+            "preceding_sizes must be at most {MAX_PRECEDING_COUNT} whole numbers up to {}, separated by commas",
+            Submission::MAX_SIZE
+        ))
+    })
+}
+
+async fn parse_submission(bytes: Bytes) -> HttpResult<Request> {
+    let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
+    submission
+        .map(Request::Submit)
+        .map_err(|error| match error {
+            SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
+            SubmissionError::Malformed(_) => HttpError::malformed(error),
+        })
+}
+
 impl Api {
-    async fn answer_request(
-        self: &Arc<Self>,
+    fn queue_request(
+        &self,
         request: Request,
         (max_wait, reports_lag): (Duration, bool),
         read_at: Duration,
         reservation: Reservation,
-    ) -> HttpResult<Response> {
-        if let Some(answers) = self.answer_for_ended_round(&request).await? {
-            return Ok(Json(AnswersResponse::from(&answers)).into_response());
-        }
+    ) -> oneshot::Receiver<Result<Answers, ApiError>> {
         let (sender, receiver) = oneshot::channel();
         let responder = Responder {
             sender,
@@ -83,6 +123,20 @@ impl Api {
             responder,
         };
         self.inbox.push(Priority::Client, input);
+        receiver
+    }
+
+    async fn answer_request(
+        self: &Arc<Self>,
+        request: Request,
+        wait: (Duration, bool),
+        read_at: Duration,
+        reservation: Reservation,
+    ) -> HttpResult<Response> {
+        if let Some(answers) = self.answer_for_ended_round(&request).await? {
+            return Ok(Json(AnswersResponse::from(&answers)).into_response());
+        }
+        let receiver = self.queue_request(request, wait, read_at, reservation);
         let answers = receiver.await.map_err(|_| {
             HttpError::new(
                 ErrorCode::NotAvailable,
@@ -98,7 +152,7 @@ impl Api {
 /// Sending the same bytes again, to any node, is safe and returns the same receipts.
 #[utoipa::path(
     post, path = "/v1/submissions",
-    params(WaitParameters, LagParameters, AcknowledgeParameters),
+    params(WaitParameters, LagParameters, AcknowledgeParameters, PipelineParameters),
     request_body(content = Binary, content_type = "application/octet-stream", description = "A `Submission`"),
     responses(
         (status = 200, description = "One answer per item", body = AnswersResponse),
@@ -108,18 +162,23 @@ impl Api {
 pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
-    (wait, lag): (WaitQuery, LagQuery),
+    (wait, lag, pipeline): (WaitQuery, LagQuery, PipelineQuery),
     body: Body,
 ) -> HttpResult<Response> {
     let wait = parse_wait(wait, lag)?;
-    let (bytes, reservation) = connection.read_body(body, Submission::MAX_SIZE).await?;
-    let read_at = get_now().monotonic;
-    let submission = run_sized_work(bytes.len(), || Submission::parse(bytes)).await;
-    let submission = submission.map_err(|error| match error {
-        SubmissionError::TooLarge => HttpError::new(ErrorCode::TooLarge, error),
-        SubmissionError::Malformed(_) => HttpError::malformed(error),
-    })?;
-    api.answer_request(Request::Submit(submission), wait, read_at, reservation)
+    let (mut reader, mut receivers) = (BodyReader::new(connection, body), Vec::new());
+    for size in parse_preceding_sizes(pipeline)? {
+        let (bytes, reservation) = reader.read_part(size).await?;
+        let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
+        receivers.push(api.queue_request(request, (Duration::ZERO, false), read_at, reservation));
+        // The next read does not wait for the replica. An error that is known saves the rest of the upload.
+        for receiver in &mut receivers {
+            receiver.try_recv().ok().transpose()?;
+        }
+    }
+    let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
+    let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
+    api.answer_request(request, wait, read_at, reservation)
         .await
 }
 

@@ -31,35 +31,71 @@ pub(crate) fn attach_guard(bytes: Bytes, guard: impl Send + 'static) -> Bytes {
     })
 }
 
-impl Connection {
-    /// Reads a body of at most `max_size` bytes, for as long as the connection makes progress. A
-    /// sender cannot hold the budget by announcing a length.
-    pub async fn read_body(
-        self: &Arc<Self>,
-        mut body: Body,
-        max_size: usize,
-    ) -> HttpResult<(Bytes, Reservation)> {
-        let too_large = || {
-            HttpError::new(
-                ErrorCode::TooLarge,
-                format!("the limit of this body is {max_size} bytes"),
-            )
-        };
-        let declared_size = body.size_hint().exact().unwrap_or(max_size as u64);
-        if declared_size > max_size as u64 {
-            return Err(too_large());
+/// Reads a request's body in parts, for as long as the connection makes progress. A sender cannot
+/// hold the budget by announcing a length.
+pub(crate) struct BodyReader {
+    connection: Arc<Connection>,
+    body: Body,
+    /// What the last frame had beyond the last part.
+    remainder: Bytes,
+}
+
+fn create_size_error(max_size: usize) -> HttpError {
+    let message = format!("the limit of this body is {max_size} bytes");
+    HttpError::new(ErrorCode::TooLarge, message)
+}
+
+impl BodyReader {
+    pub fn new(connection: Arc<Connection>, body: Body) -> Self {
+        Self {
+            connection,
+            body,
+            remainder: Bytes::new(),
         }
-        let (mut bytes, mut reservation) = (Vec::new(), self.reserve(0)?);
-        let stall = self.wait_for_stall(self.timeout, |activity| activity.last_read);
-        let mut stall = std::pin::pin!(stall);
-        loop {
+    }
+
+    /// Reads the rest of the body, which may have at most `max_size` bytes.
+    pub async fn read_to_end(mut self, max_size: usize) -> HttpResult<(Bytes, Reservation)> {
+        let declared_size = (self.body.size_hint().exact()).map_or(max_size as u64, |size| {
+            size.saturating_add(self.remainder.len() as u64)
+        });
+        if declared_size > max_size as u64 {
+            return Err(create_size_error(max_size));
+        }
+        let part = self.read_part(declared_size as usize).await?;
+        match self.fill_remainder().await? {
+            true => Err(create_size_error(max_size)),
+            false => Ok(part),
+        }
+    }
+
+    /// Reads the next `size` bytes, or fewer if the body ends.
+    pub async fn read_part(&mut self, size: usize) -> HttpResult<(Bytes, Reservation)> {
+        let (mut bytes, mut reservation) = (Vec::new(), self.connection.reserve(0)?);
+        while bytes.len() < size && self.fill_remainder().await? {
+            let length = size.min(bytes.len() + self.remainder.len());
+            if length > bytes.capacity() {
+                let doubled = MAX_INITIAL_CAPACITY.max(2 * bytes.capacity());
+                let capacity = doubled.min(size).max(length);
+                reservation.grow(capacity - bytes.capacity())?;
+                bytes.reserve_exact(capacity - bytes.len());
+            }
+            bytes.extend_from_slice(&self.remainder.split_to(length - bytes.len()));
+        }
+        Ok((bytes.into(), reservation))
+    }
+
+    /// Waits until `remainder` has a byte, and returns `false` if the body ends first.
+    async fn fill_remainder(&mut self) -> HttpResult<bool> {
+        while self.remainder.is_empty() {
+            let connection = &self.connection;
             let frame = tokio::select! {
                 biased;
-                frame = body.frame() => frame.map(Result::ok),
-                () = &mut stall => Some(None),
+                frame = self.body.frame() => frame.map(Result::ok),
+                () = connection.wait_for_stall(connection.timeout, |activity| activity.last_read) => Some(None),
             };
-            let data = match frame {
-                None => return Ok((bytes.into(), reservation)),
+            self.remainder = match frame {
+                None => return Ok(false),
                 Some(Some(frame)) => frame.into_data().unwrap_or_default(),
                 // Neither a stall nor a broken stream says anything about the request's content.
                 Some(None) => {
@@ -67,18 +103,21 @@ impl Connection {
                     return Err(HttpError::new(ErrorCode::Overloaded, message));
                 }
             };
-            let length = bytes.len() + data.len();
-            if length > max_size {
-                return Err(too_large());
-            }
-            if length > bytes.capacity() {
-                let doubled = MAX_INITIAL_CAPACITY.max(2 * bytes.capacity());
-                let capacity = doubled.min(declared_size as usize).max(length);
-                reservation.grow(capacity - bytes.capacity())?;
-                bytes.reserve_exact(capacity - bytes.len());
-            }
-            bytes.extend_from_slice(&data);
         }
+        Ok(true)
+    }
+}
+
+impl Connection {
+    /// Reads a body of at most `max_size` bytes.
+    pub async fn read_body(
+        self: &Arc<Self>,
+        body: Body,
+        max_size: usize,
+    ) -> HttpResult<(Bytes, Reservation)> {
+        BodyReader::new(self.clone(), body)
+            .read_to_end(max_size)
+            .await
     }
 
     /// Charges each frame of `body` until it is written, and keeps `overhead` until the last is.

@@ -152,6 +152,14 @@ async fn invalid_requests_get_their_error_codes() {
         ),
         (post("/v1/submissions", Vec::new()), ErrorCode::Malformed),
         (
+            post("/v1/submissions?preceding_sizes=1,x", Vec::new()),
+            ErrorCode::Malformed,
+        ),
+        (
+            post("/v1/submissions?preceding_sizes=9", vec![1]),
+            ErrorCode::Malformed,
+        ),
+        (
             post("/v1/submissions", vec![0xff; 1 << 20]),
             ErrorCode::Malformed,
         ),

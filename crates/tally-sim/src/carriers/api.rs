@@ -177,7 +177,9 @@ impl Simulation<'_> {
         };
         let (node, operation) = (pending.request.node, pending.operation);
         let (request, max_wait, is_acknowledged) = match pending.request.call.clone() {
-            Call::Submit { submission, wait } => (Request::Submit(submission), wait, true),
+            Call::Submit {
+                submission, wait, ..
+            } => (Request::Submit(submission), wait, true),
             Call::Outcomes {
                 round,
                 query,

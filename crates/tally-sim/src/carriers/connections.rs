@@ -126,6 +126,9 @@ impl Simulation<'_> {
     }
 
     fn transmit_request(&mut self, id: RequestId) {
+        for preceding_id in self.split_upload(id) {
+            self.transmit_request(preceding_id);
+        }
         let now = self.now();
         let mut time = now + self.draw_network_delay();
         let request = &self.carriers.requests[&id].request;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_client::{Command, NodeHealth, Operation, Request, Response};
+use tally_client::{Call, Command, NodeHealth, Operation, Request, Response};
 use tally_replica::RequestId;
 
 use super::api::Output;
@@ -40,6 +40,7 @@ impl<T> Driver<T> {
 }
 
 /// A request without a response or timeout. A node serves it even after a cancellation.
+#[derive(Clone)]
 pub(super) struct PendingRequest {
     pub carrier_index: u32,
     pub operation: OperationId,
@@ -166,8 +167,7 @@ impl Simulation<'_> {
         local_id: tally_client::RequestId,
         request: Request,
     ) {
-        self.carriers.request_count += 1;
-        let (id, timeout) = (RequestId(self.carriers.request_count), request.timeout());
+        let timeout = request.timeout();
         let pending = PendingRequest {
             carrier_index: self.carriers.get_carrier_index(operation),
             operation,
@@ -179,11 +179,41 @@ impl Simulation<'_> {
             has_headers: false,
             expires_at: self.now() + timeout,
         };
-        self.carriers.requests.insert(id, pending);
+        let id = self.add_request(pending);
         let (driver, _) = self.carriers.get_driver(operation);
         driver.request_ids.insert(local_id, id);
-        self.schedule_timeout(id, timeout);
         self.send_request(id);
+    }
+
+    /// Moves each submission that precedes the last of upload `id` into a request whose response nobody
+    /// reads, and returns those.
+    pub(super) fn split_upload(&mut self, id: RequestId) -> Vec<RequestId> {
+        let pending = (self.carriers.requests.get_mut(&id)).expect("the request is pending");
+        let Call::Submit { preceding, .. } = &mut pending.request.call else {
+            return Vec::new();
+        };
+        let submissions = std::mem::take(preceding);
+        let add_request = |submission| {
+            let mut part = self.carriers.requests[&id].clone();
+            let (preceding, wait) = (Vec::new(), Duration::ZERO);
+            part.request.call = Call::Submit {
+                preceding,
+                submission,
+                wait,
+            };
+            part.is_cancelled = true;
+            self.report.pipelined_count += 1;
+            self.add_request(part)
+        };
+        submissions.into_iter().map(add_request).collect()
+    }
+
+    fn add_request(&mut self, pending: PendingRequest) -> RequestId {
+        self.carriers.request_count += 1;
+        let id = RequestId(self.carriers.request_count);
+        self.schedule_timeout(id, pending.request.timeout());
+        self.carriers.requests.insert(id, pending);
+        id
     }
 
     /// The first byte of a response can shorten a request's timeout to the idle timeout.
