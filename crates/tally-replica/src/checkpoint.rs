@@ -38,6 +38,10 @@ pub(crate) struct Checkpointer {
     unsigned: Option<(Checkpoint, WriteTicket)>,
     is_planned: bool,
     pub endorsements: Endorsements<Checkpoint>,
+    /// That of the whole plan, if an earlier run stored it.
+    stored_conclusion: Option<Conclusion>,
+    /// A peer's proof that this round, or a later one, is over.
+    pub received_end: Option<Certificate<Checkpoint>>,
     end_time: Option<Duration>,
 }
 
@@ -57,6 +61,7 @@ impl Checkpointer {
         let plan = stored_plan.filter(|plan| plan.result.is_some());
         Self {
             round: round.map(|round| Arc::new(round.with_backend(context.config.backend))),
+            stored_conclusion: plan.as_ref().and_then(ArchivePlan::get_conclusion),
             plan: plan.map(truncate).map(Arc::new),
             ..Self::default()
         }
@@ -159,7 +164,7 @@ impl Checkpointer {
         peers: &Peers,
         execution: &Execution,
     ) -> Option<Certificate<Checkpoint>> {
-        let certificate = self.endorsements.certificate()?;
+        let certificate = (self.received_end.as_ref()).or(self.endorsements.certificate())?;
         let signers = self.endorsements.signers();
         let end_time = *self
             .end_time
@@ -171,8 +176,15 @@ impl Checkpointer {
                 certificate.statement.conclusion,
                 Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }
             );
-        (is_everyone_done && has_receipts || context.poll_deadline(Timer::Linger, end_time))
-            .then(|| certificate.clone())
+        let is_done = match self.received_end {
+            // A crash of all nodes can leave this log as the only source of the last outcomes.
+            Some(_) => {
+                self.stored_conclusion != Some(certificate.statement.conclusion)
+                    || execution.is_complete(ItemKind::Claim)
+            }
+            None => is_everyone_done && has_receipts,
+        };
+        (is_done || context.poll_deadline(Timer::Linger, end_time)).then(|| certificate.clone())
     }
 }
 

@@ -68,8 +68,6 @@ pub struct Replica {
     pub(crate) is_ready: bool,
     /// Whether execution has not yet caught up with the ledger since this start.
     pub(crate) is_resuming: bool,
-    /// A peer's proof that this round, or a later one, is over.
-    received_end: Option<Certificate<Checkpoint>>,
     has_ended: bool,
 }
 
@@ -137,7 +135,6 @@ impl Replica {
             is_loading_records: false,
             is_ready: false,
             is_resuming: true,
-            received_end: None,
             has_ended: false,
         }
     }
@@ -240,7 +237,7 @@ impl Replica {
                 if certificate.statement.round >= self.round()
                     && certificate.verify(self.context.committee()).is_ok() =>
             {
-                self.received_end = Some(certificate);
+                self.checkpointer.received_end = Some(certificate);
             }
             Message::Heartbeat(_) if round < self.round() => {
                 if let Some(certificate) = self.checkpoints.last() {
@@ -525,7 +522,9 @@ impl Replica {
             &ledger.key_generation.keys,
             ledger.is_cancelled(),
         ) {
-            execution.process_blocks(context, mempool, peers, round, decryption.result.as_ref());
+            let stored_result = || self.checkpointer.plan.as_ref()?.result.as_ref();
+            let result = decryption.result.as_ref().or_else(stored_result);
+            execution.process_blocks(context, mempool, peers, round, result);
             if self.is_ready && !decryption.is_finished() {
                 let share = (decryption.partial)
                     .produce_shares(context, peers, ledger, keys, execution, secrets);
@@ -570,10 +569,7 @@ impl Replica {
     }
 
     fn end_round(&mut self) {
-        let end = self.received_end.take().or_else(|| {
-            self.checkpointer
-                .get_end(&mut self.context, &self.peers, &self.execution)
-        });
+        let end = (self.checkpointer).get_end(&mut self.context, &self.peers, &self.execution);
         if let Some(certificate) = end {
             tracing::info!(round = %certificate.statement.round, "the round has ended");
             self.serve_clients(Ingress::respond_to_all);
