@@ -195,6 +195,10 @@ impl Mempool {
         batch: Batch,
         delay: Duration,
     ) {
+        // The copy of an earlier run may be damaged, and no peer may have another.
+        if !self.availability.is_settled(&batch.id()) {
+            self.store.remove_restored(&batch.id());
+        }
         if let Some(batch) = self.store_own(context, batch) {
             self.pusher.push_batch(context, view, peers, batch, delay);
         }

@@ -72,6 +72,13 @@ impl Store {
         self.is_synced(context, id) && self.batches.remove(id).is_some()
     }
 
+    /// Forgets batch `id` if an earlier run stored it.
+    pub fn remove_restored(&mut self, id: &BatchId) {
+        if (self.batches.get(id)).is_some_and(|stored| stored.item_count.is_none()) {
+            self.batches.remove(id);
+        }
+    }
+
     /// Sends batch `id` to `peer`, and returns whether this node has it.
     pub fn send_batch(
         &self,
