@@ -48,6 +48,8 @@ pub(super) struct OutageMonitor {
     has_voted_to_hold: bool,
     has_published_expiry: bool,
     last_update: Option<Duration>,
+    /// Whether there was a quorum then. An interval counts only with one at both ends.
+    had_quorum: bool,
     last_available: Option<Duration>,
     /// The monotonic time and the content of the last write.
     last_write: Option<(Duration, Uptime)>,
@@ -63,6 +65,7 @@ impl OutageMonitor {
             has_voted_to_hold: false,
             has_published_expiry: false,
             last_update: None,
+            had_quorum: false,
             last_available: None,
             last_write: None,
         }
@@ -93,7 +96,8 @@ impl OutageMonitor {
         let deadline = self.uptime.deadline;
         let max_gap = MAX_SHORT_INTERRUPTION + context.limits().heartbeat_interval();
         let elapsed = now - self.last_update.replace(now).unwrap_or(now);
-        let had_quorum = has_quorum && elapsed <= max_gap;
+        let had_quorum =
+            std::mem::replace(&mut self.had_quorum, has_quorum) && has_quorum && elapsed <= max_gap;
         let counted = match deadline.kind {
             ItemKind::Bid if had_quorum => elapsed.min(get_interval(deadline.time, time)),
             // A claim deadline that has passed stays where it is.

@@ -319,3 +319,38 @@ fn requests_near_the_deadline_wait_for_a_heartbeat_that_followed_the_last_one() 
     node.receive(9, Message::Heartbeat(heartbeat));
     assert_eq!(take_requests(&mut node).len(), 1);
 }
+
+#[test]
+fn requested_batch_is_stored_although_the_disk_has_fallen_behind() {
+    let mut node = start_node();
+    node.replica.context.config.limits.max_unsynced_bytes = 50_000;
+    let requested = offer_batch(&mut node, 2, 0, 0);
+    assert_eq!(take_requests(&mut node), [(2, requested.id())]);
+    node.is_disk_running = false;
+    let batches = [
+        create_batch(&node, 1, 1),
+        create_batch(&node, 2, 1),
+        requested,
+    ];
+    let receive_batch = |batch: Arc<Batch>| {
+        node.receive(2, Message::Batch(batch.clone()));
+        node.replica.mempool.contains(&batch.id())
+    };
+    assert_eq!(batches.map(receive_batch), [true, false, true]);
+}
+
+#[test]
+fn own_batch_of_an_earlier_run_is_written_again() {
+    let mut node = start_node();
+    let batch = Arc::into_inner(create_batch(&node, 0, 1)).unwrap();
+    let (size, replica) = (batch.bytes().len(), &mut node.replica);
+    let mut mempool = Mempool::new(&[batch.id()]);
+    mempool.publish_batch(
+        &mut replica.context,
+        &CloseView::default(),
+        &replica.peers,
+        batch,
+        Duration::ZERO,
+    );
+    assert_eq!(mempool.store.unsynced_bytes(), size);
+}

@@ -12,6 +12,7 @@ mod malicious;
 mod outages;
 mod overload;
 mod quorum;
+mod rare_schedules;
 mod regressions;
 mod restarts;
 mod rounds;
