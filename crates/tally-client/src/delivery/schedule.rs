@@ -50,7 +50,13 @@ impl AskSchedule {
         self.proven_delay = self.proven_delay.max(delay);
         let interval = context.health.add_jitter(delay * DELAY_FACTOR);
         self.next_ask_at = match self.ask_times {
-            Some((_, last_time)) => self.next_ask_at.max(last_time + interval),
+            Some((_, last_time)) => {
+                // After the deadline the backlog only shrinks, and other nodes may have finished it.
+                let limit = (context.state.deadline).map_or(Duration::MAX, |deadline| {
+                    deadline.max(last_time) + LONG_ATTEMPT_INTERVAL
+                });
+                self.next_ask_at.max(last_time + interval).min(limit)
+            }
             None if has_batch => context.now,
             None if self.next_ask_at.is_zero() => context.now + interval.min(3 * USUAL_DELAY),
             None => self.next_ask_at,

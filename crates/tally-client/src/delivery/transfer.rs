@@ -233,6 +233,13 @@ impl Operation for Transfer {
         // A delivery that only waits for the reason of a late item takes no other's turn.
         let (mut position, mut rank) = (0, 0);
         loop {
+            // An active delivery tests the node meanwhile.
+            if position == self.active.len() && is_final && rank > 0 && self.pipeline.is_none() {
+                self.pipeline =
+                    Pipeline::start_upload(context, &mut self.deliveries, &mut self.queued);
+                self.active
+                    .extend(self.pipeline.as_ref().map(|pipeline| pipeline.last_index));
+            }
             // A delivery without a request waits for the budget, and later ones must not overtake it.
             let has_room = || match context.state.is_closing {
                 true => rank < MAX_ASKING_COUNT,
@@ -243,16 +250,7 @@ impl Operation for Transfer {
                 }
             };
             if position == self.active.len() && has_room() {
-                // An active delivery tests the node meanwhile.
-                let last_index = if is_final && rank > 0 && self.pipeline.is_none() {
-                    self.pipeline =
-                        Pipeline::start_upload(context, &mut self.deliveries, &mut self.queued);
-                    self.pipeline.as_ref().map(|pipeline| pipeline.last_index)
-                } else {
-                    None
-                };
-                self.active
-                    .extend(last_index.or_else(|| self.queued.pop_front()));
+                self.active.extend(self.queued.pop_front());
             }
             let Some(&index) = self.active.get(position) else {
                 break;

@@ -325,3 +325,13 @@ fn unsigned_errors_leave_items_unknown_and_are_retried_with_backoff() {
         );
     }
 }
+
+#[test]
+fn long_certified_delay_keeps_no_client_at_lagging_nodes_after_the_deadline() {
+    let mut scenario = Scenario::new(60, ms(0)).with_fault(Fault::Lagging(ms(600_000)), 6, ms(0));
+    scenario.start_times[1..].fill(ms(90_000));
+    (scenario.is_client_shared, scenario.commit_delay) = (false, ms(100_000));
+    (scenario.close, scenario.options.deadline) = (ms(95_000), Some(ms(95_000)));
+    scenario.options.timeout = ms(200_000);
+    assert_eq!(scenario.run().count_verdicts(None), 60);
+}
