@@ -30,6 +30,10 @@ struct Sample {
 }
 
 impl Sample {
+    fn is_fresh(&self, now: Now) -> bool {
+        now.monotonic < self.fresh_until
+    }
+
     /// Narrows `send_bounds` to what `previous` allows, so that a queue that has built up since then
     /// costs no precision. Wall clock steps do not affect this. It does nothing if the two samples
     /// contradict each other, as after the suspension of a machine.
@@ -165,7 +169,7 @@ impl Clock {
 
     fn iterate_fresh(&self, now: Now) -> impl Iterator<Item = &Sample> {
         let samples = self.samples.values();
-        samples.filter(move |sample| now.monotonic < sample.fresh_until)
+        samples.filter(move |sample| sample.is_fresh(now))
     }
 
     /// Returns the latest monotonic time after which a heartbeat was sent that has arrived. Whatever
@@ -182,9 +186,12 @@ impl Clock {
         delays.min().unwrap_or_default()
     }
 
-    /// Returns the number of peers with a fresh heartbeat.
-    pub fn count_fresh_peers(&self, now: Now) -> usize {
-        self.iterate_fresh(now).count()
+    /// Returns the peers with a fresh heartbeat.
+    pub fn get_fresh_peers(&self, now: Now) -> NodeSet {
+        let samples = self.samples.iter();
+        samples
+            .filter_map(|(peer, sample)| sample.is_fresh(now).then_some(*peer))
+            .collect()
     }
 
     /// Returns the wall clock, clamped between the 7th lowest and the 7th highest reading. With
@@ -414,7 +421,7 @@ mod tests {
             &heartbeat,
             Duration::from_secs(2),
         );
-        assert_eq!(clock.count_fresh_peers(now), 0);
+        assert!(clock.get_fresh_peers(now).is_empty());
     }
 
     #[test]

@@ -87,8 +87,8 @@ impl Context {
         self.clock.get_time(self.committee(), self.now)
     }
 
-    pub fn count_fresh_peers(&self) -> usize {
-        self.clock.count_fresh_peers(self.now)
+    pub fn get_fresh_peers(&self) -> NodeSet {
+        self.clock.get_fresh_peers(self.now)
     }
 
     pub fn get_quorum_time(&self) -> Option<Timestamp> {

@@ -81,6 +81,10 @@ pub struct Report {
     pub delay_certificate_count: u64,
     /// The number of submissions that preceded another in one request.
     pub pipelined_count: u64,
+    /// The number of nodes that have the whole archive of a result, but not all of its outcomes.
+    pub lost_outcome_count: u64,
+    /// The number of those that have its outcomes, but not all of their certificates.
+    pub lost_certificate_count: u64,
     /// The number of accepted claims.
     pub claim_count: u64,
     /// The number of claims that a client sent and got no receipt for.

@@ -159,8 +159,7 @@ impl Close {
         let voters = peers.get_voters().intersection(peers.get_reachable());
         // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
         let has_quorum = environment.is_ready
-            && voters.len() + 1 >= committee.threshold()
-            && context.get_quorum_time().is_some();
+            && voters.intersection(context.get_fresh_peers()).len() + 1 >= committee.threshold();
         let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
         self.is_synchronized =
             has_quorum && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();

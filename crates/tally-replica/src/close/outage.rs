@@ -237,6 +237,9 @@ impl OutageMonitor {
 fn can_take_bids(context: &Context, peers: &Peers) -> bool {
     let committee = context.committee();
     // Batches that were queued before a split make their senders look reachable.
-    let peer_count = context.count_fresh_peers().min(peers.get_reachable().len());
+    let peer_count = context
+        .get_fresh_peers()
+        .intersection(peers.get_reachable())
+        .len();
     peer_count >= committee.node_count() - committee.threshold()
 }

@@ -12,7 +12,7 @@ use tally_protocol::{
     CarrierIndex, Claim, ClosedSet, ClosedSetBuilder, Conclusion, Digest, ItemId, ItemKind,
     LANES_PER_CHUNK, LaneIndex, PublishedResult, RoundId, VerifiedRound, get_dkg_parameters,
 };
-use tally_replica::BatchSource;
+use tally_replica::{BatchSource, StoredOutcomes};
 
 use super::public_archive::check_public_archive;
 use super::{Checker, ItemFacts, RoundRecord, require};
@@ -277,6 +277,13 @@ impl Checker<'_> {
                 skipped_count += 1;
                 continue;
             };
+            match StoredOutcomes::load(files, &plan) {
+                Some(outcomes) => {
+                    report.lost_certificate_count +=
+                        u64::from(!outcomes.has_every_certificate(&[files]))
+                }
+                None => report.lost_outcome_count += u64::from(plan.result.is_some()),
+            }
             let mut archive = Vec::new();
             if let Err(error) = plan.write_archive(
                 record.checkpoint.as_ref(),

@@ -1,7 +1,7 @@
 //! Schedules that one generated scenario in thousands had (`journal/rare-seeds.md`). The checks of
 //! every run are what catches them.
 
-use tally_sim::Milestone::{Close, Open, Shares};
+use tally_sim::Milestone::{Checkpoint, Close, Open, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
 use crate::{end_at, run_to_result};
@@ -30,20 +30,55 @@ fn node_that_still_verifies_dealings_is_needed_for_a_weak_certificate() {
     run_to_result(&scenario);
 }
 
+/// In the queue of node 3, only node 2 says that it hears node 3, and only node 1 is fresh.
 #[test]
-fn hold_counts_no_time_from_before_the_quorum_returned() {
-    for heal_ms in (900..1_400).step_by(25) {
-        let mut scenario = Scenario::new(heal_ms, 3, 2);
+fn resumed_node_counts_no_quorum_from_its_queue() {
+    for crash_ms in (0..500).step_by(50) {
+        let mut scenario = Scenario::new(1, 3, 2);
         (scenario.delay_ms, scenario.rounds[0].outage_hold_ms) = (0..=2, 8_000);
-        scenario.rounds[0].has_late_bids = false;
-        let end = FaultEnd::After(5_000 + heal_ms);
-        for number in 1..=2 {
-            scenario = scenario.with_fault(
-                Close.offset_by(-5_000),
-                end,
-                Fault::Partition(select_nodes([number])),
+        let end = |offset_ms| FaultEnd::At(Close.offset_by(offset_ms));
+        let scenario = scenario
+            .with_fault(
+                Close.offset_by(-6_000),
+                end(400),
+                Fault::Pause(select_nodes([3])),
+            )
+            .with_fault(
+                Close.offset_by(-5_500 + crash_ms),
+                end(7_000),
+                Fault::Partition(select_nodes([2])),
+            )
+            .with_fault(
+                Close.offset_by(300),
+                end(3_000),
+                Fault::Partition(select_nodes([1])),
             );
-        }
         run_to_result(&scenario);
+    }
+}
+
+/// The crash damages the caches. Node 2 returns after the round, and has none of its own.
+#[test]
+fn certificates_that_a_crash_has_lost_are_collected_before_the_end() {
+    for seed in 0..40 {
+        let restarts = [
+            (select_nodes([1, 3]), Close.offset_by(13_000)),
+            (select_nodes([2]), Checkpoint.offset_by(700)),
+        ];
+        let report = run_to_result(
+            &Scenario::new(seed, 3, 2).with_outage(Close.offset_by(-1_500), restarts),
+        );
+        assert_eq!(report.lost_certificate_count, 0, "{seed}");
+    }
+}
+
+/// The crash damages the caches of the nodes that have not ended the round yet.
+#[test]
+fn outcomes_that_a_crash_at_the_checkpoint_has_lost_are_computed_again() {
+    for seed in 0..40 {
+        let scenario = Scenario::new(seed, 4, 3);
+        let restarts = [(scenario.nodes(), Checkpoint.offset_by(1_000))];
+        let report = run_to_result(&scenario.with_outage(Checkpoint.offset_by(1), restarts));
+        assert_eq!(report.lost_outcome_count, 0, "{seed}");
     }
 }
