@@ -166,13 +166,16 @@ pub(super) async fn post_submission(
     body: Body,
 ) -> HttpResult<Response> {
     let wait = parse_wait(wait, lag)?;
-    let (mut reader, mut receivers) = (BodyReader::new(connection, body), Vec::new());
+    let (mut reader, mut parts) = (BodyReader::new(connection.clone(), body), Vec::new());
     for size in parse_preceding_sizes(pipeline)? {
+        let overhead = connection.charge_request(0)?;
+        connection.wait_until_resumed().await;
         let (bytes, reservation) = reader.read_part(size).await?;
         let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
-        receivers.push(api.queue_request(request, (Duration::ZERO, false), read_at, reservation));
+        let receiver = api.queue_request(request, (Duration::ZERO, false), read_at, reservation);
+        parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
-        for receiver in &mut receivers {
+        for (receiver, _) in &mut parts {
             receiver.try_recv().ok().transpose()?;
         }
     }

@@ -1,6 +1,7 @@
 //! Charges request and response bodies to their connection.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
@@ -9,6 +10,8 @@ use tally_protocol::api::ErrorCode;
 
 use super::{Connection, HttpError, HttpResult, Reservation};
 
+/// The processor time of a request without its bodies.
+const REQUEST_COST: Duration = Duration::from_micros(50);
 /// What a request costs beyond its bodies: its task, headers and stream state.
 pub(super) const REQUEST_OVERHEAD: usize = 8 << 10;
 /// The most that is allocated for a body on the strength of its `Content-Length` alone.
@@ -109,6 +112,12 @@ impl BodyReader {
 }
 
 impl Connection {
+    /// Charges the processor time and the memory of a request whose head has `head_size` bytes.
+    pub fn charge_request(self: &Arc<Self>, head_size: usize) -> HttpResult<Reservation> {
+        self.charge_work(REQUEST_COST);
+        self.reserve(REQUEST_OVERHEAD + head_size)
+    }
+
     /// Reads a body of at most `max_size` bytes.
     pub async fn read_body(
         self: &Arc<Self>,

@@ -140,7 +140,7 @@ impl Reservation {
 impl Drop for Reservation {
     fn drop(&mut self) {
         if let Some(blocked_bytes) = &mut self.connection.activity.lock().blocked_bytes {
-            let kept_count = self.byte_count.min(super::REQUEST_OVERHEAD);
+            let kept_count = self.byte_count.min(super::body::REQUEST_OVERHEAD);
             *blocked_bytes += kept_count;
             self.byte_count -= kept_count;
         }

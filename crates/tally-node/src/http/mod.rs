@@ -14,7 +14,6 @@ use axum::http::{HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use tally_protocol::api::{ApiError, ErrorCode};
 
-use self::body::REQUEST_OVERHEAD;
 pub(crate) use self::body::{BodyReader, attach_guard};
 pub(crate) use self::connection::{Connection, Reservation};
 pub(crate) use self::metrics::HttpMetrics;

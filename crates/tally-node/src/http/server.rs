@@ -25,7 +25,7 @@ use tokio_rustls::TlsAcceptor;
 use super::service::REPORT_INTERVAL;
 use super::socket::ClientSocket;
 use super::table::{Eviction, Table};
-use super::{Connection, HttpMetrics, REQUEST_OVERHEAD};
+use super::{Connection, HttpMetrics};
 use crate::config::ApiConfig;
 use crate::network::accept_connection;
 
@@ -38,9 +38,8 @@ const MAX_STREAMS: u32 = 1024;
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 const CONNECTION_WINDOW_SIZE: u32 = 16 << 20;
 const MAX_HEADER_SIZE: u32 = 16 << 10;
-/// The processor time of a connection with its handshake, and of a request without its bodies.
+/// The processor time of a connection with its handshake.
 const CONNECTION_COST: Duration = Duration::from_micros(300);
-const REQUEST_COST: Duration = Duration::from_micros(50);
 
 pub(crate) struct Server {
     router: TowerToHyperService<Router>,
@@ -190,7 +189,6 @@ impl Server {
         mut request: Request<Incoming>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        connection.charge_work(REQUEST_COST);
         let headers = request.headers().iter();
         let header_size: usize = headers
             .map(|(name, value)| name.as_str().len() + value.len() + 64)
@@ -199,7 +197,7 @@ impl Server {
             .uri()
             .path_and_query()
             .map_or(0, |target| target.as_str().len());
-        let overhead = connection.reserve(REQUEST_OVERHEAD + header_size + target_size);
+        let overhead = connection.charge_request(header_size + target_size);
         let handler = RunningHandler::start(connection.clone());
         request.extensions_mut().insert(connection.clone());
         let response = self.router.call(request);
