@@ -17,6 +17,8 @@ use crate::RequestId;
 
 /// A request takes no further submission at this size. Proxies must pass 48 MiB.
 const FULL_REQUEST_SIZE: usize = 32 << 20;
+/// How long a node may still admit items after the deadline that the client has estimated.
+const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
@@ -48,6 +50,7 @@ impl Pipeline {
         let last_index = queued.remove(preceding.len())?;
         for index in queued.range(..preceding.len()) {
             deliveries[*index].record_upload(context, node);
+            deliveries[*index].is_pipelined = true;
         }
         Some(Self {
             id: deliveries[last_index].start_upload(context, node, preceding),
@@ -57,9 +60,12 @@ impl Pipeline {
         })
     }
 
-    /// Frees the uplink if an earlier submission has shown that the node lags, declines or censors.
-    pub fn cancel_if_demoted(&self, context: &mut Context, deliveries: &mut [Delivery]) {
-        if context.health.get_record(self.node).retry_at > self.sent_at {
+    /// Frees the uplink after the deadline, or if an earlier submission has shown that the node lags,
+    /// declines or censors.
+    pub fn cancel_if_useless(&self, context: &mut Context, deliveries: &mut [Delivery]) {
+        let has_expired = (context.state.deadline)
+            .is_some_and(|deadline| context.poll_deadline(deadline + CLOCK_MARGIN));
+        if has_expired || context.health.get_record(self.node).retry_at > self.sent_at {
             deliveries[self.last_index].cancel_attempts(context, |attempt| attempt.id == self.id);
         }
     }

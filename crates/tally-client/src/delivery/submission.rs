@@ -43,6 +43,8 @@ pub(super) struct Delivery {
     pub attempts: Vec<Attempt>,
     /// Whether it has made a request.
     pub has_started: bool,
+    /// Whether only a pipeline has carried it, outside the window. A copy then waits for the window.
+    pub is_pipelined: bool,
     /// The node that gets the next upload.
     pub target: Option<NodeId>,
     /// The first node that has said that it holds the submission, and has not lost it since.
@@ -82,6 +84,7 @@ impl Delivery {
             late_check: LateCheck::default(),
             attempts: Vec::new(),
             has_started: false,
+            is_pipelined: false,
             target: None,
             holder: None,
             batch: None,
@@ -149,11 +152,7 @@ impl Delivery {
                     .all(|attempt| attempt.is_unheard(context))
                 && self.may_upload_copy(context);
         if self.target.is_some() || is_lost && !context.state.is_closing {
-            // The submissions of a failed pipeline return to the window.
-            if self.uploaded.is_empty()
-                && self.uploads.len() == 1
-                && !context.state.uplink.has_room_after(0)
-            {
+            if self.is_pipelined && !context.state.uplink.has_room_after(0) {
                 return true;
             }
             if let Some(node) = self.select_entry_node(context) {
@@ -329,6 +328,7 @@ impl Delivery {
         self.cancel_attempts(context, |attempt| attempt.node == node);
         (self.attempts.iter()).for_each(|attempt| context.state.uplink.remove_flight(attempt.id));
         self.polled.remove(node);
+        self.is_pipelined = false;
         self.record_upload(context, node);
         context.request_heartbeats(node);
         let (submission, wait) = (self.submission.clone(), context.limit_wait(USUAL_DELAY));

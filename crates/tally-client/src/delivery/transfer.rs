@@ -228,7 +228,7 @@ impl Operation for Transfer {
             context.poll_deadline(deadline.saturating_sub(FINAL_PERIOD)) && now < deadline
         });
         if let Some(pipeline) = &self.pipeline {
-            pipeline.cancel_if_demoted(context, &mut self.deliveries);
+            pipeline.cancel_if_useless(context, &mut self.deliveries);
         }
         // A delivery that only waits for the reason of a late item takes no other's turn.
         let (mut position, mut rank) = (0, 0);

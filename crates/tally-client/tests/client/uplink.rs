@@ -202,3 +202,19 @@ fn last_request_to_a_faulty_node_makes_no_bid_late() {
         }
     }
 }
+
+#[test]
+fn last_request_that_cannot_end_in_time_leaves_no_bid_without_a_verdict() {
+    for close_s in 100..106 {
+        let [(scenario, _), _] = create_scenarios(128, 2_000);
+        let scenario = Scenario {
+            start_times: vec![ms(0)],
+            ..scenario
+        };
+        let run = set_known_close(scenario, ms(1_000 * close_s)).run();
+        assert_eq!(
+            run.count_items(None) + run.count_items(Some(Reason::Late)),
+            2_000
+        );
+    }
+}
