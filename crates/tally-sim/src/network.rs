@@ -18,6 +18,8 @@ pub(crate) enum Traffic {
     Upload,
     Control,
     Bulk,
+    /// A forged batch. Like an upload, it is outside the receiver's control.
+    Flood,
 }
 
 impl Simulation<'_> {
@@ -97,7 +99,7 @@ impl Simulation<'_> {
         let host = self.host_mut(node);
         host.link_idle_time = now + backlog + transfer_time;
         host.upload_idle_time = host.upload_idle_time.max(now);
-        if traffic == Traffic::Upload {
+        if matches!(traffic, Traffic::Upload | Traffic::Flood) {
             host.upload_idle_time += transfer_time;
         }
         let peer_backlog = host.link_idle_time - host.upload_idle_time;
@@ -108,7 +110,7 @@ impl Simulation<'_> {
         self.report.max_peer_backlog = self.report.max_peer_backlog.max(peer_backlog);
         self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);
         transfer_time
-            + if traffic == Traffic::Bulk {
+            + if matches!(traffic, Traffic::Bulk | Traffic::Flood) {
                 backlog
             } else {
                 backlog.min(buffer)
@@ -117,9 +119,12 @@ impl Simulation<'_> {
 
     pub(crate) fn queue_on_link(&mut self, node: NodeId, sender: NodeId, envelope: Envelope) {
         let byte_count = envelope.encode().iter().map(|part| part.len()).sum();
-        let traffic = match envelope.is_bulk() {
-            true => Traffic::Bulk,
-            false => Traffic::Control,
+        let traffic = match &envelope.message {
+            Message::Batch(batch) if self.forged_batches.contains(&(sender, batch.id())) => {
+                Traffic::Flood
+            }
+            _ if envelope.is_bulk() => Traffic::Bulk,
+            _ => Traffic::Control,
         };
         let delay = self.reserve_link(node, byte_count, traffic);
         let task = HostTask::Receive(sender, envelope);

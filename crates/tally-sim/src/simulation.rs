@@ -1,11 +1,13 @@
 //! The event loop, which owns every part of a run.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tally_history::VERDICT_TIMEOUT;
 use tally_protocol::{Committee, NodeId};
+use tally_replica::BatchId;
 
 use crate::carriers::{CarrierTask, Carriers};
 use crate::checker::Checker;
@@ -43,6 +45,8 @@ pub(crate) struct Simulation<'a> {
     pub(crate) carriers: Carriers,
     pub(crate) checker: Checker<'a>,
     pub(crate) report: Report,
+    /// The batches of submissions that each malicious node has sent outside the flow control.
+    pub(crate) forged_batches: BTreeSet<(NodeId, BatchId)>,
     /// Hashes every message with its time, sender and recipients.
     pub(crate) trace: blake3::Hasher,
     /// The latest milestone, or end of a timed fault. It can be in the future.
@@ -66,6 +70,7 @@ impl<'a> Simulation<'a> {
             carriers: Carriers::new(scenario),
             checker: Checker::new(scenario, committee.clone()),
             report: Report::default(),
+            forged_batches: BTreeSet::new(),
             trace: blake3::Hasher::new(),
             progress_time: Duration::ZERO,
             committee,

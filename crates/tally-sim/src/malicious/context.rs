@@ -31,6 +31,7 @@ pub(crate) struct Context<'a> {
     pub(super) random: &'a mut Random,
     pub(super) outbox: Vec<(NodeSet, Message)>,
     pub(super) action_count: &'a mut u64,
+    pub(super) forged_batches: &'a mut BTreeSet<(NodeId, BatchId)>,
 }
 
 impl Context<'_> {
@@ -64,6 +65,11 @@ impl Context<'_> {
     /// Sends a message that an honest node would not send.
     pub(super) fn send_forgery(&mut self, recipients: NodeSet, message: Message) {
         self.count_action();
+        if let Message::Batch(batch) = &message
+            && batch.id().kind.is_some()
+        {
+            self.forged_batches.insert((self.node, batch.id()));
+        }
         self.forward_message(recipients, message);
     }
 
