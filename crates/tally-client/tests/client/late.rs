@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use tally_client::*;
-use tally_protocol::{Answers, NodeId, Reason};
+use tally_protocol::api::{Storage, StorageState};
+use tally_protocol::{Answers, Item, ItemKind, LaneIndex, NodeId, Reason, Submission};
 
 use crate::fixture::*;
 
@@ -87,4 +88,85 @@ fn only_a_resend_asks_nodes_that_it_did_not_upload_to() {
         let reasons = collect_reasons(NodeId(1), is_resent, Duration::from_secs(4));
         assert_eq!(reasons, [expected; 2]);
     }
+}
+
+/// Runs a transfer of `submission_count` full submissions for `duration` after the close, and returns the
+/// reason of each. The entry node answers uploads with `upload_answers`, and fails every other request.
+fn collect_reasons_after(
+    duration: Duration,
+    submission_count: u32,
+    upload_answers: Option<Answers>,
+) -> Vec<Option<Reason>> {
+    let committee = create_offline_committee();
+    let submissions = (0..submission_count).map(|lane| {
+        let items = [Item {
+            lane: LaneIndex(lane),
+            bytes: vec![0; SUBMISSION_SIZE].into(),
+        }];
+        Submission::sign(&committee, &get_carrier_key(), ItemKind::Bid, ROUND, &items)
+            .expect("one item is within the limits")
+    });
+    let options = DeliveryOptions {
+        first_node: Some(ENTRY_NODE),
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let mut transfer = Transfer::new(&committee, submissions.collect(), Duration::ZERO, options);
+    let mut now = Duration::ZERO;
+    while now < duration {
+        let commands = transfer.poll_commands(now, &health);
+        now += Duration::from_millis(10);
+        for command in commands {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let response = match (&request.call, &upload_answers) {
+                (Call::Heartbeats, _) => continue,
+                (Call::Submit { .. }, Some(answers)) if request.node == ENTRY_NODE => {
+                    Response::Answers(answers.clone())
+                }
+                _ if request.node == ENTRY_NODE => Response::Failed("refused".into()),
+                (call, _) => {
+                    let ids = match call {
+                        Call::Submit { submission, .. } => &submission.header().item_ids,
+                        Call::Outcomes { query, .. } => &query.ids,
+                        _ => unreachable!("a transfer makes no such request"),
+                    };
+                    Response::Answers(refuse_items(&committee, request.node, ids, Reason::Late))
+                }
+            };
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+    }
+    let items = (transfer.into_reports().into_iter()).flat_map(|report| report.items);
+    items.map(|item| item.verdict.reason()).collect()
+}
+
+#[test]
+fn entry_node_that_has_reported_the_submission_need_not_return() {
+    for (state, expected) in [
+        (StorageState::Received, Reason::NotRecordedBeforeClose),
+        (StorageState::Missing, Reason::Late),
+    ] {
+        let answers = Answers {
+            storage: Some(Storage {
+                state,
+                batch: None,
+                is_admitting: false,
+                has_quorum: true,
+                is_lagging: false,
+            }),
+            ..Answers::default()
+        };
+        let reasons = collect_reasons_after(Duration::from_secs(10), 1, Some(answers));
+        assert_eq!(reasons, [Some(expected)], "{state:?}");
+    }
+}
+
+/// Each check waits 6 s for the entry node, and at most eight submissions collect refusals at once.
+#[test]
+fn late_checks_do_not_block_queued_submissions() {
+    let reasons = collect_reasons_after(Duration::from_secs(5), 20, None);
+    assert_eq!(reasons, [Some(Reason::Late); 20]);
 }

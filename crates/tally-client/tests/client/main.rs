@@ -11,6 +11,7 @@ mod last_node;
 mod late;
 mod link;
 mod model;
+mod pipeline;
 mod prepare;
 #[cfg(feature = "http")]
 mod transport;

@@ -9,7 +9,7 @@ use super::timing::CloseTiming;
 use super::uptime::Uptime;
 use crate::harness::Harness;
 use crate::ledger::Stage;
-use crate::{Deadline, Limits, Message, StoredState};
+use crate::{Deadline, Heartbeat, Limits, Message, StoredState};
 
 /// The lowest, the default and the highest `grace_ms` of the default policy.
 const GRACE_PERIODS_MS: [u64; 3] = [1_000, 2_000, 10_000];
@@ -327,4 +327,73 @@ fn drain_waits_for_a_batch_that_this_node_has_yet_to_acknowledge() {
     mempool.handle_batch(context, &view, &replica.peers, NodeId(2), batch);
     let peers = (2..=7).map(NodeId).collect();
     assert!(mempool.is_awaiting_batch(context, &view, peers, peers));
+}
+
+/// Returns a node that has caught up, `lead_ms` before the close.
+fn start_ready_node(lead_ms: u64) -> Harness {
+    let (mut node, _) = Harness::start_voting();
+    node.now.wall = Timestamp(CLOSE_MS - lead_ms);
+    open_bidding(&mut node);
+    node
+}
+
+fn advance_clocks(node: &mut Harness, milliseconds: u64) {
+    node.now.wall.0 += milliseconds;
+    node.now.monotonic += Duration::from_millis(milliseconds);
+}
+
+fn receive_heartbeat(node: &mut Harness, peer: u8, is_fresh: bool, is_receiver_live: bool) {
+    let heartbeat = Heartbeat {
+        echo: is_fresh.then(|| node.replica.context.clock.get_monotonic_time(node.now)),
+        time: node.now.wall,
+        corrected_time: node.now.wall,
+        is_receiver_live,
+        ..Heartbeat::default()
+    };
+    node.receive(peer, Message::Heartbeat(heartbeat));
+}
+
+fn get_uptime(node: &Harness) -> Uptime {
+    let set = node.replica.close.set.as_ref();
+    set.expect("bidding is open").monitor.uptime
+}
+
+#[test]
+fn interval_before_the_first_poll_with_a_quorum_is_not_quorum_uptime() {
+    let mut node = start_ready_node(0);
+    (2..=13).for_each(|peer| receive_heartbeat(&mut node, peer, true, true));
+    advance_clocks(&mut node, 100);
+    receive_heartbeat(&mut node, 14, true, true);
+    advance_clocks(&mut node, 30);
+    node.poll();
+    assert_eq!(get_uptime(&node).quorum_uptime(), Duration::from_millis(30));
+}
+
+/// Returns the uptime 1 s after the close. `peer_count` peers are fresh and as many are reachable, but the
+/// second set starts `offset` nodes later.
+fn measure_uptime(peer_count: u8, offset: u8) -> Uptime {
+    let mut node = start_ready_node(4_000);
+    for _ in 0..50 {
+        advance_clocks(&mut node, 100);
+        for index in 0..peer_count + offset {
+            receive_heartbeat(&mut node, 2 + index, index < peer_count, index >= offset);
+        }
+    }
+    get_uptime(&node)
+}
+
+#[test]
+fn quorum_needs_peers_that_are_both_fresh_and_reachable() {
+    assert_eq!(
+        measure_uptime(13, 0).quorum_uptime(),
+        Duration::from_secs(1)
+    );
+    assert_eq!(measure_uptime(13, 1).quorum_uptime(), Duration::ZERO);
+}
+
+/// A node reports whether it had an outage only once it can take bids.
+#[test]
+fn taking_bids_needs_peers_that_are_both_fresh_and_reachable() {
+    assert!(measure_uptime(7, 0).get_report().had_outage.is_some());
+    assert_eq!(measure_uptime(7, 1).get_report().had_outage, None);
 }

@@ -298,3 +298,62 @@ impl Verifier {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use rand_core::SeedableRng;
+    use tally_protocol::{LaneIndex, Submission};
+
+    use super::*;
+    use crate::harness::{Harness, ROUND, create_digest, derive_key};
+    use crate::{Limits, StoredState};
+
+    /// Returns `batch` for every id, and records the most references that the job has held at once.
+    struct CountingSource {
+        batch: Arc<Batch>,
+        max_reference_count: Cell<usize>,
+    }
+
+    impl BatchSource for CountingSource {
+        fn read_batch(&self, _: &BatchId) -> Option<Arc<Batch>> {
+            let count = Arc::strong_count(&self.batch);
+            self.max_reference_count.update(|max| max.max(count));
+            Some(self.batch.clone())
+        }
+    }
+
+    #[test]
+    fn job_releases_stored_batches_at_the_read_limit() {
+        const ITEM_SIZE: usize = 1 << 20;
+        let node = Harness::new(Limits::default(), StoredState::default());
+        let round = node.create_round();
+        let totals = Totals::new(round.encryption_key(), round.manifest().lanes.len());
+        let verifier = Verifier {
+            round,
+            totals: Arc::new(totals),
+            closed_bids: None,
+        };
+        let items = [Item {
+            lane: LaneIndex(0),
+            bytes: vec![0; ITEM_SIZE].into(),
+        }];
+        let kind = ItemKind::Bid;
+        let submission = Submission::sign(&node.committee, &derive_key(100), kind, ROUND, &items);
+        let source = CountingSource {
+            batch: Arc::new(Batch::from_submissions(kind, vec![submission.unwrap()])),
+            max_reference_count: Cell::new(0),
+        };
+        let ids = Vec::from_iter((0..20).map(|number| BatchId {
+            kind: Some(kind),
+            digest: create_digest(number),
+        }));
+        let inputs = ids.iter().copied().map(Input::from_disk).collect();
+        let rng = &mut rand_chacha::ChaCha8Rng::seed_from_u64(0);
+        let batches = verifier.verify(inputs, &source, rng).batches;
+        let verified_ids = (batches.iter()).filter_map(|(_, batch)| Some(*batch.as_ref()?.id));
+        assert_eq!(Vec::from_iter(verified_ids), ids);
+        assert_eq!(source.max_reference_count.get(), MAX_READ_SIZE / ITEM_SIZE);
+    }
+}

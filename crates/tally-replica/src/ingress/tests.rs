@@ -33,16 +33,9 @@ fn derive_carrier_key(carrier: u8) -> SigningKey {
     derive_key(100 + carrier)
 }
 
-struct EntryNode {
-    node: Harness,
-    round: Arc<VerifiedRound>,
-    request_count: u64,
-    taken_batch_count: usize,
-}
-
-impl EntryNode {
-    fn start() -> Self {
-        let (mut node, _) = Harness::start_voting();
+impl Harness {
+    /// Returns a certified round with three carriers.
+    pub(crate) fn create_round(&self) -> Arc<VerifiedRound> {
         let create_carrier = |index| Carrier {
             id: format!("C{index}"),
             public_key: derive_carrier_key(index).public_key(),
@@ -67,7 +60,7 @@ impl EntryNode {
         let sign = |signer| {
             (
                 NodeId(signer),
-                node.sign(signer, statement.clone()).signature,
+                self.sign(signer, statement.clone()).signature,
             )
         };
         let signatures = (1..=14).map(sign).collect();
@@ -75,8 +68,22 @@ impl EntryNode {
             statement,
             signatures,
         };
-        let round = VerifiedRound::new(&node.committee, CertifiedRound { manifest, keys });
-        let round = Arc::new(round.expect("the round is certified"));
+        let round = VerifiedRound::new(&self.committee, CertifiedRound { manifest, keys });
+        Arc::new(round.expect("the round is certified"))
+    }
+}
+
+struct EntryNode {
+    node: Harness,
+    round: Arc<VerifiedRound>,
+    request_count: u64,
+    taken_batch_count: usize,
+}
+
+impl EntryNode {
+    fn start() -> Self {
+        let (mut node, _) = Harness::start_voting();
+        let round = node.create_round();
         node.replica.checkpointer.round = Some(round.clone());
         node.replica.ledger.stage = Stage::Open(Deadline {
             kind: ItemKind::Bid,

@@ -1,5 +1,10 @@
+use std::time::Duration;
+
+use tally_protocol::api::ErrorCode;
+
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest};
+use crate::{Event, Heartbeat, Limits, Message, Request, RequestId, StoredState, UptimeReport};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
 const HOLD_MS: u64 = 24_000;
@@ -58,4 +63,37 @@ fn seals_that_were_in_transit_do_not_end_a_hold() {
         assert_eq!(ledger.hold.decision, HoldDecision::Held);
         assert_eq!(ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
     }
+}
+
+#[test]
+fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() {
+    let mut node = Harness::new(Limits::default(), StoredState::default());
+    node.replica.ledger.terms = create_open_ledger().terms;
+    let (kind, time) = (ItemKind::Bid, CLOSE_TIME);
+    for peer in 2..=8 {
+        let heartbeat = Heartbeat {
+            uptime: Some(UptimeReport {
+                deadline: Deadline { kind, time },
+                had_outage: None,
+                quorum_uptime_ms: 0,
+            }),
+            ..Heartbeat::default()
+        };
+        node.receive(peer, Message::Heartbeat(heartbeat));
+    }
+    let batch = node.create_bid_batch();
+    node.receive(2, Message::Batch(batch.clone()));
+    assert!(node.has_stored(batch.id()));
+
+    let event = Event::Request {
+        id: RequestId(0),
+        request: Request::Submit(batch.submissions()[0].clone()),
+        max_wait: Duration::ZERO,
+        reports_lag: false,
+        age: Duration::ZERO,
+    };
+    node.replica.handle_event(node.now, event);
+    node.poll();
+    let error = node.responses.pop().and_then(Result::err);
+    assert_eq!(error.map(|error| error.code), Some(ErrorCode::Recovering));
 }

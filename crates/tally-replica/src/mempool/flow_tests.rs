@@ -354,3 +354,18 @@ fn own_batch_of_an_earlier_run_is_written_again() {
     );
     assert_eq!(mempool.store.unsynced_bytes(), size);
 }
+
+#[test]
+fn unreadable_unordered_batch_is_requested_only_after_an_acknowledgement() {
+    let mut node = start_node();
+    let batch = create_batch(&node, 0, 1);
+    let id = batch.id();
+    node.receive(2, Message::Batch(batch));
+    let replica = &mut node.replica;
+    assert!(replica.mempool.is_synced(&replica.context, &id));
+    replica.mempool.handle_unreadable(&replica.context, id);
+    run_for(&mut node, 1_000);
+    assert_eq!(take_requests(&mut node), []);
+    offer_batch(&mut node, 3, 0, 0);
+    assert_eq!(take_requests(&mut node), [(3, id)]);
+}

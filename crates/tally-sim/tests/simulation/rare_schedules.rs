@@ -58,6 +58,7 @@ fn resumed_node_counts_no_quorum_from_its_queue() {
 }
 
 /// The crash damages the caches. Node 2 returns after the round, and has none of its own.
+/// Node 1 or node 3 must end with every certificate. A backfill, which is not simulated, restores the other.
 #[test]
 fn certificates_that_a_crash_has_lost_are_collected_before_the_end() {
     for seed in 0..40 {
@@ -65,10 +66,11 @@ fn certificates_that_a_crash_has_lost_are_collected_before_the_end() {
             (select_nodes([1, 3]), Close.offset_by(13_000)),
             (select_nodes([2]), Checkpoint.offset_by(700)),
         ];
-        let report = run_to_result(
-            &Scenario::new(seed, 3, 2).with_outage(Close.offset_by(-1_500), restarts),
-        );
-        assert_eq!(report.lost_certificate_count, 0, "{seed}");
+        let mut scenario = Scenario::new(seed, 3, 2);
+        scenario.rounds[0].carrier_count = 24;
+        let report = run_to_result(&scenario.with_outage(Close.offset_by(-1_500), restarts));
+        assert_eq!(report.lost_outcome_count, 0, "{seed}");
+        assert!(report.lost_certificate_count < 2, "{seed}");
     }
 }
 
@@ -80,5 +82,25 @@ fn outcomes_that_a_crash_at_the_checkpoint_has_lost_are_computed_again() {
         let restarts = [(scenario.nodes(), Checkpoint.offset_by(1_000))];
         let report = run_to_result(&scenario.with_outage(Checkpoint.offset_by(1), restarts));
         assert_eq!(report.lost_outcome_count, 0, "{seed}");
+    }
+}
+
+/// A peer's checkpoint arrives before the workers have computed the outcomes.
+#[test]
+fn checkpoint_of_a_peer_is_followed_only_after_lost_outcomes_are_computed() {
+    for seed in 0..10 {
+        let scenario = Scenario::new(seed, 4, 3);
+        let nodes = scenario.nodes();
+        let scenario = scenario
+            .with_outage(
+                Checkpoint.offset_by(1),
+                [(nodes, Checkpoint.offset_by(1_000))],
+            )
+            .with_fault(
+                Checkpoint.offset_by(500),
+                FaultEnd::After(3_000),
+                Fault::SlowWorkers(nodes, 200),
+            );
+        assert_eq!(run_to_result(&scenario).lost_outcome_count, 0, "{seed}");
     }
 }

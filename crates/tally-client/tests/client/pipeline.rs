@@ -1,0 +1,71 @@
+//! What a transfer does when the node of its pipelined upload declines an earlier submission.
+
+use std::collections::BTreeMap;
+
+use tally_client::*;
+use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
+use tally_protocol::{Answers, Item, ItemKind, LaneIndex};
+
+use crate::fixture::*;
+use crate::model::{BID_SIZE, ms};
+
+/// Returns the number of preceding submissions of each upload that is pending after 1 s. The first upload
+/// is declined, no other is acknowledged, and every query is answered with `missing`.
+fn list_preceding_counts() -> Vec<usize> {
+    let committee = create_offline_committee();
+    let items = Vec::from_iter((0..100).map(|lane| Item {
+        lane: LaneIndex(lane),
+        bytes: vec![0; BID_SIZE].into(),
+    }));
+    let submissions =
+        sign_submissions(&committee, &get_carrier_key(), ItemKind::Bid, ROUND, &items);
+    let submissions = submissions.expect("the items are small");
+    let options = DeliveryOptions {
+        deadline: Some(ms(2_900)),
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Carrier);
+    let mut transfer = Transfer::new(&committee, submissions, ms(0), options);
+    let (mut pending, mut is_first) = (BTreeMap::new(), true);
+    for now in (0..100).map(|step| ms(10 * step)) {
+        for command in transfer.poll_commands(now, &health) {
+            match command {
+                Command::Send(id, request) => pending.insert(id, request),
+                Command::Cancel(id) => pending.remove(&id),
+            };
+        }
+        pending.retain(|id, request| {
+            health.handle_progress(now, request, 1);
+            let response = match request.call {
+                Call::Submit { .. } if std::mem::take(&mut is_first) => {
+                    Response::Error(ApiError::new(ErrorCode::Overloaded, "overloaded"))
+                }
+                Call::Outcomes { .. } => Response::Answers(Answers {
+                    storage: Some(Storage {
+                        state: StorageState::Missing,
+                        batch: None,
+                        is_admitting: true,
+                        has_quorum: true,
+                        is_lagging: false,
+                    }),
+                    ..Answers::default()
+                }),
+                _ => return true,
+            };
+            health.handle_response(now, request, &response);
+            transfer.handle_response(now, &health, *id, response);
+            false
+        });
+    }
+    let count_preceding = |request: &Request| match &request.call {
+        Call::Submit { preceding, .. } => Some(preceding.len()),
+        _ => None,
+    };
+    pending.values().filter_map(count_preceding).collect()
+}
+
+/// The initial window has room for two submissions.
+#[test]
+fn declined_upload_cancels_the_pipeline_and_its_submissions_return_to_the_window() {
+    assert_eq!(list_preceding_counts(), [0, 0]);
+}
