@@ -36,6 +36,11 @@ impl Admission {
         self.admitted_submissions.contains(submission_id)
     }
 
+    /// Lets the submission be admitted again.
+    pub fn remove_submission(&mut self, submission_id: &Digest) {
+        self.admitted_submissions.remove(submission_id);
+    }
+
     pub fn was_admitted(&self, id: &ItemId) -> bool {
         self.admitted_items.contains(id)
     }

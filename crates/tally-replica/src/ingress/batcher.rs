@@ -49,6 +49,8 @@ pub(super) struct Batcher {
     job_count: u64,
     /// The batch of each submission that is stored here, from any entry node.
     stored_submissions: BTreeMap<Digest, BatchId>,
+    /// The same for those that this node has published, whole or in part.
+    own_batches: BTreeMap<Digest, BatchId>,
     duplicates: Duplicates,
     omissions: BTreeMap<ItemId, Omission>,
     has_new_omissions: bool,
@@ -57,30 +59,54 @@ pub(super) struct Batcher {
     unlogged_ids: Vec<ItemId>,
 }
 
-/// Stores and spreads the `batch` of a group that was at `position` in the queue.
-fn publish_batch(environment: &mut Environment, position: Position, batch: Batch) {
-    let delay = match position.is_penalized {
-        true => Duration::MAX,
-        false => (position.virtual_time).saturating_sub(environment.context.now.monotonic),
-    };
-    (environment.mempool).publish_batch(
-        environment.context,
-        &environment.close,
-        environment.peers,
-        batch,
-        delay,
-    );
-}
-
-fn publish_unscreened(environment: &mut Environment, position: Position, group: &[Admitted]) {
-    if let Some(first) = group.first() {
-        let submissions = group.iter().map(|admitted| admitted.submission.clone());
-        let batch = Batch::from_submissions(first.submission.header().kind, submissions.collect());
-        publish_batch(environment, position, batch);
-    }
-}
-
 impl Batcher {
+    /// Stores and spreads the `batch` of a group that was at `position` in the queue.
+    fn publish_batch(
+        &mut self,
+        environment: &mut Environment,
+        position: Position,
+        group: &[Admitted],
+        batch: Batch,
+    ) {
+        (self.own_batches).extend(
+            group
+                .iter()
+                .map(|entry| (entry.submission.id(), batch.id())),
+        );
+        let delay = match position.is_penalized {
+            true => Duration::MAX,
+            false => (position.virtual_time).saturating_sub(environment.context.now.monotonic),
+        };
+        (environment.mempool).publish_batch(
+            environment.context,
+            &environment.close,
+            environment.peers,
+            batch,
+            delay,
+        );
+    }
+
+    fn publish_unscreened(
+        &mut self,
+        environment: &mut Environment,
+        position: Position,
+        group: &[Admitted],
+    ) {
+        if let Some(first) = group.first() {
+            let submissions = group.iter().map(|admitted| admitted.submission.clone());
+            let batch =
+                Batch::from_submissions(first.submission.header().kind, submissions.collect());
+            self.publish_batch(environment, position, group, batch);
+        }
+    }
+
+    /// Returns whether the disk has lost the batch in which this node published a submission, once.
+    pub fn take_lost(&mut self, mempool: &Mempool, submission_id: &Digest) -> bool {
+        let is_lost = |id| !mempool.contains(id) && !mempool.availability.is_settled(id);
+        self.own_batches.get(submission_id).is_some_and(is_lost)
+            && self.own_batches.remove(submission_id).is_some()
+    }
+
     /// Notes a synced batch, so that a resend of its submissions is not broadcast again.
     pub fn index_batch(&mut self, batch: &Batch) {
         let complete = batch
@@ -166,11 +192,19 @@ impl Batcher {
             }
         }
         let job = self.jobs.remove(&screened.job_number);
-        if let (Some(job), Some(batch)) = (job.filter(|job| job.group.is_some()), screened.batch) {
+        if let (
+            Some(RunningJob {
+                position,
+                group: Some(group),
+                ..
+            }),
+            Some(batch),
+        ) = (job, screened.batch)
+        {
             if !environment.mempool.contains(&batch.id()) {
                 (environment.execution).add_screened_bids(batch.id(), screened.kept_bids);
             }
-            publish_batch(environment, job.position, batch);
+            self.publish_batch(environment, position, &group, batch);
         }
     }
 
@@ -191,6 +225,7 @@ impl Batcher {
     fn take_due_groups(&mut self, environment: &mut Environment) {
         let now = environment.context.now.monotonic;
         let admission_end = now + environment.close.admission_time_left();
+        let mut overdue = Vec::new();
         for job in self.jobs.values_mut() {
             let deadline = match job.position.is_penalized {
                 true => admission_end,
@@ -198,9 +233,14 @@ impl Batcher {
             };
             let context = &mut *environment.context;
             let is_overdue = |_: &mut _| context.poll_deadline(Timer::ScreeningTimeout, deadline);
-            if let Some(group) = job.group.take_if(is_overdue) {
-                publish_unscreened(environment, job.position, &group);
-            }
+            overdue.extend(
+                job.group
+                    .take_if(is_overdue)
+                    .map(|group| (job.position, group)),
+            );
+        }
+        for (position, group) in overdue {
+            self.publish_unscreened(environment, position, &group);
         }
         while let Some(position) = self.queue.get_first_position() {
             let start_time = self.get_start_time(environment, position, admission_end);
@@ -231,7 +271,7 @@ impl Batcher {
             if may_screen && group.first().is_some_and(is_bid) {
                 self.start_job(environment, position, group.into());
             } else {
-                publish_unscreened(environment, position, &group);
+                self.publish_unscreened(environment, position, &group);
             }
         }
     }

@@ -121,6 +121,10 @@ impl Ingress {
             Request::Submit(submission) => (Some(submission.id()), None),
             Request::Query { query, .. } => (query.submission, query.batch),
         };
+        if let Some(id) = submission_id.filter(|id| self.batcher.take_lost(environment.mempool, id))
+        {
+            self.admission.remove_submission(&id);
+        }
         let waiter = Waiter {
             kind,
             ids: ids.to_vec(),
