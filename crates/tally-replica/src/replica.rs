@@ -87,7 +87,7 @@ impl Replica {
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
-        mempool.restore_unordered(&stored.batches, &stored.announcements);
+        mempool.restore_unordered(&context, &stored.batches, &stored.announcements);
         let checkpointer = Checkpointer::new(&context, stored.archive_plan);
         let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =

@@ -80,6 +80,8 @@ pub(crate) enum Timer {
     Drain,
     /// The acknowledgements of frozen batches are relayed.
     AcknowledgementRelay,
+    /// The weak certificates of unordered batches are stored.
+    CertificateWrite,
 
     /// Partial decryptions are drafted for the bids accepted so far.
     DecryptionDraft,

@@ -20,12 +20,14 @@
 //! | `relay` | When other nodes' acknowledgements are passed on |
 //! | `fetch`, `window` | When a missing batch is requested, and from whom; the credit for pushes |
 //! | `announcements` | Which missing batches stay in time across a restart |
+//! | `certificate_log` | Which weak certificates outlast a restart |
 //! | `quota` | How much one peer can make this node store |
 
 mod acknowledger;
 mod announcements;
 mod availability;
 mod certificate;
+mod certificate_log;
 mod fetch;
 #[cfg(test)]
 mod flow_tests;
@@ -48,6 +50,7 @@ use self::acknowledger::Acknowledger;
 use self::announcements::AnnouncementLog;
 use self::availability::Availability;
 use self::certificate::SharedAcknowledgement;
+use self::certificate_log::{CertificateLog, load_acknowledgements};
 use self::fetch::Fetcher;
 use self::push::Pusher;
 use self::quota::{Account, Quotas};
@@ -81,6 +84,7 @@ pub(crate) struct Mempool {
     last_block_item_count: usize,
     acknowledger: Acknowledger,
     announcement_log: AnnouncementLog,
+    certificate_log: CertificateLog,
     pusher: Pusher,
     quotas: Quotas,
     fetcher: Fetcher,
@@ -97,7 +101,12 @@ impl Mempool {
 
     /// Acknowledges again those of the `stored` batches that the stored log has not ordered, and
     /// expects those that the `announcements` of earlier runs name.
-    pub fn restore_unordered(&mut self, stored: &[BatchId], announcements: &[Bytes]) {
+    pub fn restore_unordered(
+        &mut self,
+        context: &Context,
+        stored: &[BatchId],
+        announcements: &[Bytes],
+    ) {
         for id in stored.iter().filter(|id| !self.availability.is_settled(id)) {
             self.acknowledger.add_synced(*id, Duration::ZERO);
         }
@@ -107,6 +116,15 @@ impl Mempool {
             .load_records(announcements, is_missing)
         {
             self.availability.restore_timely(origin, id);
+        }
+        for signed in load_acknowledgements(announcements) {
+            let shared = SharedAcknowledgement::new(Arc::new(signed));
+            for id in &shared.signed.statement.batches {
+                if id.kind.is_some() && self.store.contains(id) && !self.availability.is_settled(id)
+                {
+                    self.count_acknowledgement(context, *id, &shared);
+                }
+            }
         }
     }
 
@@ -528,6 +546,7 @@ impl Mempool {
         }
         let is_awaited = |id: &_| !self.store.contains(id) && self.availability.is_timely(view, id);
         self.announcement_log.write_ids(context, is_awaited);
+        (self.certificate_log).write_certificates(context, view, &self.availability, &self.store);
         if !self.has_disk_capacity(context) {
             return;
         }

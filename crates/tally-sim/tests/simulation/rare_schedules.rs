@@ -104,3 +104,41 @@ fn checkpoint_of_a_peer_is_followed_only_after_lost_outcomes_are_computed() {
         assert_eq!(run_to_result(&scenario).lost_outcome_count, 0, "{seed}");
     }
 }
+
+/// Only nodes 1 and 4 have the last batches of their side, and node 4 stays down.
+#[test]
+fn weak_certificate_outlasts_the_restart_of_its_holder() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    scenario.rounds[0].carrier_count = 24;
+    let restarts = [
+        (select_nodes([1]), Close.offset_by(9_000)),
+        (select_nodes([4]), Shares.offset_by(0)),
+    ];
+    let scenario = scenario
+        .with_fault(
+            Close.offset_by(-1_300),
+            FaultEnd::After(10_000),
+            Fault::Partition(select_nodes([2, 3])),
+        )
+        .with_outage(Close.offset_by(8_000), restarts);
+    run_to_result(&scenario);
+}
+
+/// Node 4 is alone with its batches when they are damaged, and finds that out after the outage.
+#[test]
+fn submission_whose_batch_was_damaged_is_admitted_again() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    let plan = &mut scenario.rounds[0];
+    (plan.carrier_count, plan.extension_ms) = (24, Some((-5_000, 40_000)));
+    let scenario = scenario
+        .with_outage(
+            Close.offset_by(-2_000),
+            [(select_nodes(1..=3), Close.offset_by(9_000))],
+        )
+        .with_fault(
+            Close.offset_by(900),
+            FaultEnd::After(100),
+            Fault::CorruptBatches(tally_protocol::NodeId(4)),
+        );
+    run_to_result(&scenario);
+}
