@@ -30,6 +30,12 @@ impl Checker<'_> {
         };
         for node in nodes.iter() {
             *self.data_loss_counts.entry(node).or_default() += 1;
+            // A node can have lost an extension with its data.
+            if matches!(fault, Fault::Crash { .. }) {
+                for record in &mut self.rounds {
+                    record.known_close_times.remove(&node);
+                }
+            }
         }
     }
 
