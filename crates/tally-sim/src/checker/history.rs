@@ -33,7 +33,11 @@ impl Checker<'_> {
             // A node can have lost an extension with its data.
             if matches!(fault, Fault::Crash { .. }) {
                 for record in &mut self.rounds {
-                    record.known_close_times.remove(&node);
+                    let close_time =
+                        (record.round.as_ref()).map(|round| round.manifest().close_time);
+                    record
+                        .known_close_times
+                        .extend(close_time.map(|time| (node, time)));
                 }
             }
         }
