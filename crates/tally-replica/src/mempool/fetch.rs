@@ -292,8 +292,8 @@ impl Fetcher {
             && offer.is_none_or(|(origin, _)| origin != peer)
     }
 
-    /// Notes that `peer` lacks batch `id`. A batch that no holder has goes behind the others, which
-    /// its retries would otherwise starve.
+    /// Notes that `peer` lacks batch `id`. It goes behind the others, which its retries would
+    /// otherwise starve.
     pub fn handle_missing(
         &mut self,
         context: &mut Context,
@@ -307,9 +307,10 @@ impl Fetcher {
         self.sources.entry(peer).or_default().prefers_deferrable =
             (self.batches.get(&id)).is_some_and(|batch| !batch.rank.is_deferrable);
         self.update_batch(id, |batch| {
-            if let State::Waiting(end) = batch.state {
-                batch.rank.time = end;
-            }
+            batch.rank.time = match batch.state {
+                State::Waiting(end) => end,
+                _ => batch.rank.time.max(context.now.monotonic),
+            };
         });
     }
 

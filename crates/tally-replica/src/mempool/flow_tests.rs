@@ -369,3 +369,21 @@ fn unreadable_unordered_batch_is_requested_only_after_an_acknowledgement() {
     offer_batch(&mut node, 3, 0, 0);
     assert_eq!(take_requests(&mut node), [(3, id)]);
 }
+
+#[test]
+fn lost_batches_that_another_holder_withholds_starve_no_intact_batch() {
+    let mut node = start_node();
+    for number in 0..100 {
+        let id = offer_batch(&mut node, 2, number, 0).id();
+        node.acknowledge(3..=3, id);
+    }
+    let intact_id = offer_batch(&mut node, 2, 100, 10).id();
+    let is_requested = (0..400).any(|_| {
+        node.receive(3, Message::Missing(Vec::new()));
+        let requests = take_requests(&mut node).into_iter();
+        let ids = Vec::from_iter(requests.filter_map(|(peer, id)| (peer == 2).then_some(id)));
+        node.receive(2, Message::Missing(ids.clone()));
+        ids.contains(&intact_id)
+    });
+    assert!(is_requested);
+}
