@@ -153,8 +153,11 @@ impl Run<'_> {
                 .flat_map(|peer| timeline.get_states(peer, &interval));
             let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
             let reading_age_ms = i64::from(self.options.link_delay_ms) + i64::from(added_delay_ms);
+            // A queue hides a part of a wrong clock's lead, since it delays the heartbeats that peers echo.
+            let is_far_ahead = direction == Direction::Ahead && own_ms > self.get_grace_ms();
+            let queue_delay_ms = i64::from(is_far_ahead) * i64::from(self.options.queue_delay_ms);
             if peers.len() >= committee.threshold() {
-                own_ms = own_ms.min(witnessed_ms.saturating_add(reading_age_ms));
+                own_ms = own_ms.min(witnessed_ms.saturating_add(reading_age_ms + queue_delay_ms));
             }
             if let (Some(error_ms), Direction::Behind) = (corroborated_ms, direction) {
                 own_ms = own_ms.min(error_ms + self.get_grace_ms() + reading_age_ms);

@@ -283,6 +283,7 @@ impl Checker<'_> {
         let options = CheckOptions {
             clock_tolerance_ms: 0,
             link_delay_ms: *self.scenario.delay_ms.end() as u32,
+            queue_delay_ms: self.find_max_queue_delay_ms(round),
             max_example_count: 1,
         };
         let checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);

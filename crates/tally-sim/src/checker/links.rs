@@ -49,10 +49,24 @@ impl Checker<'_> {
         delay: Duration,
         upload_backlog: Duration,
     ) {
+        if self
+            .peak_queues
+            .last()
+            .is_none_or(|(_, peak)| delay > *peak)
+        {
+            self.peak_queues.push((now, delay));
+        }
         let excused_delay = delay.min(upload_backlog + upload_backlog.min(MAX_BATCH_QUEUE));
         if !excused_delay.is_zero() {
             self.upload_queues.push((now, excused_delay));
         }
+    }
+
+    /// Returns the longest delay of a message in a link's queue before the close of `round`.
+    pub(super) fn find_max_queue_delay_ms(&self, round: RoundId) -> u32 {
+        let peak =
+            (self.peak_queues.iter()).rfind(|(time, _)| self.to_history_time(round, *time) < 0);
+        peak.map_or(0, |(_, delay)| delay.as_millis() as u32)
     }
 
     pub(super) fn create_link_model(&self, round: RoundId) -> LinkModel {
