@@ -68,6 +68,18 @@ the nodes cause alone still excuses nothing.
 | 37036225 | **A timely bid is lost** | The last batch of a backlog had arrived at the node that its weak certificate needed, and was not synced yet. That node neither awaited it nor froze it, and sealed. | A node counts itself among those that can still acknowledge. |
 | 37014861 | A bid sent 131 ms before the close is `late` | As 33009679, with a step within `grace`. | The checker keeps that lead too. |
 | 32004401 | No verdict, for ever | All nodes crashed after endorsing the checkpoint, with damaged caches. They ended the round at their start, and nobody had every receipt. | A node stays for up to 3 s to collect its receipts. I also found that a backfill never restored outcomes alone. |
+| 37044776 | **832 timely bids are lost** | A wiped node with slow workers verified the dealings until after the drain. It stored no batch meanwhile, and a weak certificate needed it. I had blamed the drain's limit. | A node with only the manifest stores batches until the deadline that its peers report. |
+| 37031274 | No verdict | Two restarted nodes trusted the certificates that their snapshots counted, and ended the round without them. The client's wait for a third then blocked its other submissions. | A node scans its certificates before the end. Such a wait takes no other submission's turn. |
+| 38029339 | No verdict, for ever | A crash at the checkpoint cut the last outcomes from the only nodes with the log. At their start they followed a peer's checkpoint at once. | They first execute their log. |
+| 37007063, 38029275 | No result for 180 s | After a restart, a job took at most 32 stored batches, and each had one bid. | A job bounds its memory by what it reads, so the guess needs no minimum. If small batches are followed by full ones, one job can now have 256 of those. |
+| 38005164 | **A timely bid is lost** | A node twice dropped a batch that it had requested, because its disk was behind. The origin then crashed. | A requested batch is stored. Requests already stop while the disk is behind. |
+| 38035974 | A hold is 131 ms short | A resumed node counted a quorum from one peer that was fresh and another that was reachable. My first two guesses were wrong: an inflated round trip, and the interval before the first poll with a quorum. The second was a fault too. | The same peers must be both. |
+| 38037218, 41019766 | A bid that was uploaded again is lost | The entry node's only copy was corrupt, and it took the upload for a repeat. | It writes a batch of an earlier run again, and forgets the admission of a lost one. |
+| 39041401 | 96 timely bids are lost | A malicious node's pushes took 95% of every link, and announcements waited longer than `grace`. | The checker counts such a flood as delay, as the threat model does. |
+| 41014085 | **Timely bids are lost** | A batch had just a weak certificate. One holder stayed down, and the other restarted, forgot the signatures and sealed. | Nodes store weak certificates after the expiry. Storing only that there was one would block the seal if a signer never returned. |
+| 41036437 | 32 bids are declined before an extended close | Their node had lost the extension with its data. | The checker lets it forget that. |
+| 41048081 | **The set never closes** | As 20013388, but a malicious holder never answered, so no batch was ever lacked by all holders. | A batch goes to the back whenever one holder lacks it. |
+| 42004496 | A bid sent 99 ms before the close is `late` | Its node's clock was an hour ahead, and its heartbeats had queued for 300 ms since its start. | The checker adds that queue to the error of such a clock. |
 
 I ran new seeds after each group of fixes. One in about 1,500 failed at first. The last full run, on `e18dccd`, had 5 in 50,000, of which
 [three remain](../docs/fault-testing.md#known-failures). About half of all failures were the checker's or the simulator's.

@@ -59,20 +59,9 @@ The model now has an uplink (`cargo bench -p tally-client --bench failover`), wi
 With a dead first resolver (a socket that never answers, before a working one), `carrier submit` used to fail after 5 s. It now
 prints the receipt after 5 s, because timeouts start after the lookup. It exits 5 s later, when the standby's lookup has ended.
 
-## The window in an overload
-
-At 20,000 bids/s on 2 vCPUs, three times the capacity, 166 of 400,000 timely bids were lost: the ends of four uploads that began 1.1 to 1.7 s before the close. A saturated node
-acknowledged after 350 to 1,000 ms, so the window stayed at two to four submissions, also on an uplink of 49 Mbit/s. None of these options is built:
-
-| Option | Why not |
-|---|---|
-| Open the window near the deadline | HTTP/2 interleaves the streams, so a slow uplink would finish none of them in time. |
-| Estimate the rate from the spacing of acknowledgements | A stalled node bunches them, so slow uplinks look fast in just that case. |
-| A window of 1 s | On those four traces, the third round would still start too late. |
-| **One request that carries all submissions in order, with an acknowledgement for each** | It needs no window and no estimate, and is what I would build. It changes the API, both drivers and the simulator's model. |
-
 ## What remains
 
 - Handshakes and probes are a few kilobytes whatever the payload, so an upload of a few bids exceeds 1.1 times its size.
 - Receipts are 1.8 kB a bid in small submissions, so a symmetric link is more than half full in the other direction.
 - At 128 kbit/s a long upload opens up to 9 connections in the model, because its node looks silent.
+- A saturated node keeps the window from opening, so the last submissions [bypass it](pipelined-uploads.md).

@@ -148,13 +148,14 @@ async function measurePage(): Promise<void> {
   const browser = await launchBrowser("--ignore-certificate-errors");
   const page = await openPage(browser, "about:blank");
   page.setDefaultTimeout(120_000 + 4e3 * copySeconds);
-  const sendButton = page.getByRole("button", { name: /^Send [\d,]+ bids$/ });
+  const sendButton = page.getByRole("button", { name: "Encrypt and send" });
   await measureStep("prepare", async () => {
     await page.goto(`${committee.pageUrl}#bid`);
     await importKey(page, committee.readFile("carrier/secret.key"));
     await uploadFile(page, "Upload a filled-in sheet", "prices.csv", sheet);
     await clickButton(page, "Review bids");
     await clickButton(page, "Encrypt, send later");
+    await clickButton(page, "Review and send");
     await sendButton.click({ trial: true });
     return "done";
   });
