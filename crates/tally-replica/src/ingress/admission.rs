@@ -28,6 +28,8 @@ pub(super) struct Admission {
     /// The submissions and items that this node has taken responsibility for.
     admitted_submissions: BTreeSet<Digest>,
     admitted_items: BTreeSet<ItemId>,
+    /// The submissions that are no longer admitted, and still count against the quotas.
+    lost_submissions: BTreeSet<Digest>,
     usages: HashMap<CarrierIndex, Usage>,
 }
 
@@ -39,6 +41,7 @@ impl Admission {
     /// Lets the submission be admitted again.
     pub fn remove_submission(&mut self, submission_id: &Digest) {
         self.admitted_submissions.remove(submission_id);
+        self.lost_submissions.insert(*submission_id);
     }
 
     pub fn was_admitted(&self, id: &ItemId) -> bool {
@@ -105,6 +108,9 @@ impl Admission {
         let (carrier, submission) = (admitted.carrier, &admitted.submission);
         if !self.admitted_submissions.insert(submission.id()) {
             return false;
+        }
+        if self.lost_submissions.remove(&submission.id()) {
+            return true;
         }
         self.admitted_items.extend(&submission.header().item_ids);
         let usage = self.usages.entry(carrier).or_default();
