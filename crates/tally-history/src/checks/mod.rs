@@ -34,7 +34,7 @@ pub struct CheckOptions {
     pub clock_tolerance_ms: u32,
     /// The longest delay of a link without a `slow` fault.
     pub link_delay_ms: u32,
-    /// The longest queue that a link had before the close. It adds to the error of a corrected clock.
+    /// The longest queue that a link had just before the close. It adds to the error of a corrected clock.
     pub queue_delay_ms: u32,
     /// The number of violations that each [`Check`] describes.
     pub max_example_count: usize,

@@ -17,6 +17,8 @@ const LINK_OVERHEAD: f64 = 1.5;
 const MAX_BATCH_QUEUE: Duration = Duration::from_millis(500);
 /// The time in which a node announces a bid, or repeats that on a link that has healed.
 const ANNOUNCEMENT_TIMEOUT_MS: i64 = 500;
+/// When the heartbeats were sent that are fresh at the close.
+const CLOCK_READING_PERIOD_MS: std::ops::Range<i64> = -4_000..0;
 
 pub(super) struct LinkModel {
     grace_ms: i64,
@@ -49,24 +51,24 @@ impl Checker<'_> {
         delay: Duration,
         upload_backlog: Duration,
     ) {
-        if self
-            .peak_queues
-            .last()
-            .is_none_or(|(_, peak)| delay > *peak)
-        {
-            self.peak_queues.push((now, delay));
-        }
+        let peak = self.peak_queues.entry(now.as_secs()).or_default();
+        *peak = delay.max(*peak);
         let excused_delay = delay.min(upload_backlog + upload_backlog.min(MAX_BATCH_QUEUE));
         if !excused_delay.is_zero() {
             self.upload_queues.push((now, excused_delay));
         }
     }
 
-    /// Returns the longest delay of a message in a link's queue before the close of `round`.
+    /// Returns the longest queue of a link in the last seconds before the close of `round`.
     pub(super) fn find_max_queue_delay_ms(&self, round: RoundId) -> u32 {
-        let peak =
-            (self.peak_queues.iter()).rfind(|(time, _)| self.to_history_time(round, *time) < 0);
-        peak.map_or(0, |(_, delay)| delay.as_millis() as u32)
+        let peaks = self.peak_queues.iter().filter(|(second, _)| {
+            CLOCK_READING_PERIOD_MS
+                .contains(&self.to_history_time(round, Duration::from_secs(**second)))
+        });
+        peaks
+            .map(|(_, delay)| delay.as_millis() as u32)
+            .max()
+            .unwrap_or(0)
     }
 
     pub(super) fn create_link_model(&self, round: RoundId) -> LinkModel {

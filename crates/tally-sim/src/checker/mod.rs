@@ -143,8 +143,8 @@ pub(crate) struct Checker<'a> {
     returned_acknowledgements: BTreeMap<NodeId, HashSet<Signature>>,
     /// When uploads delayed the messages on a limited link, and by how much.
     upload_queues: Vec<(Duration, Duration)>,
-    /// When a queue was longer than any before, and its delay.
-    peak_queues: Vec<(Duration, Duration)>,
+    /// The longest queue of a link in each second.
+    peak_queues: BTreeMap<u64, Duration>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -174,7 +174,7 @@ impl<'a> Checker<'a> {
             replication_times: BTreeMap::new(),
             returned_acknowledgements: BTreeMap::new(),
             upload_queues: Vec::new(),
-            peak_queues: Vec::new(),
+            peak_queues: BTreeMap::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
             timeline: Timeline::default(),
