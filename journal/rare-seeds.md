@@ -78,7 +78,7 @@ the nodes cause alone still excuses nothing.
 | 39041401 | 96 timely bids are lost | A malicious node's pushes took 95% of every link, and announcements waited longer than `grace`. | The checker counts such a flood as delay, as the threat model does. |
 | 41014085 | **Timely bids are lost** | A batch had just a weak certificate. One holder stayed down, and the other restarted, forgot the signatures and sealed. | Nodes store weak certificates after the expiry. Storing only that there was one would block the seal if a signer never returned. |
 | 41036437 | 32 bids are declined before an extended close | Their node had lost the extension with its data. | The checker lets it forget that. |
-| 41048081 | **The set never closes** | As 20013388, but a malicious holder never answered, so no batch was ever lacked by all holders. | A batch goes to the back whenever one holder lacks it. |
+| 41048081 | **The set never closes** | As 20013388, but a malicious holder never answered, so no batch was ever lacked by all holders. | A batch goes to the back of the queue of a holder that lacks it. My first fix moved it in every queue, and a review found that a malicious holder could then starve it. |
 | 42004496 | A bid sent 99 ms before the close is `late` | Its node's clock was an hour ahead, and its heartbeats had queued for 300 ms since its start. | The checker adds that queue to the error of such a clock. |
 
 I ran new seeds after each group of fixes. One in about 1,500 failed at first. The last full run, on `e18dccd`, had 5 in 50,000, of which

@@ -70,6 +70,9 @@ struct MissingBatch {
     holders: NodeSet,
     /// The holders that are asked only after the others.
     tried: NodeSet,
+    /// The holders that have said that they lack it, and when the last one did.
+    lacking: NodeSet,
+    lacked_at: Duration,
 }
 
 struct Request {
@@ -221,6 +224,8 @@ impl Fetcher {
                 offer: None,
                 holders: NodeSet::default(),
                 tried: NodeSet::default(),
+                lacking: NodeSet::default(),
+                lacked_at: Duration::ZERO,
             }
         });
     }
@@ -236,7 +241,7 @@ impl Fetcher {
             State::Waiting(end) => _ = self.waiting.remove(&(end, *id)),
             State::Queued => {
                 for peer in batch.holders.difference(batch.tried).iter() {
-                    (self.sources.entry(peer).or_default().queue).remove(&batch.rank);
+                    (self.sources.entry(peer).or_default().queue).remove(&batch.get_rank(peer));
                 }
             }
             State::Requested(_) => {}
@@ -255,7 +260,7 @@ impl Fetcher {
             State::Waiting(end) => _ = self.waiting.insert((end, id)),
             State::Queued => {
                 for peer in batch.holders.difference(batch.tried).iter() {
-                    (self.sources.entry(peer).or_default().queue).insert(batch.rank);
+                    (self.sources.entry(peer).or_default().queue).insert(batch.get_rank(peer));
                 }
             }
             State::Requested(_) => {}
@@ -292,8 +297,8 @@ impl Fetcher {
             && offer.is_none_or(|(origin, _)| origin != peer)
     }
 
-    /// Notes that `peer` lacks batch `id`. It goes behind the others, which its retries would
-    /// otherwise starve.
+    /// Notes that `peer` lacks batch `id`. In the queue of that peer it goes behind the others, which its
+    /// retries would otherwise starve. If no holder is left, it does so in every queue.
     pub fn handle_missing(
         &mut self,
         context: &mut Context,
@@ -307,10 +312,11 @@ impl Fetcher {
         self.sources.entry(peer).or_default().prefers_deferrable =
             (self.batches.get(&id)).is_some_and(|batch| !batch.rank.is_deferrable);
         self.update_batch(id, |batch| {
-            batch.rank.time = match batch.state {
-                State::Waiting(end) => end,
-                _ => batch.rank.time.max(context.now.monotonic),
-            };
+            batch.lacking.insert(peer);
+            batch.lacked_at = context.now.monotonic;
+            if let State::Waiting(end) = batch.state {
+                batch.rank.time = end;
+            }
         });
     }
 
@@ -535,6 +541,14 @@ impl Fetcher {
 }
 
 impl MissingBatch {
+    fn get_rank(&self, holder: NodeId) -> Rank {
+        let time = match self.lacking.contains(holder) {
+            true => self.rank.time.max(self.lacked_at),
+            false => self.rank.time,
+        };
+        Rank { time, ..self.rank }
+    }
+
     fn has_candidate(&self, peers: &Peers) -> bool {
         let untried = self.holders.difference(self.tried);
         !untried.intersection(peers.live()).is_empty()

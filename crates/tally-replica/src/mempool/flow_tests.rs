@@ -387,3 +387,17 @@ fn lost_batches_that_another_holder_withholds_starve_no_intact_batch() {
     });
     assert!(is_requested);
 }
+
+#[test]
+fn holder_that_lacks_a_batch_does_not_delay_it_at_another() {
+    let mut node = start_node();
+    let batches = [0, 1, 2].map(|number| offer_batch(&mut node, 2, number, number as u16));
+    node.acknowledge(3..=3, batches[1].id());
+    assert_eq!(
+        take_requests(&mut node),
+        [(2, batches[0].id()), (3, batches[1].id())]
+    );
+    node.receive(3, Message::Missing(vec![batches[1].id()]));
+    node.receive(2, Message::Batch(batches[0].clone()));
+    assert_eq!(take_requests(&mut node)[0], (2, batches[1].id()));
+}
