@@ -96,3 +96,15 @@ async fn new_connection_replaces_the_idlest_at_the_limit() {
     newer.write_all(request).await.unwrap();
     assert!(read_until_closed(newer).await.contains("200 OK"));
 }
+
+/// A request reserves 8 KiB beyond its head and body, and so does a preceding submission.
+#[tokio::test]
+async fn preceding_submission_is_charged_as_a_request() {
+    let nodes = start_first_node(|api| api.client_timeout_ms = 3_600_000);
+    let header = b"POST /v1/submissions?preceding_sizes=100 HTTP/1.1\r\nhost: node\r\n\
+                   content-length: 200\r\n\r\n";
+    let stream = send_raw(&nodes, header).await;
+    wait_for_buffered_bytes(&nodes, |count| count >= 16 << 10).await;
+    drop(stream);
+    wait_for_buffered_bytes(&nodes, |count| count == 0).await;
+}
