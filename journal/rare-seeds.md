@@ -81,8 +81,8 @@ the nodes cause alone still excuses nothing.
 | 41048081 | **The set never closes** | As 20013388, but a malicious holder never answered, so no batch was ever lacked by all holders. | A batch goes to the back of the queue of a holder that lacks it. My first fix moved it in every queue, and a review found that a malicious holder could then starve it. |
 | 42004496 | A bid sent 99 ms before the close is `late` | Its node's clock was an hour ahead, and its heartbeats had queued for 300 ms since its start. | The checker adds that queue to the error of such a clock. |
 
-I ran new seeds after each group of fixes. One in about 1,500 failed at first. The last full run, on `e18dccd`, had 5 in 50,000, of which
-[three remain](../docs/fault-testing.md#known-failures). About half of all failures were the checker's or the simulator's.
+I ran new seeds after each group of fixes. One in about 1,500 failed at first. The last five full runs of 50,000 had 5, 1, 4, 1 and 2 failures, and
+[the last two remain](../docs/fault-testing.md#known-failures). About half of the earlier failures were the checker's or the simulator's.
 
 The argument for a hold had been that its eight signers leave too few nodes to close the set. That fails for any signer that seals too, so also for a malicious one.
 Storing the vote in the key directory would not have covered that. My first fix required seals to be dated `outage_hold` after the close. A review broke it with an outage longer than the hold,
