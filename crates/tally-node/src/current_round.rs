@@ -1,15 +1,14 @@
 //! The state that lives as long as one round's replica.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::RoundId;
-use tally_replica::{Batch, BatchId, BatchSource, CacheKey, CacheWrite, Replica, RequestId};
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, CacheWrite, Replica};
 
-use crate::responder::Responder;
+use crate::responder::Responders;
 use crate::storage::{BatchIndex, Cache, Writer};
 
 const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
@@ -22,8 +21,7 @@ pub(crate) struct CurrentRound {
     pub key_writer: Writer,
     pub cache_writer: Writer<CacheWrite>,
     /// Dropping a responder tells its client to retry.
-    pub responders: HashMap<RequestId, Responder>,
-    pub request_count: u64,
+    pub responders: Responders,
 }
 
 impl Drop for CurrentRound {

@@ -1,13 +1,12 @@
 //! The replica's thread: it drains the inbox, polls once, and dispatches the actions.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica, RequestId};
+use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica};
 use tokio::time::Instant;
 
 use crate::backfill::{Backfill, Inventory};
@@ -15,6 +14,7 @@ use crate::clock::get_now;
 use crate::current_round::{CurrentRound, RoundBatches};
 use crate::inbox::{Inbox, Input};
 use crate::metrics::Metrics;
+use crate::responder::Responders;
 use crate::storage::{Storage, Store, Writer, run_writer};
 use crate::succession::SuccessionProgress;
 use crate::transport::Transport;
@@ -85,8 +85,7 @@ impl Host {
             data_writer: self.start_writer(round, Directory::Data, stored.data_store)?,
             key_writer: self.start_writer(round, Directory::Key, stored.key_store)?,
             cache_writer,
-            responders: HashMap::new(),
-            request_count: 0,
+            responders: Responders::default(),
         })
     }
 
@@ -125,8 +124,11 @@ impl Host {
         loop {
             self.inbox.take_inputs(timeout, &mut inputs);
             let start = get_now();
+            for id in current.responders.remove_cancelled(start.monotonic) {
+                (current.replica).handle_event(start, Event::RequestCancelled(id));
+            }
             for input in inputs.drain(..) {
-                if let Some(result) = handle_input(&mut current, &self.backfill, start, input) {
+                if let Some(result) = handle_input(&mut current, self, start, input) {
                     return result.map(|()| None);
                 }
             }
@@ -195,10 +197,11 @@ impl Host {
 /// Returns the node's result if `input` stops it.
 fn handle_input(
     current: &mut CurrentRound,
-    backfill: &Backfill,
+    host: &Host,
     now: Now,
     input: Input,
 ) -> Option<Result<()>> {
+    let (backfill, limits) = (&host.backfill, &host.config.limits);
     match input {
         Input::Peer(Event::Message(peer, Envelope { round, message }), _permit) => match message {
             Message::BackfillRequest(bytes) => backfill.handle_request(peer, bytes),
@@ -214,15 +217,16 @@ fn handle_input(
         Input::Local(..) => {}
         Input::Request {
             request,
-            max_wait,
+            mut max_wait,
             reports_lag,
             read_at,
             mut responder,
         } => {
             responder.release_body(&request);
-            let id = RequestId(current.request_count);
-            current.request_count += 1;
-            current.responders.insert(id, responder);
+            if !(current.responders).is_within_share(&responder, limits.max_waiting_requests) {
+                max_wait = Duration::ZERO;
+            }
+            let id = current.responders.insert(responder);
             current.replica.handle_event(
                 now,
                 Event::Request {

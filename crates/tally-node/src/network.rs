@@ -1,7 +1,7 @@
 //! Socket and scheduling functions that the peer transport and the HTTP servers share.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -79,6 +79,14 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> (TcpStream, Soc
                 tokio::time::sleep(Duration::from_millis(100)).await;
             }
         }
+    }
+}
+
+/// Returns what limits per address apply to: an IPv4 address, or the /64 that one IPv6 subscriber has.
+pub(crate) fn get_source_address(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 

@@ -1,11 +1,19 @@
-//! A client's request while it waits for the replica's response.
+//! Clients' requests while they wait for the replica's response.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::net::IpAddr;
+use std::time::Duration;
 
 use tally_protocol::Answers;
 use tally_protocol::api::ApiError;
-use tally_replica::Request;
+use tally_replica::{Request, RequestId};
 use tokio::sync::oneshot;
 
 use crate::http::Reservation;
+
+/// The shortest time between two searches for requests whose clients have gone.
+const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The channel for the response to a client's request.
 pub(crate) struct Responder {
@@ -20,6 +28,64 @@ impl Responder {
     pub fn release_body(&mut self, request: &Request) {
         let (_, _, ids) = request.get_subject();
         self.reservation.shrink_to(size_of_val(ids));
+    }
+}
+
+/// The requests that the replica has not answered.
+#[derive(Default)]
+pub(crate) struct Responders {
+    responders: HashMap<RequestId, Responder>,
+    /// The number of requests of each address that has limits of its own.
+    address_counts: HashMap<IpAddr, usize>,
+    request_count: u64,
+    next_sweep: Duration,
+}
+
+impl Responders {
+    /// Returns whether the address of `responder` has fewer requests than `max_count` leaves free.
+    /// So one address gets at most half of `max_count`, and less if others need it.
+    pub fn is_within_share(&self, responder: &Responder, max_count: usize) -> bool {
+        let address = responder.reservation.get_limited_address();
+        let own_count = address.and_then(|address| self.address_counts.get(&address));
+        own_count.is_none_or(|own_count| own_count + self.responders.len() < max_count)
+    }
+
+    pub fn insert(&mut self, responder: Responder) -> RequestId {
+        let id = RequestId(self.request_count);
+        self.request_count += 1;
+        if let Some(address) = responder.reservation.get_limited_address() {
+            *self.address_counts.entry(address).or_default() += 1;
+        }
+        self.responders.insert(id, responder);
+        id
+    }
+
+    pub fn remove(&mut self, id: &RequestId) -> Option<Responder> {
+        let responder = self.responders.remove(id)?;
+        if let Some(address) = responder.reservation.get_limited_address()
+            && let Entry::Occupied(mut count) = self.address_counts.entry(address)
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+        Some(responder)
+    }
+
+    /// Removes and returns the requests whose clients have gone, once per [`SWEEP_INTERVAL`].
+    pub fn remove_cancelled(&mut self, now: Duration) -> Vec<RequestId> {
+        if now < self.next_sweep {
+            return Vec::new();
+        }
+        self.next_sweep = now + SWEEP_INTERVAL;
+        let ids: Vec<_> = (self.responders.iter())
+            .filter_map(|(id, responder)| responder.sender.is_closed().then_some(*id))
+            .collect();
+        for id in &ids {
+            self.remove(id);
+        }
+        ids
     }
 }
 

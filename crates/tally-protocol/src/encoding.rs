@@ -57,8 +57,15 @@ pub fn decode_versioned<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeEr
 
 /// Hashes the encoding of `value` with BLAKE3 in key derivation mode, with `domain` as the context.
 pub fn hash<T: BorshSerialize + ?Sized>(domain: &'static str, value: &T) -> Digest {
-    let mut hasher = blake3::Hasher::new_derive_key(domain);
     // Buffering lets BLAKE3 hash several chunks at once instead of one small field at a time.
-    hasher.update(&encode(value));
+    hash_encoded(domain, &[&encode(value)])
+}
+
+/// Returns [`hash`] of the value whose encoding is the concatenation of `parts`.
+pub(crate) fn hash_encoded(domain: &'static str, parts: &[&[u8]]) -> Digest {
+    let mut hasher = blake3::Hasher::new_derive_key(domain);
+    for part in parts {
+        hasher.update(part);
+    }
     Digest(hasher.finalize().into())
 }

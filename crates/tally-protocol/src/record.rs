@@ -8,7 +8,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::PointBytes;
 
-use crate::encoding::deserialize_bounded;
+use crate::encoding::{PROTOCOL_VERSION, deserialize_bounded, hash_encoded};
 use crate::{
     Candidate, Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, Manifest, NodeId,
     NodeSet, ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
@@ -110,6 +110,19 @@ impl SignedProposal {
             proposal,
             signature,
         }
+    }
+
+    /// Returns whether the exchange signed the proposal whose versioned encoding is `bytes`, without
+    /// decoding or copying it.
+    pub fn verify_encoding(bytes: &[u8], committee: &Committee) -> bool {
+        let Some(([PROTOCOL_VERSION, proposal @ ..], signature)) = bytes.split_last_chunk() else {
+            return false;
+        };
+        RoundId::deserialize_reader(&mut &*proposal).is_ok_and(|round| {
+            let committee = committee.get_round_committee(round);
+            let digest = hash_encoded(Proposal::DOMAIN, &[&committee.id().0, proposal]);
+            (committee.file().exchange_key).verify(&digest, &Signature(*signature))
+        })
     }
 
     /// Returns the proposal's digest if the exchange signed it.

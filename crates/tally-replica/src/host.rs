@@ -156,7 +156,7 @@ pub enum Event {
     /// From now on, the host does not, or does again, read new clients' requests promptly and have
     /// capacity for them.
     ApiStalled(bool),
-    /// A client's request. It gets exactly one [`Action::Respond`], within `max_wait`.
+    /// A client's request. Unless cancelled, it gets exactly one [`Action::Respond`], within `max_wait`.
     Request {
         /// The host's name for it.
         id: RequestId,
@@ -169,6 +169,8 @@ pub enum Event {
         /// How long ago the host read its last byte. A deadline applies to that moment.
         age: Duration,
     },
+    /// The client of a request has gone, so it needs no response. An admitted submission stays admitted.
+    RequestCancelled(RequestId),
 }
 
 /// An output of a replica.

@@ -207,6 +207,7 @@ impl Replica {
             Event::JobDone(output) => self.handle_output(output.into_output()),
             Event::BatchUnreadable(id) => self.mempool.handle_unreadable(&self.context, id),
             Event::ApiStalled(is_stalled) => self.ingress.service.is_api_stalled = is_stalled,
+            Event::RequestCancelled(id) => self.ingress.cancel_request(id),
             Event::Request {
                 id,
                 request,

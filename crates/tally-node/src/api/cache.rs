@@ -1,12 +1,17 @@
 //! Keeps recently used values, and at most one copy of any value that is still in use.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::Hash;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
-use crate::http::HttpResult;
+use crate::http::{Connection, HttpResult};
+
+/// How often a request that may not load a value checks whether another has loaded it.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 type Slot<V> = Arc<tokio::sync::Mutex<Weak<V>>>;
 
@@ -15,6 +20,8 @@ pub(super) struct Cache<K, V> {
     slots: Mutex<HashMap<K, Slot<V>>>,
     /// Keeps values alive, the most recently used first.
     recent: Mutex<Arc<Mutex<VecDeque<Arc<V>>>>>,
+    /// The keys that have ever been loaded, if clients pay for loads.
+    loaded_keys: Option<Arc<Mutex<HashSet<K>>>>,
 }
 
 fn mark_used<V>(recent: &Mutex<VecDeque<Arc<V>>>, value: &Arc<V>, capacity: usize) {
@@ -24,12 +31,14 @@ fn mark_used<V>(recent: &Mutex<VecDeque<Arc<V>>>, value: &Arc<V>, capacity: usiz
     recent.truncate(capacity);
 }
 
-impl<K: Eq + Hash, V: Send + Sync + 'static> Cache<K, V> {
-    pub fn new(capacity: usize) -> Self {
+impl<K: Copy + Eq + Hash + Send + 'static, V: Send + Sync + 'static> Cache<K, V> {
+    /// With `charges_loads`, an address pays for each load that fails or is not the key's first.
+    pub fn new(capacity: usize, charges_loads: bool) -> Self {
         Self {
             capacity,
             slots: Mutex::default(),
             recent: Mutex::default(),
+            loaded_keys: charges_loads.then(Arc::default),
         }
     }
 
@@ -57,17 +66,38 @@ impl<K: Eq + Hash, V: Send + Sync + 'static> Cache<K, V> {
         key: K,
         load: impl Future<Output = HttpResult<V>> + Send + 'static,
     ) -> HttpResult<Arc<V>> {
-        let (slot, recent) = {
-            let recent = self.recent.lock();
-            (self.get_slot(key), recent.clone())
+        let (account, capacity) = (
+            Connection::get_current().zip(self.loaded_keys.clone()),
+            self.capacity,
+        );
+        let (mut slot, recent) = loop {
+            let (slot, recent) = {
+                let recent = self.recent.lock();
+                (self.get_slot(key), recent.clone())
+            };
+            let slot = slot.lock_owned().await;
+            if let Some(value) = slot.upgrade() {
+                mark_used(&recent, &value, capacity);
+                return Ok(value);
+            }
+            let pause = (account.as_ref()).map_or(Duration::ZERO, |(connection, _)| {
+                connection.charge_load(Duration::ZERO)
+            });
+            if pause.is_zero() {
+                break (slot, recent);
+            }
+            // Other addresses must not wait for this one.
+            drop((slot, recent));
+            sleep(pause.min(POLL_INTERVAL)).await;
         };
-        let (mut slot, capacity) = (slot.lock_owned().await, self.capacity);
-        if let Some(value) = slot.upgrade() {
-            mark_used(&recent, &value, capacity);
-            return Ok(value);
-        }
         crate::network::join_task(tokio::spawn(async move {
-            let value = Arc::new(load.await?);
+            let (start, result) = (Instant::now(), load.await);
+            if let Some((connection, loaded_keys)) = account
+                && (result.is_err() || !loaded_keys.lock().insert(key))
+            {
+                connection.charge_load(start.elapsed());
+            }
+            let value = Arc::new(result?);
             *slot = Arc::downgrade(&value);
             mark_used(&recent, &value, capacity);
             Ok(value)
@@ -82,7 +112,7 @@ mod tests {
 
     #[tokio::test]
     async fn evicted_value_is_loaded_again_only_when_nobody_uses_it() {
-        let cache = Cache::new(1);
+        let cache = Cache::new(1, false);
         let get = async |key, value: u8| {
             cache
                 .get_or_load(key, async move { Ok(value) })
@@ -97,9 +127,32 @@ mod tests {
         assert_eq!((*get("b", 5).await, *get("a", 6).await), (5, 6));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn repeated_loads_of_one_address_take_a_tenth_of_the_time() {
+        let (cache, start) = (Cache::new(1, true), Instant::now());
+        let load_key = async |key: u8| {
+            let load = async {
+                sleep(Duration::from_secs(1)).await;
+                Ok(())
+            };
+            assert!(cache.get_or_load(key, load).await.is_ok());
+            start.elapsed().as_secs()
+        };
+        let handler = async {
+            let mut end_times = Vec::new();
+            for key in [0, 1, 2, 0, 1, 2, 0, 0] {
+                end_times.push(load_key(key).await);
+            }
+            end_times
+        };
+        let end_times = Connection::with_budget(0).run_handler(handler).await;
+        assert_eq!(end_times, [1, 2, 3, 4, 5, 15, 25, 25]);
+        assert_eq!(load_key(1).await, 26);
+    }
+
     #[tokio::test]
     async fn value_that_is_loaded_across_a_clear_is_not_kept() {
-        let cache = Arc::new(Cache::new(1));
+        let cache = Arc::new(Cache::new(1, false));
         let cleared = cache.clone();
         let load = async move {
             cleared.clear();

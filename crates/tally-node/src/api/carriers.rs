@@ -1,7 +1,6 @@
 //! One carrier's part of a round: its roster entry and its accepted items.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use axum::Extension;
 use axum::extract::{Query, State};
@@ -98,14 +97,9 @@ pub(super) async fn get_submissions(
         .ok_or_else(unavailable)?;
     let (mut submissions, mut reservation) = (Vec::new(), connection.reserve(0)?);
     for items in list {
-        let (batches, connection) = (batches.clone(), connection.clone());
+        let batches = batches.clone();
         connection.wait_until_resumed().await;
-        let read = api.read_disk(move || {
-            let start = Instant::now();
-            let result = read_accepted_items(&items, &*batches);
-            connection.charge_work(start.elapsed());
-            result
-        });
+        let read = api.read_disk(move || read_accepted_items(&items, &*batches));
         let mut own = read.await.map_err(|_| unavailable())?;
         own.retain(|submission| submission.header.carrier == key);
         reservation.grow(borsh::object_length(&own).unwrap_or(0))?;

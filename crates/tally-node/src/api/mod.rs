@@ -74,8 +74,8 @@ impl Api {
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
             status: StatusCache::default(),
-            caches: Default::default(),
-            awards: Cache::new(4),
+            caches: [false, true].map(Caches::new),
+            awards: Cache::new(4, true),
         })
     }
 

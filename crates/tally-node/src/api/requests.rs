@@ -238,12 +238,16 @@ pub(super) async fn post_proposal(
     let committee = api.committee.clone();
     // Only what the exchange signed reaches the replica's thread, where hashing it would delay votes.
     let (proposal, reservation) = run_sized_work(bytes.len(), move || {
-        let proposal: SignedProposal = decode_versioned(&bytes).map_err(HttpError::malformed)?;
+        let decode = || decode_versioned::<SignedProposal>(&bytes).map_err(HttpError::malformed);
+        if connection.run_charged(|| SignedProposal::verify_encoding(&bytes, &committee)) {
+            return Ok((decode()?, reservation));
+        }
+        // A decoded proposal can take several times its size, so only a small one is diagnosed.
+        if bytes.len() <= MAX_QUERY_SIZE {
+            decode()?;
+        }
         let message = "the proposal is not signed by this committee's exchange_key";
-        proposal
-            .verify(&committee)
-            .ok_or_else(|| HttpError::new(ErrorCode::BadSignature, message))?;
-        HttpResult::Ok((proposal, reservation))
+        Err(HttpError::new(ErrorCode::BadSignature, message))
     })
     .await?;
     let call = api.inbox.call(Priority::Client, move |current| {

@@ -16,7 +16,7 @@ use super::cache::Cache;
 use super::documents::Document;
 use super::ended::EndedOutcomes;
 use super::representation::Representations;
-use crate::http::{HttpError, HttpResult};
+use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
 use crate::network::run_blocking;
 
@@ -35,16 +35,16 @@ pub(super) struct Caches {
     pub endings: Cache<RoundId, PublishedEnding>,
 }
 
-impl Default for Caches {
-    fn default() -> Self {
+impl Caches {
+    pub fn new(charges_loads: bool) -> Self {
         Self {
-            rounds: Cache::new(2),
-            results: Cache::new(2),
-            documents: Cache::new(8),
-            archives: Cache::new(1),
-            public_archives: Cache::new(4),
-            outcomes: Cache::new(2),
-            endings: Cache::new(256),
+            rounds: Cache::new(2, charges_loads),
+            results: Cache::new(2, charges_loads),
+            documents: Cache::new(8, charges_loads),
+            archives: Cache::new(1, charges_loads),
+            public_archives: Cache::new(4, charges_loads),
+            outcomes: Cache::new(2, charges_loads),
+            endings: Cache::new(256, charges_loads),
         }
     }
 }
@@ -66,14 +66,23 @@ impl Api {
         &self.caches[usize::from(self.has_ended(round))]
     }
 
-    /// Runs `read` off the network threads, after the disk reads that were requested before it.
+    /// Runs `read` off the network threads, after the disk reads that were requested before it. A
+    /// handler's client pays for its processor time.
     pub(super) async fn read_disk<T: Send + 'static>(
         &self,
         read: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         // The permit moves with the work, which continues if the client disconnects.
         let permit = self.disk_readers.clone().acquire_owned().await;
-        run_blocking(move || (read(), permit).0).await
+        let connection = Connection::get_current();
+        run_blocking(move || {
+            let _permit = permit;
+            match connection {
+                Some(connection) => connection.run_charged(read),
+                None => read(),
+            }
+        })
+        .await
     }
 
     async fn read_plan(&self, round: RoundId) -> HttpResult<Option<ArchivePlan>> {

@@ -106,6 +106,7 @@ impl BodyReader {
                     return Err(HttpError::new(ErrorCode::Overloaded, message));
                 }
             };
+            self.connection.record_input();
         }
         Ok(true)
     }

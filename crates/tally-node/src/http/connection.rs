@@ -1,20 +1,32 @@
 //! One client's connection: its share of the server's [`Table`], and when it last made progress.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tally_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
 use super::table::{ConnectionId, Table};
 use super::{HttpError, HttpResult};
 
+tokio::task_local! {
+    /// The connection whose handler is running.
+    static CURRENT_CONNECTION: Arc<Connection>;
+}
+
 pub(super) struct Activity {
     pub handler_count: usize,
     /// When a handler last finished, or a part of a response was last written.
     pub last_output: Instant,
+    /// When a part of a request last arrived.
     pub last_read: Instant,
+    /// The bytes read since a handler last got a head or a part of a body.
+    pub unhandled_bytes: usize,
+    /// Whether the read buffers stay charged at their largest size so far, which HTTP/1 keeps.
+    pub keeps_read_buffer: bool,
     /// The socket is neither read nor written before this time.
     pub paused_until: Instant,
     /// While the socket is full: the bytes of finished streams, whose last frames may be queued.
@@ -25,6 +37,8 @@ pub(super) struct Activity {
 pub(crate) struct Connection {
     table: Arc<Mutex<Table>>,
     id: ConnectionId,
+    /// The client's address, if that has limits of its own.
+    pub(super) limited_address: Option<IpAddr>,
     /// How long the client may make no progress.
     pub(super) timeout: Duration,
     pub(super) activity: Mutex<Activity>,
@@ -37,15 +51,29 @@ impl Connection {
             handler_count: 0,
             last_output: now,
             last_read: now,
+            unhandled_bytes: 0,
+            keeps_read_buffer: false,
             paused_until: now,
             blocked_bytes: None,
         });
+        let limited_address = table.lock().get_limited_address(id);
         Arc::new(Self {
             table,
             id,
+            limited_address,
             timeout,
             activity,
         })
+    }
+
+    /// Runs `handler` with this as the result of [`Self::get_current`].
+    pub async fn run_handler<T>(self: Arc<Self>, handler: impl Future<Output = T>) -> T {
+        CURRENT_CONNECTION.scope(self, handler).await
+    }
+
+    /// Returns the connection that pays for the work of this task. A spawned task has none.
+    pub fn get_current() -> Option<Arc<Self>> {
+        CURRENT_CONNECTION.try_with(Arc::clone).ok()
     }
 
     /// Ends the task that serves the connection.
@@ -56,11 +84,15 @@ impl Connection {
 
     /// Charges `byte_count` to the server's memory budget until the result is dropped.
     pub fn reserve(self: &Arc<Self>, byte_count: usize) -> HttpResult<Reservation> {
-        let mut reservation = Reservation {
+        let mut reservation = self.create_empty_reservation();
+        reservation.grow(byte_count).map(|()| reservation)
+    }
+
+    pub(super) fn create_empty_reservation(self: &Arc<Self>) -> Reservation {
+        Reservation {
             connection: self.clone(),
             byte_count: 0,
-        };
-        reservation.grow(byte_count).map(|()| reservation)
+        }
     }
 
     fn release(&self, byte_count: usize) {
@@ -81,6 +113,18 @@ impl Connection {
         self.activity.lock().last_output = Instant::now();
     }
 
+    /// Notes that a handler has got a request's head, or a part of its body.
+    pub(super) fn record_input(&self) {
+        let mut activity = self.activity.lock();
+        (activity.last_read, activity.unhandled_bytes) = (Instant::now(), 0);
+    }
+
+    /// Charges a load that took `cost` to the client's address, and returns how long the address
+    /// must wait before its next load.
+    pub fn charge_load(&self, cost: Duration) -> Duration {
+        self.table.lock().charge_load(self.id, cost, Instant::now())
+    }
+
     /// Charges the processor time `cost` to the client's address.
     pub fn charge_work(&self, cost: Duration) {
         let now = Instant::now();
@@ -88,6 +132,15 @@ impl Connection {
         if !pause.is_zero() {
             self.activity.lock().paused_until = now + pause;
         }
+    }
+
+    /// Runs `work`, and charges its processor time. A wait for the disk or for a core costs nothing.
+    pub fn run_charged<T>(&self, work: impl FnOnce() -> T) -> T {
+        let get_time =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let (start, output) = (get_time(), work());
+        self.charge_work(get_time().saturating_sub(start));
+        output
     }
 
     /// Returns once the client's address is within its share of processor time.
@@ -119,6 +172,19 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    /// Returns the address that holds these bytes, if that has limits of its own.
+    pub fn get_limited_address(&self) -> Option<IpAddr> {
+        self.connection.limited_address
+    }
+
+    /// Grows the reservation to `byte_count` bytes, unless it has that many.
+    pub(super) fn grow_to(&mut self, byte_count: usize) -> HttpResult<()> {
+        match byte_count.saturating_sub(self.byte_count) {
+            0 => Ok(()),
+            missing_count => self.grow(missing_count),
+        }
+    }
+
     pub fn grow(&mut self, byte_count: usize) -> HttpResult<()> {
         let Connection { table, id, .. } = &*self.connection;
         if !table.lock().reserve(*id, byte_count, Instant::now()) {
@@ -158,7 +224,7 @@ impl Connection {
         };
         let mut table = Table::new(config, Default::default());
         let (id, _) = table
-            .admit([127, 0, 0, 1].into(), true, Instant::now())
+            .admit([127, 0, 0, 2].into(), false, Instant::now())
             .unwrap();
         Self::new(Arc::new(Mutex::new(table)), id, Duration::ZERO)
     }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use axum::Router;
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
-use hyper::Request;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
@@ -27,7 +27,7 @@ use super::socket::ClientSocket;
 use super::table::{Eviction, Table};
 use super::{Connection, HttpMetrics};
 use crate::config::ApiConfig;
-use crate::network::accept_connection;
+use crate::network::{accept_connection, get_source_address};
 
 /// An evicted connection keeps its file descriptor until its task runs.
 const MAX_CLOSING_SOCKETS: usize = 256;
@@ -80,12 +80,10 @@ impl Server {
 
     /// Runs the accept loop. A refused or evicted connection is closed, and its client fails over.
     pub async fn run(self: Arc<Self>, listener: TcpListener) {
+        let max_connections = self.config.max_connections;
+        let closing_count = max_connections.div_ceil(8).min(MAX_CLOSING_SOCKETS);
         let sockets = Arc::new(Semaphore::new(
-            (self
-                .config
-                .max_connections
-                .saturating_add(MAX_CLOSING_SOCKETS))
-            .min(Semaphore::MAX_PERMITS),
+            (max_connections.saturating_add(closing_count)).min(Semaphore::MAX_PERMITS),
         ));
         for index in (0..ACCEPTS_PER_TURN).cycle() {
             if index == 0 {
@@ -122,12 +120,7 @@ impl Server {
     }
 
     fn admit_connection(&self, address: IpAddr) -> Option<(Arc<Connection>, Eviction)> {
-        let address = address.to_canonical();
-        let source = match address {
-            // One subscriber has a whole /64.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            IpAddr::V4(_) => address,
-        };
+        let (address, source) = (address.to_canonical(), get_source_address(address));
         let is_trusted = self.config.is_behind_proxy
             || address == Ipv4Addr::LOCALHOST
             || address == Ipv6Addr::LOCALHOST;
@@ -197,10 +190,14 @@ impl Server {
             .uri()
             .path_and_query()
             .map_or(0, |target| target.as_str().len());
+        connection.record_input();
+        // A proxy's connections carry many clients' requests, and must not be evicted for their age.
+        connection.activity.lock().keeps_read_buffer =
+            request.version() < Version::HTTP_2 && connection.limited_address.is_some();
         let overhead = connection.charge_request(header_size + target_size);
         let handler = RunningHandler::start(connection.clone());
         request.extensions_mut().insert(connection.clone());
-        let response = self.router.call(request);
+        let response = connection.clone().run_handler(self.router.call(request));
         async move {
             let _handler = handler;
             Ok(match overhead {

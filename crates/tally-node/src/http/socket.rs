@@ -1,4 +1,5 @@
-//! A client's socket, which reports its progress and pauses when its address is throttled.
+//! A client's socket, which reports its progress, charges what waits in the read buffers above it,
+//! and pauses when its address is throttled.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -10,17 +11,22 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::Connection;
+use super::{Connection, Reservation};
 
-/// A smaller write may be only the reply to a ping, and does not keep a connection open.
+/// A smaller read or write may be only a ping or its reply, and does not keep a connection open.
 const MIN_PROGRESS_SIZE: usize = 1 << 10;
 /// The processor time of one read or write, apart from about 1 ns per byte.
 const SYSTEM_CALL_COST: Duration = Duration::from_micros(10);
+/// The bytes that fit in the read buffers that every connection has.
+const FIXED_BUFFER_SIZE: usize = 16 << 10;
+/// The most that the buffers of an unfinished TLS handshake or request head can hold.
+const MAX_BUFFER_SIZE: usize = 64 << 10;
 
 pub(super) struct ClientSocket {
     socket: TcpStream,
     connection: Arc<Connection>,
     pause: Option<Pin<Box<Sleep>>>,
+    read_buffers: Reservation,
 }
 
 impl ClientSocket {
@@ -31,6 +37,7 @@ impl ClientSocket {
         let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10);
         Self {
             socket,
+            read_buffers: connection.create_empty_reservation(),
             connection,
             pause: None,
         }
@@ -47,6 +54,23 @@ impl ClientSocket {
             .poll(context)
     }
 
+    /// Reserves the memory of the bytes that have been read, but that no handler has charged yet.
+    fn charge_read_buffers(&mut self) -> io::Result<()> {
+        let (byte_count, keeps_buffer) = {
+            let activity = self.connection.activity.lock();
+            (activity.unhandled_bytes, activity.keeps_read_buffer)
+        };
+        // A buffer grows by doubling.
+        let capacity = match byte_count {
+            ..=FIXED_BUFFER_SIZE => 0,
+            _ => 2 * byte_count.min(MAX_BUFFER_SIZE),
+        };
+        if !keeps_buffer {
+            self.read_buffers.shrink_to(capacity);
+        }
+        (self.read_buffers.grow_to(capacity)).map_err(|error| io::Error::other(error.0.message))
+    }
+
     fn charge_transfer(&self, byte_count: usize) {
         (self.connection).charge_work(SYSTEM_CALL_COST + Duration::from_nanos(byte_count as u64));
     }
@@ -58,12 +82,20 @@ impl AsyncRead for ClientSocket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.charge_read_buffers()?;
         ready!(self.poll_pause(context));
         let start = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.charge_transfer(buffer.filled().len() - start);
-        self.connection.activity.lock().last_read = Instant::now();
-        Poll::Ready(Ok(()))
+        let byte_count = buffer.filled().len() - start;
+        self.charge_transfer(byte_count);
+        {
+            let mut activity = self.connection.activity.lock();
+            activity.unhandled_bytes = activity.unhandled_bytes.saturating_add(byte_count);
+            if byte_count >= MIN_PROGRESS_SIZE {
+                activity.last_read = Instant::now();
+            }
+        }
+        Poll::Ready(self.charge_read_buffers())
     }
 }
 

@@ -20,6 +20,8 @@ use crate::config::ApiConfig;
 const WORK_DIVISOR: u32 = 10;
 /// An address may run this far ahead of its share of processor time.
 const WORK_BURST: Duration = Duration::from_secs(2);
+/// An address may run this far ahead of its share of time for loads.
+const LOAD_BURST: Duration = Duration::from_secs(10);
 /// An address cannot displace its own connections that were active this recently.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 
@@ -59,10 +61,21 @@ impl Entry {
 struct Source {
     connections: HashMap<u64, Entry>,
     reserved_bytes: usize,
+    /// The address's part of [`Table::draining_bytes`].
+    draining_bytes: usize,
     /// When the address's share of processor time covers the work done for it so far.
     busy_until: Instant,
+    /// The same for its repeated loads of ended rounds, which have a share of their own so that
+    /// they pause no bid.
+    loading_until: Instant,
     /// The address is this machine or a proxy, so only the server's own limits apply.
     is_trusted: bool,
+}
+
+impl Source {
+    fn get_buffered_bytes(&self) -> usize {
+        self.reserved_bytes + self.draining_bytes
+    }
 }
 
 pub(super) struct Table {
@@ -104,13 +117,18 @@ impl Table {
         // An address without connections stays until its work is covered, or it could reconnect
         // to reset its share.
         if self.next_number.is_multiple_of(4096) {
-            (self.sources)
-                .retain(|_, source| !source.connections.is_empty() || source.busy_until > now);
+            self.sources.retain(|_, source| {
+                !source.connections.is_empty()
+                    || source.draining_bytes > 0
+                    || source.busy_until.max(source.loading_until) > now
+            });
         }
         let source = self.sources.entry(address).or_insert_with(|| Source {
             connections: HashMap::new(),
             reserved_bytes: 0,
+            draining_bytes: 0,
             busy_until: now,
+            loading_until: now,
             is_trusted,
         });
         let ((sender, eviction), number) = (oneshot::channel(), self.next_number);
@@ -165,7 +183,9 @@ impl Table {
                 && match limit {
                     Limit::AddressConnections => true,
                     Limit::Connections => 2 * source.connections.len() > self.connection_count,
-                    Limit::BufferedBytes => 2 * source.reserved_bytes > self.reserved_bytes,
+                    Limit::BufferedBytes => {
+                        2 * source.get_buffered_bytes() > self.reserved_bytes + self.draining_bytes
+                    }
                 }
         });
         if !is_own_share {
@@ -193,6 +213,7 @@ impl Table {
             && let Some(entry) = source.connections.remove(&id.number)
         {
             source.reserved_bytes -= entry.reserved_bytes;
+            source.draining_bytes += entry.reserved_bytes;
             self.reserved_bytes -= entry.reserved_bytes;
             self.draining_bytes += entry.reserved_bytes;
             self.connection_count -= 1;
@@ -207,8 +228,12 @@ impl Table {
         if self.find_entry(id).is_none() {
             return false;
         }
-        let mut fits =
-            self.reserved_bytes + self.draining_bytes + byte_count <= budget + budget / 2;
+        // No eviction frees the bytes of closed connections, so one address gets only half of their allowance.
+        let source = &self.sources[&id.address];
+        let mut fits = self.reserved_bytes + self.draining_bytes + byte_count
+            <= budget + budget / 2
+            && (source.is_trusted
+                || source.get_buffered_bytes() + byte_count <= budget + budget / 4);
         while fits && self.reserved_bytes + byte_count > budget {
             match self.find_costliest_reservation(now) {
                 Some(victim) if victim != id => self.evict(victim, Limit::BufferedBytes, now),
@@ -225,7 +250,10 @@ impl Table {
 
     /// Returns the connection with the most byte-seconds, of the address with the most bytes.
     fn find_costliest_reservation(&self, now: Instant) -> Option<ConnectionId> {
-        let address = self.find_largest(|source| source.reserved_bytes)?;
+        let address = self.find_largest(|source| match source.reserved_bytes {
+            0 => 0,
+            _ => source.get_buffered_bytes(),
+        })?;
         let connections = self.sources[&address].connections.iter();
         let (&number, _) = connections
             .filter(|(_, entry)| entry.reserved_bytes > 0)
@@ -244,13 +272,15 @@ impl Table {
         now: Instant,
         change: impl Fn(usize) -> usize,
     ) {
-        if let Some(source) = self.sources.get_mut(&id.address)
-            && let Some(entry) = source.connections.get_mut(&id.number)
-        {
+        let Some(source) = self.sources.get_mut(&id.address) else {
+            return;
+        };
+        if let Some(entry) = source.connections.get_mut(&id.number) {
             entry.set_reserved_bytes(change(entry.reserved_bytes), now);
             source.reserved_bytes = change(source.reserved_bytes);
             self.reserved_bytes = change(self.reserved_bytes);
         } else {
+            source.draining_bytes = change(source.draining_bytes);
             self.draining_bytes = change(self.draining_bytes);
         }
         (self.metrics.buffered_bytes).set((self.reserved_bytes + self.draining_bytes) as i64);
@@ -263,18 +293,40 @@ impl Table {
             .get_mut(&id.number)
     }
 
+    fn find_limited_source(&mut self, id: ConnectionId) -> Option<&mut Source> {
+        (self.sources.get_mut(&id.address)).filter(|source| !source.is_trusted)
+    }
+
+    /// Returns a connection's address, if that has limits of its own.
+    pub fn get_limited_address(&mut self, id: ConnectionId) -> Option<IpAddr> {
+        self.find_limited_source(id).map(|_| id.address)
+    }
+
+    /// Charges a load that took `cost` to a connection's address, and returns how long the address
+    /// must wait before its next load.
+    pub fn charge_load(&mut self, id: ConnectionId, cost: Duration, now: Instant) -> Duration {
+        let Some(source) = self.find_limited_source(id) else {
+            return Duration::ZERO;
+        };
+        source.loading_until = source.loading_until.max(now) + cost * WORK_DIVISOR;
+        let pause = (source.loading_until - now).saturating_sub(LOAD_BURST);
+        if !pause.is_zero() {
+            self.metrics.throttled_operations.inc();
+        }
+        pause
+    }
+
     /// Charges the processor time `cost` to a connection's address, and returns how long the
     /// connection must pause for the address to stay within its share.
     pub fn charge_work(&mut self, id: ConnectionId, cost: Duration, now: Instant) -> Duration {
         if let Some(entry) = self.find_entry(id) {
             entry.last_activity = now;
         }
-        let Some(source) = (self.sources.get_mut(&id.address)).filter(|source| !source.is_trusted)
-        else {
-            return Duration::ZERO;
-        };
         // No connection survives a longer pause, so more debt would only outlast the flood.
         let latest = now + WORK_BURST + self.config.client_timeout();
+        let Some(source) = self.find_limited_source(id) else {
+            return Duration::ZERO;
+        };
         source.busy_until = (source.busy_until.max(now) + cost * WORK_DIVISOR).min(latest);
         let pause = (source.busy_until - now).saturating_sub(WORK_BURST);
         if !pause.is_zero() {

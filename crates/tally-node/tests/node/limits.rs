@@ -1,10 +1,12 @@
 //! A single node at its limits of connections and memory.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use tally_protocol::Submission;
 use tally_protocol::api::ErrorCode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::committee::{TestCommittee, create_http_client, wait_until};
 use crate::http::{
@@ -12,6 +14,8 @@ use crate::http::{
 };
 
 const BUDGET: usize = 8 << 20;
+/// What [`send_waiting_query`] reserves: 8 KiB, its target, three headers and one id.
+const WAITING_QUERY_SIZE: usize = (8 << 10) + 35 + (8 + 15 + 16 + 3 * 64) + 32;
 const BYTE_EVICTIONS: &str = "tally_api_evictions_total{limit=\"max_buffered_bytes\"}";
 
 async fn get_metric(nodes: &TestCommittee, name: &str) -> usize {
@@ -107,4 +111,121 @@ async fn preceding_submission_is_charged_as_a_request() {
     wait_for_buffered_bytes(&nodes, |count| count >= 16 << 10).await;
     drop(stream);
     wait_for_buffered_bytes(&nodes, |count| count == 0).await;
+}
+
+/// Sends `bytes` to `server` from 127.0.0.`host`. Every host but 1 has the limits per address.
+async fn send_from_host(host: u8, server: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, host], 0).into()).unwrap();
+    let mut stream = socket.connect(server).await.unwrap();
+    stream.write_all(bytes).await.unwrap();
+    stream
+}
+
+/// Sends a query that a node without peers cannot answer.
+async fn send_waiting_query(nodes: &TestCommittee, host: u8) -> TcpStream {
+    let body = format!(r#"{{"kind":"bid","ids":["{:064}"]}}"#, 0);
+    let request = format!(
+        "POST /v1/rounds/1/outcomes?wait_ms=30000 HTTP/1.1\r\nhost: node\r\nconnection: close\r\n\
+         content-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    send_from_host(host, nodes.configs[0].api_listen, request.as_bytes()).await
+}
+
+/// Returns whether the node has neither written to `stream` nor closed it.
+fn is_pending(stream: TcpStream) -> bool {
+    let result = stream.into_std().unwrap().peek(&mut [0]);
+    result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+}
+
+#[tokio::test]
+async fn query_stops_waiting_when_its_client_disconnects() {
+    let nodes = start_first_node(|_| {});
+    let older = send_waiting_query(&nodes, 2).await;
+    wait_for_buffered_bytes(&nodes, |count| count > 8 << 10).await;
+    let newer = send_waiting_query(&nodes, 2).await;
+    wait_for_buffered_bytes(&nodes, |count| count == 2 * WAITING_QUERY_SIZE).await;
+    drop(newer);
+    wait_for_buffered_bytes(&nodes, |count| count <= WAITING_QUERY_SIZE).await;
+    assert!(is_pending(older));
+}
+
+#[tokio::test]
+async fn one_address_gets_only_half_of_the_waiting_requests() {
+    let mut nodes = TestCommittee::new();
+    nodes.configs[0].limits.max_waiting_requests = 2;
+    nodes.start_node(0);
+    let first = send_waiting_query(&nodes, 2).await;
+    wait_for_buffered_bytes(&nodes, |count| count == WAITING_QUERY_SIZE).await;
+    let response = read_until_closed(send_waiting_query(&nodes, 2).await).await;
+    assert!(response.contains("unknown"), "{response}");
+    assert!(is_pending(first));
+}
+
+#[tokio::test]
+async fn large_request_head_is_charged_until_its_connection_closes() {
+    let nodes = start_first_node(|api| api.client_timeout_ms = 3_600_000);
+    let head = format!(
+        "GET /v1/status HTTP/1.1\r\nhost: node\r\na: {}",
+        "a".repeat(60_000)
+    );
+    let mut stream = send_from_host(2, nodes.configs[0].api_listen, head.as_bytes()).await;
+    wait_for_buffered_bytes(&nodes, |count| count >= head.len()).await;
+    stream.write_all(b"\r\n\r\n").await.unwrap();
+    while stream.read_u8().await.unwrap() != b'}' {}
+    assert!(get_metric(&nodes, "tally_api_buffered_bytes").await >= head.len());
+    drop(stream);
+    wait_for_buffered_bytes(&nodes, |count| count == 0).await;
+}
+
+#[tokio::test]
+async fn large_proposal_is_not_decoded_before_its_signature_is_checked() {
+    let nodes = start_first_node(|_| {});
+    let http = create_http_client().build().unwrap();
+    let request = http.post(nodes.get_api_url(0, "/v1/proposals"));
+    let code = get_error_code(request.body(vec![1; 1 << 20])).await;
+    assert_eq!(code, ErrorCode::BadSignature);
+}
+
+#[tokio::test]
+async fn pings_do_not_keep_a_stalled_body_open() {
+    let encode_frame = |kind: u8, flags: u8, stream_id: u8, payload: &[u8]| {
+        [
+            &[0, 0, payload.len() as u8, kind, flags, 0, 0, 0, stream_id],
+            payload,
+        ]
+        .concat()
+    };
+    // POST, http, and a literal path (RFC 7541, appendix A).
+    let head = encode_frame(1, 4, 1, b"\x83\x86\x04\x0f/v1/submissions");
+    let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
+    let nodes = start_first_node(|api| api.client_timeout_ms = 3_000);
+    let stream = send_raw(
+        &nodes,
+        &[preface, encode_frame(4, 0, 0, b""), head].concat(),
+    )
+    .await;
+    let mut received = Vec::new();
+    wait_until(async || {
+        let _ = stream.try_write(&encode_frame(6, 0, 0, &[0; 8]));
+        while stream
+            .try_read_buf(&mut received)
+            .is_ok_and(|count| count > 0)
+        {}
+        String::from_utf8_lossy(&received).contains("the request body stalled")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn idle_connections_to_the_peer_port_evict_only_their_own_address() {
+    let nodes = start_first_node(|_| {});
+    let server = nodes.configs[0].peer_listen;
+    let (peer, mut flood) = (send_from_host(2, server, b"").await, Vec::new());
+    for _ in 0..1025 {
+        flood.push(send_from_host(3, server, b"").await);
+    }
+    assert_eq!(read_until_closed(flood.remove(0)).await, "");
+    assert!(is_pending(peer));
 }

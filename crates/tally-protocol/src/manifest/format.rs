@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use super::{BidderList, Carrier, Lane, Manifest, Roster};
-use crate::encoding::hash;
+use crate::encoding::{deserialize_bounded, hash};
 use crate::{Digest, Price, Timestamp};
 
 /// The format version of a round.
@@ -76,7 +76,9 @@ struct ManifestV1 {
     min_bids: u32,
     step_count: u16,
     steps_per_element: u8,
+    #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_LANES }, _>")]
     lanes: Vec<LaneV1>,
+    #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_CARRIERS }, _>")]
     carriers: Vec<Carrier>,
 }
 
@@ -133,10 +135,20 @@ impl From<&Manifest> for ManifestV1 {
     }
 }
 
+macro_rules! deserialize_field {
+    ($reader:ident) => {
+        BorshDeserialize::deserialize_reader($reader)
+    };
+    ($reader:ident, $max_length:ident) => {
+        deserialize_bounded::<{ Manifest::$max_length }, _>($reader)
+    };
+}
+
 /// Implements both directions from one list of the fields, in their order on the wire. A field that
 /// version 2 lacks is followed by its first version, and by its value in the versions before that.
+/// A list is followed by its greatest length.
 macro_rules! implement_encoding {
-    ($($field:ident $(: $first_format:ident or $default:expr)?),+) => {
+    ($($field:ident $([$max_length:ident])? $(: $first_format:ident or $default:expr)?),+) => {
         impl BorshSerialize for Manifest {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
                 if self.format == Format::V1 {
@@ -160,7 +172,7 @@ macro_rules! implement_encoding {
                 Ok(Self {
                     format,
                     $($field: $(if format < Format::$first_format { $default } else)? {
-                        BorshDeserialize::deserialize_reader(reader)?
+                        deserialize_field!(reader $(, $max_length)?)?
                     },)+
                 })
             }
@@ -194,8 +206,8 @@ implement_encoding!(
     steps_per_element,
     award_rule,
     award_key,
-    detail_names,
-    lanes,
+    detail_names[MAX_DETAILS],
+    lanes[MAX_LANES],
     bidder_list: V3 or BidderList::Public,
     carriers
 );

@@ -16,6 +16,7 @@ use tally_crypto::bid::award::{AnswerScheme, AwardKey};
 pub use self::bidder_list::BidderList;
 pub use self::format::Format;
 pub use self::roster::{Carrier, Roster, RosterEntry};
+use crate::encoding::deserialize_bounded;
 use crate::{CarrierIndex, LaneIndex, Price, Timestamp};
 
 /// A lane with its price grid and demand.
@@ -38,6 +39,7 @@ pub struct Lane {
     /// The currency of the prices, or empty if the exchange named none.
     pub currency: String,
     /// One text per element of [`Manifest::detail_names`].
+    #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_DETAILS }, _>")]
     pub details: Vec<String>,
 }
 

@@ -5,9 +5,9 @@ use std::ops::Index;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::hash;
+use crate::encoding::{deserialize_bounded, hash};
 use crate::merkle::{MerkleTree, compute_root};
-use crate::{CarrierIndex, Digest, PublicKey};
+use crate::{CarrierIndex, Digest, Manifest, PublicKey};
 
 /// A carrier on the roster.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -29,7 +29,10 @@ impl Carrier {
 #[serde(untagged)]
 pub enum Roster {
     /// Every carrier, as the exchange, nodes and auditors need it.
-    Complete(Vec<Carrier>),
+    Complete(
+        #[borsh(deserialize_with = "deserialize_bounded::<{ Manifest::MAX_CARRIERS }, _>")]
+        Vec<Carrier>,
+    ),
     /// Only a commitment, against which a carrier checks its own [`RosterEntry`].
     Omitted {
         /// The number of carriers.

@@ -162,3 +162,31 @@ proptest! {
         prop_assert_eq!(lane.round_up(Price(price), 256), expected);
     }
 }
+
+#[test]
+fn lists_beyond_their_limits_are_not_decoded() {
+    let changes: [fn(&mut Manifest); 4] = [
+        |terms| terms.detail_names = vec![String::new(); Manifest::MAX_DETAILS + 1],
+        |terms| terms.lanes[0].details = vec![String::new(); Manifest::MAX_DETAILS + 1],
+        |terms| terms.lanes = vec![Lane::default(); Manifest::MAX_LANES + 1],
+        |terms| {
+            let carriers = vec![terms.carriers[0].clone(); Manifest::MAX_CARRIERS + 1];
+            terms.carriers = Roster::Complete(carriers);
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        // Version 1 has no details.
+        for format in [Format::V1, Format::CURRENT]
+            .into_iter()
+            .skip(usize::from(index < 2))
+        {
+            let mut manifest = Manifest {
+                format,
+                ..create_manifest(2)
+            };
+            change(&mut manifest);
+            let result = encoding::decode::<Manifest>(&encoding::encode(&manifest));
+            assert_error(result.map(drop), "elements; the limit is");
+        }
+    }
+}

@@ -444,6 +444,12 @@ impl Ingress {
         }
     }
 
+    pub fn cancel_request(&mut self, id: RequestId) {
+        if let Some(waiter) = self.waiters.remove(&id) {
+            self.deadlines.remove(&(waiter.deadline, id));
+        }
+    }
+
     /// Answers every waiting request with what is known now.
     pub fn respond_to_all(&mut self, environment: &mut Environment) {
         for (id, waiter) in std::mem::take(&mut self.waiters) {

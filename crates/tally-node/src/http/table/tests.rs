@@ -96,3 +96,17 @@ fn address_beyond_its_share_of_work_pauses_even_after_reconnecting() {
     let (proxy, _) = table.admit([192, 0, 2, 3].into(), true, now).unwrap();
     assert_eq!(table.charge_work(proxy, 60 * SECOND, now), Duration::ZERO);
 }
+
+#[test]
+fn closed_connections_of_one_address_leave_room_for_others() {
+    let (mut table, now) = create_table();
+    table.metrics.service.record_idle(now);
+    for _ in 0..15 {
+        let (id, _) = connect(&mut table, 1, now).unwrap();
+        table.reserve(id, 100, now);
+        table.remove(id);
+    }
+    let (other, _) = connect(&mut table, 2, now).unwrap();
+    assert!(table.reserve(other, 250, now));
+    assert!(table.metrics.service.is_serving(now));
+}
