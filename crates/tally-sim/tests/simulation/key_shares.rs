@@ -1,7 +1,8 @@
 //! No loss of nodes or key shares blocks the committee for ever.
 
 use tally_sim::{
-    Damage, Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, RoundPlan, select_nodes,
+    Damage, Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, RoundPlan, Scenario,
+    select_nodes,
 };
 
 use crate::{create_full_committee, end_at, run_scenario, run_to_result};
@@ -57,7 +58,7 @@ fn round_with_thirteen_key_shares_is_voided_and_the_next_one_completes() {
 
 /// So many nodes miss key generation that 13 honest nodes hold key shares, and the malicious holders
 /// refuse their repairs. The exchange proposes both kinds of void, and every operator approves.
-fn run_with_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBehaviour) -> Report {
+fn create_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBehaviour) -> Scenario {
     let absent_nodes = select_nodes(14 + malicious_count..=21);
     let mut scenario = create_full_committee(1).with_outage(
         Milestone::Proposal.offset_by(0),
@@ -68,7 +69,22 @@ fn run_with_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBeh
         .collect();
     scenario.rounds[0].bidding_period_ms = 20_000;
     scenario.rounds[0].voiding_ms = Some(12_000);
+    scenario
+}
+
+#[test]
+#[should_panic(expected = "known issue: one node reads the curves and prevents the result")]
+fn known_issue_fourteenth_holder_chooses_a_void_after_decrypting() {
+    let scenario = create_thirteen_honest_holders(1, MaliciousBehaviour::PrivateDecryption);
     let report = run_scenario(&scenario);
+    assert!(
+        report.get_time(Milestone::Shares).is_none() || report.result_count == 1,
+        "known issue: one node reads the curves and prevents the result"
+    );
+}
+
+fn run_with_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBehaviour) -> Report {
+    let report = run_scenario(&create_thirteen_honest_holders(malicious_count, behaviour));
     assert_eq!((report.cancellation_count, report.result_count), (1, 0));
     report
 }

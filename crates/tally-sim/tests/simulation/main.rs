@@ -3,6 +3,7 @@
 
 mod clocks;
 mod close;
+mod collusion;
 mod crashes;
 mod deadlines;
 mod decryption;

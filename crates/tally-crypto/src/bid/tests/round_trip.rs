@@ -34,6 +34,31 @@ fn bids_verify_and_sum_to_their_histogram() {
     }
 }
 
+/// An operator knows from the full archives which carrier left the lane.
+#[test]
+#[should_panic(expected = "known issue: two weeks' totals give the price of a carrier that left")]
+fn known_issue_totals_of_two_weeks_reveal_one_price() {
+    let decrypt_week = |steps: &[u16]| {
+        let mut round = TestRound::new(8, 1, 6);
+        let bids = Vec::from_iter(steps.iter().map(|step| round.encrypt_step(Some(*step)).0));
+        let (verified, mut total) = (round.verify_batch(&bids), LaneTotal::new(round.layout));
+        (0..bids.len()).for_each(|index| total.add_verified(&verified, index));
+        let elements = round.decrypt_elements(&total.to_bytes());
+        let lane = Decoder::new(round.layout).decode_lane(&elements, bids.len() as u32);
+        lane.unwrap().get_histogram().unwrap()
+    };
+    let steps = [5, 1, 2, 2, 4, 7];
+    let (first, second) = (decrypt_week(&steps), decrypt_week(&steps[1..]));
+    assert_ne!(
+        first
+            .iter()
+            .zip(&second)
+            .position(|(first, second)| first != second),
+        Some(steps[0].into()),
+        "known issue: two weeks' totals give the price of a carrier that left"
+    );
+}
+
 #[test]
 fn bad_public_keys_are_refused() {
     let round = TestRound::new(8, 2, 6);
