@@ -138,6 +138,9 @@ define_json! {
         pub objections: Vec<Objection>,
         /// Whether it has taken effect.
         pub is_adopted: bool,
+        /// Whether the round has moved on, so that it can no longer take effect.
+        #[serde(default)]
+        pub is_expired: bool,
     }
 
     /// An outage at the close that holds the result, so that the exchange can extend or cancel.

@@ -75,6 +75,15 @@ impl Approval {
                     Review::Rejected(reason.to_owned()),
                 )
             };
+            // An objection of an earlier run stands, although the time or the policy has changed.
+            if matches!(review, Review::Checked(None))
+                && let Some(reason) = ledger.find_objection(proposal, context.node)
+            {
+                *review = match reason {
+                    Objection::PAST_CLOSE => Review::Rejected(reason.to_owned()),
+                    _ => Review::LeftToOperator,
+                };
+            }
             let (answer, next_review) = match review {
                 Review::Checking | Review::Rejected(_) | Review::Approved => continue,
                 Review::Checked(Some(defect)) => reject(defect),

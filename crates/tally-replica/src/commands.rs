@@ -45,11 +45,13 @@ impl Replica {
                 "the node is catching up after a start",
             );
         }
-        if self.ledger.proposals.get(&digest).is_none() && !self.relayed_proposals.contains(&digest)
-        {
+        let logged = self.ledger.proposals.get(&digest);
+        if !logged.is_some_and(|proposal| proposal.is_adopted) {
             self.ledger
                 .check_motion(motion)
                 .map_err(|message| ApiError::new(ErrorCode::InvalidProposal, message))?;
+        }
+        if logged.is_none() && !self.relayed_proposals.contains(&digest) {
             if !self.ledger.proposals.has_capacity_for(motion) {
                 return fail(
                     ErrorCode::InvalidProposal,

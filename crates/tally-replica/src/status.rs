@@ -82,7 +82,7 @@ impl Replica {
             proposals: ledger
                 .proposals
                 .iter()
-                .map(|proposal| proposal.get_status())
+                .map(|proposal| ledger.get_proposal_status(proposal))
                 .chain(ledger.successors.list_statuses(context))
                 .collect(),
             ended_rounds: ended_rounds.collect(),

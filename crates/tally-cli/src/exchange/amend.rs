@@ -7,7 +7,7 @@ use tally_client::RoundStatus;
 use tally_protocol::api::Phase;
 use tally_protocol::{Cancellation, Manifest, Motion, Proposal, RoundId, Timestamp};
 
-use super::proposal::{ProposalArguments, Proposer};
+use super::proposal::{Decision, ProposalArguments, Proposer};
 use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::Output;
@@ -127,6 +127,10 @@ pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Resu
                 output,
             )
             .await?;
+        let close_time = match report.decision {
+            Decision::Superseded => report.close_time.unwrap_or(current_close),
+            _ => close_time,
+        };
         output.print_result(
             &serde_json::json!({ "close_time": close_time, "proposal": report }),
             || {

@@ -172,11 +172,12 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
     Ok((manifest, roster_size - carrier_count))
 }
 
-fn format_terms(manifest: &Manifest, suspended_count: usize) -> String {
+/// `close_time` is that of `manifest`, unless the round has been extended.
+fn format_terms(manifest: &Manifest, close_time: Timestamp, suspended_count: usize) -> String {
     let (lane_count, carrier_count) = (manifest.lanes.len(), manifest.carriers.len());
     format_fields([
         ("Title", Some(manifest.title.clone())),
-        ("Close", Some(format_deadline(manifest.close_time))),
+        ("Close", Some(format_deadline(close_time))),
         (
             "Outage hold",
             Some(format_duration(Duration::from_millis(
@@ -236,7 +237,7 @@ fn format_lanes(manifest: &Manifest) -> String {
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let (mut manifest, suspended_count) = build_manifest(&arguments, output)?;
-    let terms = format_terms(&manifest, suspended_count);
+    let mut terms = format_terms(&manifest, manifest.close_time, suspended_count);
     let mut value = json!({
         "title": manifest.title,
         "close_time": manifest.close_time,
@@ -269,11 +270,12 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         manifest.award_key =
             derive_award_secret(client.committee(), &proposer.key, round).get_public_keys();
         value["manifest_digest"] = json!(manifest.get_digest());
+        let manifest = Arc::new(manifest);
         let result = proposer
             .propose(
                 Proposal {
                     round,
-                    motion: Motion::Open(Arc::new(manifest)),
+                    motion: Motion::Open(manifest.clone()),
                 },
                 output,
             )
@@ -288,6 +290,15 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                 return Err(ExitStatus::Unavailable.attach(anyhow!(error).context(message)));
             }
             result => result?,
+        };
+        if let Some(close_time) = report.close_time {
+            value["close_time"] = json!(close_time);
+            terms = format_terms(&manifest, close_time, suspended_count);
+        }
+        // A repeated command can find the round past its close.
+        let state = match status.phase > Phase::Bidding {
+            true => describe_phase(&status),
+            false => "takes bids".to_owned(),
         };
         if report.decision == Decision::Adopted {
             output.print_message(&format!(
@@ -321,7 +332,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         value["proposal"] = json!(report);
         output.print_result(&value, || {
             let (count, threshold) = (&value["confirmation_count"], client.committee().threshold());
-            let effect = format!("Round {round} takes bids. {count} nodes hold key shares, and {threshold} are needed.\n{terms}");
+            let effect = format!("Round {round} {state}. {count} nodes hold key shares, and {threshold} are needed.\n{terms}");
             report.format_text(client.committee(), &effect)
         });
         Ok(report.exit_status())

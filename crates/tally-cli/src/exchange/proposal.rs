@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use serde::Serialize;
-use tally_client::{Client, ClientError};
-use tally_protocol::api::{NodeStatus, Objection, ProposalStatus};
+use tally_client::{Client, ClientError, decode_ending};
+use tally_protocol::api::{ErrorCode, NodeStatus, Objection, Phase, ProposalStatus};
 use tally_protocol::{
-    Cancellation, Committee, Digest, Proposal, RoundId, SignedProposal, SigningKey, Statement,
+    Cancellation, Committee, Digest, Motion, NodeId, Proposal, RoundEnding, RoundId,
+    SignedProposal, SigningKey, Statement, Timestamp,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
@@ -17,11 +18,13 @@ use crate::files::CommitteeArgument;
 use crate::network::collect_statuses;
 use crate::output::Output;
 use crate::round::{find_proposal, format_answers};
-use crate::time::parse_duration;
+use crate::time::{format_deadline, parse_duration};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A node can fail between taking a proposal and logging it.
-const RESEND_INTERVAL: Duration = Duration::from_secs(10);
+/// The node that took a proposal can fail, or be cut off from the log. So another gets it too.
+const RESEND_INTERVAL: Duration = Duration::from_millis(500);
+/// The same for a manifest, which takes longer to replicate and is not urgent.
+const MANIFEST_RESEND_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The options of every command that proposes something.
 #[derive(clap::Args)]
@@ -43,7 +46,9 @@ pub enum Decision {
     Adopted,
     /// So many nodes object that it takes effect only if operators overrule their policies.
     Declined,
-    /// The round has ended without it.
+    /// It had taken effect, but a later extension or a cancellation has undone that.
+    Superseded,
+    /// The round has moved on without it.
     Expired,
     /// The timeout passed first.
     Pending,
@@ -56,13 +61,16 @@ pub struct ProposalReport {
     pub digest: Digest,
     pub decision: Decision,
     pub answers: Option<ProposalStatus>,
+    /// The round's close on the nodes that have adopted the proposal.
+    #[serde(skip)]
+    pub close_time: Option<Timestamp>,
 }
 
 impl ProposalReport {
     pub fn exit_status(&self) -> ExitStatus {
         match self.decision {
             Decision::Adopted => ExitStatus::Success,
-            Decision::Declined | Decision::Expired => ExitStatus::Failed,
+            Decision::Declined | Decision::Superseded | Decision::Expired => ExitStatus::Failed,
             Decision::Pending => ExitStatus::Unavailable,
         }
     }
@@ -79,10 +87,21 @@ impl ProposalReport {
             Decision::Declined if is_past_close => {
                 "Declined. The close has passed, and no operator can approve an extension or a withdrawal now."
             }
+            Decision::Declined if self.answers.iter().any(|answers| answers.is_expired) => {
+                "Declined. The round has moved on, so it can no longer take effect."
+            }
             Decision::Declined => {
                 "Declined. It takes effect only if the objecting nodes' operators approve it."
             }
-            Decision::Expired => "The round has ended without it.",
+            Decision::Superseded => &match self.close_time {
+                Some(time) => format!(
+                    "A later extension has replaced it, and a close cannot move back. Round {} closes {}.",
+                    self.round,
+                    format_deadline(time)
+                ),
+                None => "It was adopted, but the round has been cancelled since.".to_owned(),
+            },
+            Decision::Expired => "The round has moved on, so it can no longer take effect.",
             Decision::Pending => {
                 "Not decided yet. It can still take effect; `tally round status` shows its state."
             }
@@ -118,6 +137,27 @@ impl Proposer {
         })
     }
 
+    /// Decides a cancellation by the certified end of its round. A cancelled round can end, and take
+    /// its proposals with it, between two polls.
+    async fn decide_by_ending(
+        &self,
+        proposal: &Proposal,
+        statuses: &[NodeStatus],
+    ) -> Option<Decision> {
+        let (round, proposed) = (proposal.round, Cancellation::from_motion(&proposal.motion)?);
+        statuses.iter().find(|status| status.round > round)?;
+        let decode = |bytes: &[u8]| decode_ending(self.client.committee(), round, bytes);
+        let ending = self.client.get_document(round, "ending", None, decode);
+        Some(match ending.await.ok()? {
+            RoundEnding::Cancelled { cancellation, .. }
+                if cancellation.kind == proposed.kind && cancellation.reason == proposed.reason =>
+            {
+                Decision::Adopted
+            }
+            _ => Decision::Expired,
+        })
+    }
+
     /// Sends `proposal`, which has no further effect if the nodes already have it.
     pub async fn propose(
         &self,
@@ -126,22 +166,24 @@ impl Proposer {
     ) -> anyhow::Result<ProposalReport> {
         let committee = self.client.committee();
         let (round, digest) = (proposal.round, proposal.get_digest(committee));
-        let is_cancellation = Cancellation::from_motion(&proposal.motion).is_some();
         let signed = SignedProposal::new(committee, &self.key, proposal);
+        let resend_interval = match signed.proposal.motion {
+            Motion::Open(_) => MANIFEST_RESEND_INTERVAL,
+            _ => RESEND_INTERVAL,
+        };
         let (progress, start_time) = (
             output.start_progress("Waiting for approvals"),
             Instant::now(),
         );
-        self.client
-            .propose(&signed)
-            .await
-            .map_err(explain_refusal)?;
+        let first_node = self.client.post_proposal(&signed, |_| 0).await;
+        let mut entry_nodes = vec![first_node.map_err(explain_refusal)?];
 
         let mut report = ProposalReport {
             round,
             digest,
             decision: Decision::Pending,
             answers: None,
+            close_time: None,
         };
         let mut send_time = Instant::now();
         loop {
@@ -149,7 +191,13 @@ impl Proposer {
             report.answers = find_proposal(committee, &statuses, digest)
                 .cloned()
                 .or(report.answers);
-            report.decision = decide_proposal(committee, &statuses, round, digest, is_cancellation);
+            report.close_time = find_close_time(committee, &statuses, digest);
+            report.decision = decide_proposal(committee, &statuses, &signed.proposal, digest);
+            if report.decision == Decision::Pending
+                && let Some(decision) = self.decide_by_ending(&signed.proposal, &statuses).await
+            {
+                report.decision = decision;
+            }
             if report.decision != Decision::Pending || start_time.elapsed() >= self.timeout {
                 let is_adopted = report.decision == Decision::Adopted;
                 report
@@ -168,9 +216,21 @@ impl Proposer {
                     committee.threshold(),
                     objections.len()
                 )),
-                None if send_time.elapsed() >= RESEND_INTERVAL => {
-                    // An error here does not undo the first attempt, so the statuses still decide.
-                    let _ = self.client.propose(&signed).await;
+                None if send_time.elapsed() >= resend_interval => {
+                    let get_penalty = |node| {
+                        let attempt_count =
+                            entry_nodes.iter().filter(|used| **used == node).count();
+                        2 * attempt_count + usize::from(!has_quorum(committee, &statuses, node))
+                    };
+                    let resend = self.client.post_proposal(&signed, get_penalty);
+                    match timeout(self.timeout.saturating_sub(start_time.elapsed()), resend).await {
+                        Ok(Ok(node)) => entry_nodes.push(node),
+                        Ok(Err(error)) if is_inapplicable(committee, &error) => {
+                            return Err(explain_refusal(error));
+                        }
+                        // Another error does not undo the first attempt, so the statuses still decide.
+                        _ => {}
+                    }
                     send_time = Instant::now();
                 }
                 None => progress.set_text(&format!(
@@ -193,14 +253,50 @@ fn explain_refusal(error: ClientError) -> anyhow::Error {
     }
 }
 
+/// Returns whether a weak quorum has refused a proposal that it has not adopted.
+fn is_inapplicable(committee: &Committee, error: &ClientError) -> bool {
+    let ClientError::Unavailable { errors, .. } = error else {
+        return false;
+    };
+    let is_refusal = |error: &&ClientError| error.code() == Some(ErrorCode::InvalidProposal);
+    errors.iter().filter(is_refusal).count() >= committee.weak_quorum()
+}
+
+fn has_quorum(committee: &Committee, statuses: &[NodeStatus], node: NodeId) -> bool {
+    let status = statuses.iter().filter(|status| status.node == node);
+    let peers = status.flat_map(|status| &status.peers);
+    peers.filter(|peer| peer.is_live).count() + 1 >= committee.threshold()
+}
+
+/// Returns the latest close that a weak quorum has reached since it adopted the proposal `digest`,
+/// unless the round is cancelled.
+fn find_close_time(
+    committee: &Committee,
+    statuses: &[NodeStatus],
+    digest: Digest,
+) -> Option<Timestamp> {
+    let is_adoption = |proposal: &ProposalStatus| proposal.digest == digest && proposal.is_adopted;
+    let mut close_times: Vec<_> = (statuses.iter())
+        .filter(|status| {
+            status.phase != Phase::Cancelled && status.proposals.iter().any(is_adoption)
+        })
+        .filter_map(|status| status.close_time)
+        .collect();
+    close_times.sort_unstable();
+    close_times
+        .into_iter()
+        .rev()
+        .nth(committee.weak_quorum() - 1)
+}
+
 /// Statuses are unsigned, so each conclusion needs enough of them to include an honest node's.
 fn decide_proposal(
     committee: &Committee,
     statuses: &[NodeStatus],
-    round: RoundId,
+    &Proposal { round, ref motion }: &Proposal,
     digest: Digest,
-    is_cancellation: bool,
 ) -> Decision {
+    let is_cancellation = Cancellation::from_motion(motion).is_some();
     let has_weak_quorum = |predicate: &dyn Fn(&NodeStatus) -> bool| {
         statuses.iter().filter(|status| predicate(status)).count() >= committee.weak_quorum()
     };
@@ -210,23 +306,24 @@ fn decide_proposal(
             .iter()
             .any(|proposal| proposal.digest == digest && predicate(proposal))
     };
-    // A cancelled round can end, and take its proposals with it, between two polls.
-    let has_ended = |status: &NodeStatus, is_adoption: bool| {
-        let mut ended_rounds = status.ended_rounds.iter();
-        ended_rounds.any(|ended| {
-            ended.round == round && (is_cancellation && ended.is_cancelled) == is_adoption
-        })
-    };
     let spare_count = committee.node_count() - committee.threshold();
-    if has_weak_quorum(&|status| {
-        is_proposal(status, &|proposal| proposal.is_adopted) || has_ended(status, true)
-    }) {
+    let is_adopted = |status: &NodeStatus| is_proposal(status, &|proposal| proposal.is_adopted);
+    let is_undone = |status: &NodeStatus| match motion {
+        Motion::Extend { close_time } if status.close_time > Some(*close_time) => true,
+        _ => !is_cancellation && status.phase == Phase::Cancelled,
+    };
+    if has_weak_quorum(&|status| is_adopted(status) && is_undone(status)) {
+        Decision::Superseded
+    } else if has_weak_quorum(&|status| is_adopted(status) && !is_undone(status)) {
         Decision::Adopted
     } else if has_weak_quorum(&|status| {
         is_proposal(status, &|proposal| proposal.objections.len() > spare_count)
     }) {
         Decision::Declined
-    } else if has_weak_quorum(&|status| has_ended(status, false)) {
+    } else if has_weak_quorum(&|status| {
+        is_proposal(status, &|proposal| proposal.is_expired)
+            || !is_cancellation && status.round > round
+    }) {
         Decision::Expired
     } else {
         Decision::Pending

@@ -11,6 +11,7 @@ mod exchange;
 mod lanes;
 mod operators;
 mod outages;
+mod proposals;
 mod rounds;
 mod scenarios;
 mod sheets;

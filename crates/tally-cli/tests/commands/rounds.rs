@@ -6,7 +6,7 @@ use crate::workspace::Workspace;
 
 const CARRIERS: [&str; 5] = ["A", "B", "C", "D", "E"];
 
-fn prepare_exchange() -> Workspace {
+pub fn prepare_exchange() -> Workspace {
     let workspace = Workspace::new();
     CARRIERS
         .into_iter()

@@ -9,8 +9,8 @@ use futures_util::stream::FuturesUnordered;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Digest, LaneCurve, LaneIndex, PublicKey, PublishedResult, ResultOverview, RosterEntry, RoundId,
-    SignedProposal, SigningKey, Statement, VerifiedRound,
+    Digest, LaneCurve, LaneIndex, NodeId, PublicKey, PublishedResult, ResultOverview, RosterEntry,
+    RoundId, SignedProposal, SigningKey, Statement, VerifiedRound,
 };
 
 use super::driver::Driver;
@@ -183,6 +183,19 @@ impl Client {
     /// nodes' statuses. Only they show whether it was logged and adopted; if it does not appear,
     /// proposing it again is safe.
     pub async fn propose(&self, proposal: &SignedProposal) -> Result<Digest, ClientError> {
+        let node = self.post_proposal(proposal, |_| 0).await?;
+        // That node may be cut off from the log, so the next call starts with another.
+        self.0.health.lock().demote_node(node, self.now());
+        Ok(proposal.proposal.get_digest(self.committee()))
+    }
+
+    /// Does what [`Self::propose`] does, but tries the nodes with the lowest `get_penalty` first,
+    /// and returns the node that took the proposal.
+    pub async fn post_proposal(
+        &self,
+        proposal: &SignedProposal,
+        get_penalty: impl Fn(NodeId) -> usize,
+    ) -> Result<NodeId, ClientError> {
         let bytes = Bytes::from(encode_versioned(proposal));
         let post = |node| {
             let body = Some(("application/octet-stream", bytes.clone()));
@@ -197,16 +210,19 @@ impl Client {
                     .await;
                 check_response(result)
                     .await
+                    .map(|_| node)
                     .map_err(|failure| ClientError::from_failure(node, failure))
             }
         };
-        let mut queue = self.0.health.rank_nodes(self.now()).into_iter();
+        let mut nodes = self.0.health.rank_nodes(self.now());
+        nodes.sort_by_key(|node| get_penalty(*node));
+        let mut queue = nodes.into_iter();
         let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::<ClientError>::new());
         let is_final = |error: &&ClientError| error.code().is_some_and(|code| !code.is_retryable());
         while errors.iter().filter(is_final).count() < self.committee().weak_quorum() {
             requests.extend(queue.next().map(post));
             match tokio::time::timeout(PROPOSAL_HEDGE_DELAY, requests.next()).await {
-                Ok(Some(Ok(_))) => return Ok(proposal.proposal.get_digest(self.committee())),
+                Ok(Some(Ok(node))) => return Ok(node),
                 Ok(Some(Err(error))) => errors.push(error),
                 Ok(None) => break,
                 Err(_) => {}

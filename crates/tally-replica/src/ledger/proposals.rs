@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use tally_protocol::api::{Objection, ProposalStatus};
-use tally_protocol::{Digest, Manifest, Motion, NodeId, NodeSet};
+use tally_protocol::{Digest, Manifest, Motion, NodeId, NodeSet, RecordBody};
 
-use super::Position;
+use super::{Ledger, Position};
 
 /// The number of proposals of each kind that a round considers.
 const MAX_PROPOSALS_PER_KIND: usize = 64;
@@ -78,6 +78,35 @@ impl Proposals {
     }
 }
 
+impl Ledger {
+    pub fn get_proposal_status(&self, proposal: &ProposalState) -> ProposalStatus {
+        ProposalStatus {
+            is_expired: !proposal.is_adopted && self.check_motion(&proposal.motion).is_err(),
+            ..proposal.get_status()
+        }
+    }
+
+    /// Returns why `node` declines `proposal`, in the log or in a stored record that is not ordered
+    /// yet. [`Objection::PAST_CLOSE`] overrules any other reason.
+    pub fn find_objection<'a>(
+        &'a self,
+        proposal: &'a ProposalState,
+        node: NodeId,
+    ) -> Option<&'a str> {
+        let records = self.records.values().flatten();
+        let unordered_reasons = records.filter_map(|record| match &record.statement.body {
+            RecordBody::Decline {
+                proposal: digest,
+                reason,
+            } if record.signer == node && *digest == proposal.digest => Some(reason),
+            _ => None,
+        });
+        (unordered_reasons.chain(proposal.objections.get(&node)))
+            .map(String::as_str)
+            .max_by_key(|reason| (*reason == Objection::PAST_CLOSE, *reason))
+    }
+}
+
 impl ProposalState {
     pub fn is_late_void(&self) -> bool {
         matches!(self.motion, Motion::LateVoid { .. })
@@ -120,6 +149,7 @@ impl ProposalState {
                 })
                 .collect(),
             is_adopted: self.is_adopted,
+            is_expired: false,
         }
     }
 }

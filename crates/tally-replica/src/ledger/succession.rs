@@ -73,6 +73,7 @@ impl Successors {
                 close_time: None,
                 approvals: copies.keys().copied().collect(),
                 objections: Vec::new(),
+                is_expired: false,
                 is_adopted: adopted == Some(digest),
             })
     }
