@@ -12,7 +12,7 @@ use tally_protocol::{
     VerifiedRound,
 };
 
-/// The largest round, result or claim list that a driver has to read.
+/// The largest document that a driver has to read, unless [`Document::with_source_size`] allows more.
 pub const MAX_DOCUMENT_SIZE: usize = 128 << 20;
 
 /// Something that nodes serve about a round.
@@ -25,6 +25,8 @@ pub struct Document {
     committee: Digest,
     /// One per node if the request is signed, and otherwise none.
     tokens: Arc<[ReadToken]>,
+    /// See [`Self::with_source_size`].
+    pub(crate) source_size: u64,
     /// What it is, for error messages.
     pub subject: String,
 }
@@ -45,6 +47,7 @@ impl Document {
             query: query.replacen('?', "&", 1),
             committee: *committee.get_round_committee(round).id(),
             tokens: Arc::default(),
+            source_size: 0,
             subject,
         }
     }
@@ -55,6 +58,16 @@ impl Document {
             path: Committee::API_PATH.to_owned(),
             subject: "the chain of committees".to_owned(),
             ..Self::new(committee, committee.file().first_round, "")
+        }
+    }
+
+    /// States that a node builds the document from at most `source_size` bytes, and that it is no
+    /// longer than that. This raises the request's size limit and timeout if they are too low for it.
+    #[must_use]
+    pub fn with_source_size(self, source_size: u64) -> Self {
+        Self {
+            source_size,
+            ..self
         }
     }
 

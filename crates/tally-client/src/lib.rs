@@ -31,8 +31,8 @@ mod watch;
 pub use award::{
     AwardKeyMismatch, AwardProof, AwardProofError, AwardRecord, Awards, CarrierAwards, Dispute,
     DisputeError, LaneNotShort, LaneOutcome, NonDeclarer, OutcomeKind, ProvenAwards, ProvenFault,
-    ProvenLane, Publication, decode_declarations, decode_notice, decode_openings, decode_standing,
-    decode_totals,
+    ProvenLane, Publication, SelectionError, decode_declarations, decode_notice, decode_openings,
+    decode_standing, decode_totals,
 };
 pub use book::{
     BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryScope, RecoveryStep,
@@ -47,7 +47,10 @@ pub use document::{
 pub use download::Download;
 pub use health::{NodeHealth, Profile};
 #[cfg(feature = "http")]
-pub use http::{Client, ClientError, RecordReader, Socket, SocketLayer, SubmitOptions, Watcher};
+pub use http::{
+    Client, ClientError, RecordReader, SelectionRegister, Socket, SocketLayer, SubmitOptions,
+    Watcher,
+};
 pub use operation::{Command, Operation, RequestId};
 pub use prepare::{
     ITEMS_PER_SUBMISSION, PrepareError, PreparedBid, SUBMISSION_SIZE, prepare_bid,

@@ -8,6 +8,9 @@ use tally_protocol::{Answers, Committee, NodeId, RoundId, Submission};
 
 use crate::{Document, MAX_DOCUMENT_SIZE};
 
+/// The bytes per second from which a busy node builds a document before it starts the response.
+const MIN_BUILD_RATE: u64 = 4 << 20;
+
 /// What a node is asked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -119,8 +122,10 @@ impl Request {
 
     /// The largest reply that a driver has to read.
     pub fn max_response_size(&self) -> usize {
-        match self.call {
-            Call::Document(_) => MAX_DOCUMENT_SIZE,
+        match &self.call {
+            Call::Document(document) => {
+                MAX_DOCUMENT_SIZE.max(document.source_size.try_into().unwrap_or(usize::MAX))
+            }
             // Two receipts for each of 256 items, from a committee of 64.
             _ => 4 << 20,
         }
@@ -137,7 +142,9 @@ impl Request {
             }
             Call::Status => Duration::from_secs(3),
             Call::Heartbeats => Self::IDLE_TIMEOUT,
-            Call::Document(_) => Duration::from_secs(5),
+            Call::Document(ref document) => {
+                Duration::from_secs((document.source_size / MIN_BUILD_RATE).max(5))
+            }
         }
     }
 

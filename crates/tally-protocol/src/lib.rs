@@ -38,10 +38,11 @@ mod submission;
 mod withdrawal;
 
 pub use award::{
-    AwardError, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned, LaneAward,
-    LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
-    PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, Standing, StandingTree,
-    count_awards, create_shortfall, derive_award_secret, derive_blinding, draw_awards,
+    AwardError, Ballot, Claim, DeclarationSummary, Declarations, DeclaredTotal, ExchangeSigned,
+    LaneAward, LaneCount, LaneDeclarations, LaneOpenings, LaneStanding, Notice, PublishedClaims,
+    PublishedDeclarations, PublishedStanding, PublishedTotals, Ranking, SelectionRequest,
+    SelectionState, Standing, StandingTree, count_awards, create_shortfall, derive_award_secret,
+    derive_blinding, draw_awards,
 };
 pub use bid_check::ValidBid;
 pub use certificate::{Certificate, CertificateError, Signed, Statement};

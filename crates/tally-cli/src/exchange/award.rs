@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use serde::Serialize;
 use serde_json::json;
-use tally_client::{Awards, Client, Publication};
+use tally_client::{Awards, Client, Publication, SelectionRegister};
 use tally_protocol::rows::{list_awards, list_unfilled_lanes};
 use tally_protocol::{
     Declarations, LaneAward, LaneSummary, Manifest, NodeSet, PublishedDeclarations, RoundId,
@@ -285,12 +285,21 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             output.start_progress("Deriving the awards"),
         );
         let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations)?;
-        let openings = client
-            .get_openings(&round, &published.checkpoint.statement)
-            .await;
-        let openings = openings.ok().map(|signed| signed.statement);
-        let (relist, key_path) = (&arguments.relist, &arguments.key.key_path);
-        let selection = relist.apply(manifest, &mut awards, openings.as_ref(), key_path)?;
+        let register = SelectionRegister {
+            client: &client,
+            round: &round,
+            checkpoint: &published.checkpoint.statement,
+            exchange_key: &key,
+        };
+        let relisted_lanes = (arguments.relist)
+            .select_lanes(
+                register,
+                &awards,
+                &arguments.key.key_path,
+                arguments.dry_run,
+            )
+            .await?;
+        awards.relist_lanes(&relisted_lanes)?;
         let lane_awards = awards.list_lane_awards();
         let rows = list_awards(manifest, &summaries, &lane_awards);
         let unfilled_lanes = list_unfilled_lanes(manifest, &summaries, &lane_awards);
@@ -311,7 +320,6 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
 
         let (mut nodes, mut notice_count) = (NodeSet::default(), 0);
         if !arguments.dry_run {
-            selection.save(manifest)?;
             let publication = awards.create_publication(&published.checkpoint.statement);
             progress.set_text("posting the notices");
             nodes = post_notices(&client, id, &publication).await?;
@@ -324,7 +332,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             "awarded_count": lane_awards.iter().map(|award| award.winners.len()).sum::<usize>(),
             "shortfall": lane_awards.iter().map(|award| u64::from(award.shortfall)).sum::<u64>(),
             "unfilled_lane_count": unfilled_lanes.len(),
-            "relisted_lanes": list_lane_ids(manifest, &selection.lanes),
+            "relisted_lanes": list_lane_ids(manifest, &relisted_lanes),
             "notice_count": notice_count,
             "nodes": nodes.iter().collect::<Vec<_>>(),
             "short_lanes": shortfalls.lanes,

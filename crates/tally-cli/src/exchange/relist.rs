@@ -1,15 +1,19 @@
 //! The options of `tally exchange award` that award a short lane to nobody.
+//!
+//! The exchange must sign notices for only one selection of lanes, whichever machine runs the command.
+//! So a quorum stores the selection first. A copy beside the key outlasts the loss of the nodes' disks.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use tally_client::Awards;
-use tally_protocol::{LaneIndex, LaneOpenings, Manifest};
+use tally_client::{Awards, SelectionRegister};
+use tally_protocol::{LaneIndex, Manifest};
 
-use crate::files::{create_private_file, read_file};
+use crate::files::{create_private_file, read_file, write_private_file};
 use crate::round::{find_lanes, format_lanes, list_lane_ids};
 
-const MAX_SELECTION_FILE_SIZE: u64 = 16 << 20;
+/// JSON escapes a quote or a backslash in an id with a second byte.
+const MAX_SELECTION_FILE_SIZE: usize = Manifest::MAX_LANES * (2 * Manifest::MAX_TEXT_LENGTH + 4);
 
 #[derive(clap::Args)]
 pub struct RelistArguments {
@@ -22,56 +26,90 @@ pub struct RelistArguments {
     relist_all: bool,
 }
 
-/// The lanes that one run re-lists.
-///
-/// The exchange must sign only one selection for a round. A failed upload can leave notices on a node,
-/// which could serve them with the openings of another selection.
-pub struct Selection {
-    pub lanes: Vec<LaneIndex>,
-    /// Where to store it, unless it is already final or no lane is short.
-    unsaved_path: Option<PathBuf>,
-}
-
 impl RelistArguments {
-    /// Re-lists the selected lanes in `awards`. A selection that is `published`, or stored beside
-    /// `key_path`, is final.
-    pub fn apply(
+    /// Returns the lanes to re-list in `awards`: those of an earlier run, or else those of the
+    /// options. They are final unless `is_dry_run`.
+    pub async fn select_lanes(
         &self,
-        manifest: &Manifest,
-        awards: &mut Awards,
-        published: Option<&LaneOpenings>,
+        register: SelectionRegister<'_>,
+        awards: &Awards<'_>,
         key_path: &Path,
-    ) -> anyhow::Result<Selection> {
-        let short_lanes = awards.list_short_lanes();
-        let path = key_path.with_added_extension(format!("relisted-{}", manifest.get_digest()));
-        let final_lanes = match published {
-            Some(openings) => Some(openings.relisted_lanes.keys().copied().collect()),
-            None => read_selection(manifest, &path)
-                .with_context(|| format!("cannot read {}", path.display()))?,
-        };
-        let unsaved_path = (final_lanes.is_none() && !short_lanes.is_empty()).then_some(path);
-        let mut lanes = match self.relist_all {
-            true => short_lanes,
+        is_dry_run: bool,
+    ) -> anyhow::Result<Vec<LaneIndex>> {
+        let manifest = register.round.manifest();
+        let requested_lanes = match self.relist_all {
+            true => awards.list_short_lanes(),
             false => find_lanes(manifest, &self.relist)?,
         };
-        if let Some(final_lanes) = final_lanes {
-            ensure!(
-                lanes.is_empty() || lanes == final_lanes,
-                "the awards are already {}, with these lanes re-listed: [{}]; omit --relist and --relist-all",
-                if published.is_some() {
-                    "published"
-                } else {
-                    "signed"
-                },
-                format_lanes(manifest, &final_lanes)
-            );
-            lanes = final_lanes;
+        awards.check_selection(&requested_lanes)?;
+        // A request that depended on the actual shortfalls would disclose them to the nodes.
+        if !awards.may_have_short_lane() {
+            return Ok(requested_lanes);
         }
-        awards.relist_lanes(&lanes)?;
-        Ok(Selection {
+        let mut file = SelectionFile::open(manifest, key_path)?;
+        let mut choose_lanes = |earlier_lanes: Option<Vec<LaneIndex>>, state: &str| {
+            let earlier_lanes = earlier_lanes.or_else(|| file.lanes.clone());
+            let lanes = earlier_lanes.unwrap_or_else(|| requested_lanes.clone());
+            ensure!(
+                requested_lanes.is_empty() || requested_lanes == lanes,
+                "the awards are already {state}, with these lanes re-listed: [{}]; omit --relist and --relist-all",
+                format_lanes(manifest, &lanes)
+            );
+            // Only a real choice needs a writable directory for the key.
+            let is_choice = state == SIGNED && !awards.list_short_lanes().is_empty();
+            if !is_dry_run && (is_choice || file.lanes.is_some()) {
+                file.save_lanes(&lanes)?;
+            }
+            Ok(lanes)
+        };
+        let openings = (register.client).find_openings(register.round, register.checkpoint);
+        match openings.await? {
+            Some(openings) => {
+                let lanes = openings.relisted_lanes.into_keys().collect();
+                choose_lanes(Some(lanes), PUBLISHED)
+            }
+            None if is_dry_run => choose_lanes(register.read_lanes().await?, SIGNED),
+            None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
+        }
+    }
+}
+
+/// How far an earlier run has come.
+const SIGNED: &str = "signed";
+const PUBLISHED: &str = "published";
+
+/// The copy of a round's selection beside the key.
+struct SelectionFile<'a> {
+    manifest: &'a Manifest,
+    path: PathBuf,
+    lanes: Option<Vec<LaneIndex>>,
+}
+
+impl<'a> SelectionFile<'a> {
+    fn open(manifest: &'a Manifest, key_path: &Path) -> anyhow::Result<Self> {
+        let path = key_path.with_added_extension(format!("relisted-{}", manifest.get_digest()));
+        let lanes = read_selection(manifest, &path)
+            .with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self {
+            manifest,
+            path,
             lanes,
-            unsaved_path,
         })
+    }
+
+    /// Fails if a concurrent run has created the file. It replaces the selection of a run that
+    /// reached no quorum.
+    fn save_lanes(&mut self, lanes: &[LaneIndex]) -> anyhow::Result<()> {
+        let bytes = serde_json::to_vec(&list_lane_ids(self.manifest, lanes))?;
+        let result = match self.lanes.replace(lanes.to_vec()) {
+            Some(stored_lanes) if stored_lanes == lanes => Ok(()),
+            Some(_) => write_private_file(&self.path, |file| file.write_all(&bytes)),
+            None => create_private_file(&self.path, |file| file.write_all(&bytes)),
+        };
+        result.context(
+            "no notice was posted, since the selection of re-listed lanes must first be stored \
+             beside --key; for a key in a read-only directory, pass a symbolic link to it",
+        )
     }
 }
 
@@ -79,21 +117,6 @@ fn read_selection(manifest: &Manifest, path: &Path) -> anyhow::Result<Option<Vec
     if !path.try_exists()? {
         return Ok(None);
     }
-    let ids: Vec<String> = serde_json::from_slice(&read_file(path, MAX_SELECTION_FILE_SIZE)?)?;
-    find_lanes(manifest, &ids).map(Some)
-}
-
-impl Selection {
-    /// Makes the selection final, which must precede the first upload. Fails if a concurrent run has
-    /// stored one.
-    pub fn save(&self, manifest: &Manifest) -> anyhow::Result<()> {
-        let Some(path) = &self.unsaved_path else {
-            return Ok(());
-        };
-        let bytes = serde_json::to_vec(&list_lane_ids(manifest, &self.lanes))?;
-        create_private_file(path, |file| file.write_all(&bytes)).context(
-            "no notice was posted, since the selection of re-listed lanes must first be stored \
-             beside --key; for a key in a read-only directory, pass a symbolic link to it",
-        )
-    }
+    let bytes = read_file(path, MAX_SELECTION_FILE_SIZE as u64)?;
+    find_lanes(manifest, &serde_json::from_slice::<Vec<String>>(&bytes)?).map(Some)
 }

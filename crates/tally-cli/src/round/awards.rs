@@ -64,15 +64,19 @@ async fn fetch_awards(
         let published = client.get_declarations(&round, key).await?;
         let mut awards = Awards::derive(&round, key, &summaries, &published.declarations)?;
         match client
-            .get_openings(&round, &published.checkpoint.statement)
+            .find_openings(&round, &published.checkpoint.statement)
             .await
         {
-            Ok(signed) => {
-                awards
-                    .relist_lanes(&Vec::from_iter(signed.statement.relisted_lanes.into_keys()))?;
+            Ok(Some(openings)) => {
+                awards.relist_lanes(&Vec::from_iter(openings.relisted_lanes.into_keys()))?;
                 Content::Carriers(awards.list_lane_awards())
             }
-            Err(_) => Content::UnpostedCarriers(awards.list_lane_awards()),
+            Ok(None) => Content::UnpostedCarriers(awards.list_lane_awards()),
+            // Without a short lane, the certified documents determine the awards.
+            Err(_) if awards.list_short_lanes().is_empty() => {
+                Content::Carriers(awards.list_lane_awards())
+            }
+            Err(error) => return Err(error.into()),
         }
     } else {
         let (published, openings) = client.get_totals(&round).await?;

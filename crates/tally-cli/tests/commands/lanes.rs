@@ -49,7 +49,7 @@ fn withdrawn_lane_is_never_decrypted_and_the_others_are_awarded() {
 }
 
 /// Carrier A bids the lowest price on the first two lanes, and never claims. B qualifies on all three.
-fn claim_without_the_floor_bidder(options: &str) -> Workspace {
+pub fn claim_without_the_floor_bidder(options: &str) -> Workspace {
     let lanes = [
         ("SHORT".to_owned(), 3, PRICES),
         ("KEPT".to_owned(), 2, PRICES),

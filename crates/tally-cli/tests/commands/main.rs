@@ -14,7 +14,9 @@ mod outages;
 mod proposals;
 mod rounds;
 mod scenarios;
+mod selection;
 mod sheets;
+mod size_limits;
 mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;

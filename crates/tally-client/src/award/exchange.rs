@@ -26,6 +26,20 @@ pub struct AwardKeyMismatch;
 #[error("lane {0:?} cannot be re-listed: it has no clearing price, or its winners meet the demand")]
 pub struct LaneNotShort(String);
 
+/// Why the awards cannot be published with a selection of re-listed lanes.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SelectionError {
+    /// It has a lane that is not short.
+    #[error(transparent)]
+    NotShort(#[from] LaneNotShort),
+    /// The openings could have this many bytes.
+    #[error(
+        "the proofs of the re-listed lanes take {0} bytes, and nodes accept {limit}; re-list fewer lanes",
+        limit = LaneOpenings::MAX_SIZE
+    )]
+    TooLarge(usize),
+}
+
 /// The decision on every declaration of a round. It names the winners, so keep it private.
 #[derive(Debug)]
 pub struct Awards<'a> {
@@ -120,14 +134,37 @@ impl<'a> Awards<'a> {
         })
     }
 
-    /// Awards each of the short `lanes` to nobody.
-    pub fn relist_lanes(&mut self, lanes: &[LaneIndex]) -> Result<(), LaneNotShort> {
+    /// Returns whether a lane could be short, judging only by the number of its declarers.
+    pub fn may_have_short_lane(&self) -> bool {
+        let mut lanes = (self.declarations.lanes.iter()).zip(&self.round.manifest().lanes);
+        lanes.any(|(lane, terms)| {
+            let non_declarer_count = lane.non_declarers.len() as u32;
+            non_declarer_count > 0 && lane.supply.saturating_sub(non_declarer_count) < terms.demand
+        })
+    }
+
+    /// Checks that nodes would accept the awards with `lanes` re-listed.
+    pub fn check_selection(&self, lanes: &[LaneIndex]) -> Result<(), SelectionError> {
+        self.check_short_lanes(lanes)?;
+        match LaneOpenings::get_max_size(self.round, lanes.iter().copied()) {
+            ..=LaneOpenings::MAX_SIZE => Ok(()),
+            size => Err(SelectionError::TooLarge(size)),
+        }
+    }
+
+    fn check_short_lanes(&self, lanes: &[LaneIndex]) -> Result<(), LaneNotShort> {
         if let Some(lane) = lanes.iter().find(|lane| !self.is_short(**lane)) {
             let terms = self.round.manifest().get_lane(*lane);
             return Err(LaneNotShort(
                 terms.map_or_else(|| lane.to_string(), |terms| terms.id.clone()),
             ));
         }
+        Ok(())
+    }
+
+    /// Awards each of the short `lanes` to nobody.
+    pub fn relist_lanes(&mut self, lanes: &[LaneIndex]) -> Result<(), LaneNotShort> {
+        self.check_short_lanes(lanes)?;
         for lane in lanes {
             self.decisions[lane.0 as usize].fill(Decision::Relisted);
             self.relisted_lanes.insert(*lane);

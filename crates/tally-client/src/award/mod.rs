@@ -12,7 +12,9 @@ use tally_protocol::{
 };
 
 pub use self::dispute::{Dispute, DisputeError, ProvenFault};
-pub use self::exchange::{AwardKeyMismatch, Awards, LaneNotShort, NonDeclarer, Publication};
+pub use self::exchange::{
+    AwardKeyMismatch, Awards, LaneNotShort, NonDeclarer, Publication, SelectionError,
+};
 pub use self::outcome::{CarrierAwards, LaneOutcome, OutcomeKind};
 pub use self::proof::{AwardProof, AwardProofError, AwardRecord, ProvenAwards, ProvenLane};
 use crate::DocumentError;

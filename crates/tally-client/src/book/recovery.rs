@@ -11,7 +11,7 @@ use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
     Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, RecordQuery, SigningKey,
-    VerifiedRound,
+    Submission, VerifiedRound,
 };
 
 use super::{BidBook, SavedItem, SavedLane};
@@ -25,6 +25,17 @@ pub struct RecordedItems {
 }
 
 impl RecordedItems {
+    /// Returns a bound on the size in bytes of one carrier's list in `round`. A lane has at most one
+    /// accepted bid and claim, each of which may be the only accepted item of a full submission.
+    pub fn get_max_size(round: &VerifiedRound) -> u64 {
+        const SUBMISSION_OVERHEAD: usize = 256 + Submission::MAX_ITEMS * (size_of::<ItemId>() + 1);
+
+        let layout = round.layout();
+        let claim_size = (layout.claim_proof_size()).max(round.award_key().declaration_size());
+        let lane_size = layout.bid_size() + claim_size + 2 * SUBMISSION_OVERHEAD;
+        lane_size as u64 * round.manifest().lanes.len() as u64
+    }
+
     /// Decodes the body of `GET /v1/rounds/{round}/carriers/{key}/submissions`, and checks that
     /// `key` signed every item.
     pub fn decode(

@@ -14,10 +14,11 @@ use tally_protocol::{
 };
 use tokio::time::{Instant, timeout_at};
 
+use super::body::HttpResponse;
 use super::driver::Driver;
 use super::{Client, ClientError, check_response};
 use crate::{
-    CarrierAwards, Document, Download, Publication, RecordedItems, decode_claims,
+    CarrierAwards, Document, Download, Failure, Publication, RecordedItems, decode_claims,
     decode_declarations, decode_notice, decode_openings, decode_standing, decode_totals,
 };
 
@@ -26,7 +27,7 @@ const UPLOAD_SIZE: usize = 512 << 10;
 /// The requests in flight to one node. One alone leaves a link idle for most of each round trip.
 const CONCURRENT_UPLOAD_COUNT: usize = 4;
 /// A node builds every standing before it answers the first request.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
+pub(super) const UPLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// Once a quorum has the awards, the other nodes get as long again, and at least this long.
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -117,28 +118,35 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the bound on the size of the declarations that follows from the certified result.
+    async fn get_declarations_size(&self, round: &VerifiedRound) -> Result<u64, ClientError> {
+        let summaries = self.get_lane_summaries(round).await?;
+        Ok(PublishedDeclarations::get_max_size(&summaries))
+    }
+
     /// Returns the certified declarations of an ended round.
     pub async fn get_declarations(
         &self,
         round: &VerifiedRound,
         exchange_key: &SigningKey,
     ) -> Result<PublishedDeclarations, ClientError> {
-        let document = self.sign_document(round.id(), "declarations", exchange_key);
+        let document = (self.sign_document(round.id(), "declarations", exchange_key))
+            .with_source_size(self.get_declarations_size(round).await?);
         let decode = |bytes: &[u8]| decode_declarations(round, bytes);
         self.download_document(document, None, decode).await
     }
 
-    /// Returns the certified totals of an ended round, and the exchange's openings if a node has them.
+    /// Returns the certified totals of an ended round, and the result of [`Self::find_openings`].
     pub async fn get_totals(
         &self,
         round: &VerifiedRound,
     ) -> Result<(PublishedTotals, Option<LaneOpenings>), ClientError> {
         let decode = |bytes: &[u8]| decode_totals(round, bytes);
-        let totals = self
-            .get_document(round.id(), "declarations/totals", None, decode)
-            .await?;
-        let openings = self.get_openings(round, &totals.checkpoint.statement).await;
-        Ok((totals, openings.ok().map(|signed| signed.statement)))
+        let document = Document::new(self.committee(), round.id(), "declarations/totals")
+            .with_source_size(self.get_declarations_size(round).await?);
+        let totals = self.download_document(document, None, decode).await?;
+        let openings = (self.find_openings(round, &totals.checkpoint.statement)).await?;
+        Ok((totals, openings))
     }
 
     /// Returns the exchange's public statement about the round that `checkpoint` ended.
@@ -188,27 +196,25 @@ impl Client {
         key: &SigningKey,
         resource: &str,
     ) -> RecordReader {
-        let document = self.sign_document(round.id(), resource, key);
+        let document = (self.sign_document(round.id(), resource, key))
+            .with_source_size(RecordedItems::get_max_size(round));
         RecordReader {
             driver: Driver::new(self, Download::new(document, self.now(), None)),
             key: key.public_key(),
         }
     }
 
-    async fn post_body(
+    pub(super) async fn post_body(
         &self,
         node: NodeId,
         round: RoundId,
         resource: &str,
         body: &Bytes,
-    ) -> Result<(), ClientError> {
+    ) -> Result<HttpResponse, Failure> {
         let path = format!("/v1/rounds/{round}/{resource}");
         let target = (&*path, Some(("application/octet-stream", body.clone())));
         let response = self.send_request(node, hyper::Request::builder(), target, UPLOAD_TIMEOUT);
-        let result = check_response(response.await).await;
-        result
-            .map(drop)
-            .map_err(|failure| ClientError::from_failure(node, failure))
+        check_response(response.await).await
     }
 
     /// Posts no notices to every node, which makes it build the standings of the ended `round`
@@ -234,15 +240,15 @@ impl Client {
         let notices = &encode_uploads(&publication.notices);
         let openings = &Bytes::from(encode_versioned(&publication.openings));
         let post_all = async |node| {
-            let requests =
-                stream::iter(notices).map(|body| self.post_body(node, round, "notices", body));
-            requests
+            let post = |resource, body| async move {
+                let result = self.post_body(node, round, resource, body).await;
+                (result.map(drop)).map_err(|failure| ClientError::from_failure(node, failure))
+            };
+            (stream::iter(notices).map(|body| post("notices", body)))
                 .buffer_unordered(CONCURRENT_UPLOAD_COUNT)
                 .try_collect::<()>()
                 .await?;
-            self.post_body(node, round, "awards", openings)
-                .await
-                .map(|()| node)
+            post("awards", openings).await.map(|()| node)
         };
         let mut uploads: FuturesUnordered<_> =
             self.committee().nodes().iter().map(post_all).collect();

@@ -8,6 +8,7 @@ mod download;
 mod driver;
 mod endpoint;
 mod pool;
+mod selection;
 mod watcher;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,7 @@ use self::driver::Driver;
 use self::endpoint::{BoxError, Endpoint};
 pub use self::endpoint::{Socket, SocketLayer};
 use self::pool::Pool;
+pub use self::selection::SelectionRegister;
 pub use self::watcher::Watcher;
 use crate::request::parse_error;
 use crate::watch::get_clock_offset_ms;
@@ -66,6 +68,9 @@ pub enum ClientError {
         /// What failed.
         message: String,
     },
+    /// Other runs kept overtaking [`SelectionRegister::commit_lanes`].
+    #[error("another run is selecting the re-listed lanes of the round; try again")]
+    Preempted,
     /// No node gave a usable answer.
     #[error(
         "cannot get {subject} from the committee ({})",

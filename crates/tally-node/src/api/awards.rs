@@ -13,8 +13,8 @@ use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned, encode, encode_versioned};
 use tally_protocol::{
-    Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneOpenings, Notice, PublicKey,
-    PublishedDeclarations, ReadToken, RoundId, Statement,
+    Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneIndex, LaneOpenings, Notice,
+    PublicKey, PublishedDeclarations, ReadToken, RoundId, SelectionRequest, Statement,
 };
 
 use super::access::{Confidential, Reader};
@@ -36,6 +36,8 @@ pub(super) struct RoundAwards {
     checkpoint_digest: Digest,
     /// The round's committee, which may be an earlier one.
     committee: Committee,
+    /// The size in bytes of the openings if every lane is re-listed.
+    max_openings_size: usize,
 }
 
 impl RoundAwards {
@@ -93,7 +95,9 @@ impl Api {
                 run_blocking(move || storage.write_standings(&round, &declarations)).await?;
                 store = open_store().await?;
             }
+            let lanes = (0..round.manifest().lanes.len() as u32).map(LaneIndex);
             Ok(RoundAwards {
+                max_openings_size: LaneOpenings::get_max_size(&round, lanes),
                 store: store.ok_or_else(unavailable)?,
                 checkpoint_digest: checkpoint.statement.get_digest(round.committee()),
                 checkpoint,
@@ -109,11 +113,11 @@ impl Api {
         connection: Arc<Connection>,
         round: RoundId,
         body: Body,
+        get_max_size: fn(&RoundAwards) -> usize,
         store: StoreBody,
     ) -> HttpResult<()> {
         let awards = self.get_awards(round).await?;
-        let max_size = Notice::MAX_UPLOAD_SIZE + awards.store.max_notice_size;
-        let (bytes, reservation) = connection.read_body(body, max_size).await?;
+        let (bytes, reservation) = connection.read_body(body, get_max_size(&awards)).await?;
         let result = run_blocking(move || {
             let (start, _reservation) = (Instant::now(), reservation);
             let result = store(&awards.committee, &awards, &bytes);
@@ -192,6 +196,36 @@ pub(super) async fn get_openings(
     openings.ok_or_else(|| create_unavailable_error("awards", round))
 }
 
+/// Fix the lanes that the exchange re-lists in an ended round, before it signs any notice.
+#[utoipa::path(
+    post, path = "/v1/rounds/{round}/selection", params(("round" = u64, Path, description = "The round")),
+    request_body(content = Binary, content_type = "application/octet-stream", description = "An `ExchangeSigned<SelectionRequest>`"),
+    responses((status = 200, description = "The `SelectionState` that is on disk", body = Binary, content_type = "application/octet-stream")),
+)]
+pub(super) async fn post_selection(
+    State(api): State<Arc<Api>>,
+    Extension(connection): Extension<Arc<Connection>>,
+    ApiPath(round): ApiPath<RoundId>,
+    body: Body,
+) -> HttpResult<Confidential<Vec<u8>>> {
+    let awards = api.get_awards(round).await?;
+    let (bytes, reservation) = (connection.read_body(body, SelectionRequest::MAX_SIZE)).await?;
+    run_blocking(move || {
+        let (start, _reservation) = (Instant::now(), reservation);
+        let update_state = || {
+            let request: ExchangeSigned<SelectionRequest> =
+                decode_versioned(&bytes).map_err(HttpError::malformed)?;
+            awards.authenticate(&awards.committee, &request, request.statement.checkpoint)?;
+            let state = api.storage.update_selection(round, request)?;
+            Ok(Confidential(encode_versioned(&state)))
+        };
+        let result = update_state();
+        connection.charge_work(start.elapsed());
+        result
+    })
+    .await
+}
+
 /// Store some of the exchange's notices for an ended round. They are served once it is published.
 #[utoipa::path(
     post, path = "/v1/rounds/{round}/notices", params(("round" = u64, Path, description = "The round")),
@@ -204,19 +238,27 @@ pub(super) async fn post_notices(
     ApiPath(round): ApiPath<RoundId>,
     body: Body,
 ) -> HttpResult<()> {
-    api.handle_post(connection, round, body, |committee, awards, bytes| {
-        let notices: Vec<ExchangeSigned<Notice>> =
-            decode_versioned(bytes).map_err(HttpError::malformed)?;
-        let mut new_notices = Vec::new();
-        for notice in notices {
-            if !awards.store.contains_notice(&notice)? {
-                awards.authenticate(committee, &notice, notice.statement.checkpoint)?;
-                new_notices.push(notice);
+    let get_max_size =
+        |awards: &RoundAwards| Notice::MAX_UPLOAD_SIZE + awards.store.max_notice_size;
+    api.handle_post(
+        connection,
+        round,
+        body,
+        get_max_size,
+        |committee, awards, bytes| {
+            let notices: Vec<ExchangeSigned<Notice>> =
+                decode_versioned(bytes).map_err(HttpError::malformed)?;
+            let mut new_notices = Vec::new();
+            for notice in notices {
+                if !awards.store.contains_notice(&notice)? {
+                    awards.authenticate(committee, &notice, notice.statement.checkpoint)?;
+                    new_notices.push(notice);
+                }
             }
-        }
-        let result = awards.store.write_notices(&new_notices)?;
-        Ok(result.map(|()| !new_notices.is_empty()))
-    })
+            let result = awards.store.write_notices(&new_notices)?;
+            Ok(result.map(|()| !new_notices.is_empty()))
+        },
+    )
     .await
 }
 
@@ -232,13 +274,18 @@ pub(super) async fn post_openings(
     ApiPath(round): ApiPath<RoundId>,
     body: Body,
 ) -> HttpResult<()> {
-    let post = api
-        .clone()
-        .handle_post(connection, round, body, |committee, awards, bytes| {
+    let get_max_size = |awards: &RoundAwards| awards.max_openings_size.min(LaneOpenings::MAX_SIZE);
+    let post = api.clone().handle_post(
+        connection,
+        round,
+        body,
+        get_max_size,
+        |committee, awards, bytes| {
             let openings: ExchangeSigned<LaneOpenings> =
                 decode_versioned(bytes).map_err(HttpError::malformed)?;
             awards.authenticate(committee, &openings, openings.statement.checkpoint)?;
             Ok(awards.store.publish_openings(bytes)?.map(|()| false))
-        });
+        },
+    );
     post.await.inspect(|()| api.inventory.record_awards(round))
 }

@@ -1,12 +1,17 @@
 //! One carrier's part of a round: its roster entry and its accepted items.
 
+use std::io;
 use std::sync::Arc;
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::{Query, State};
-use axum::http::Uri;
+use axum::http::{Uri, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tally_protocol::api::ErrorCode;
-use tally_protocol::encoding::encode_versioned;
+use tally_protocol::encoding::{encode, encode_versioned};
 use tally_protocol::{
     CarrierIndex, PublicKey, ReadToken, RecordQuery, RosterEntry, RoundId, VerifiedRound,
 };
@@ -19,6 +24,9 @@ use super::sources::create_unavailable_error;
 use super::{Api, ApiPath};
 use crate::http::{Connection, HttpError, HttpResult};
 use crate::inbox::Priority;
+
+/// A list of submissions takes no further batch into memory once it has this many bytes.
+const MAX_BUFFERED_SIZE: usize = 256 << 10;
 
 pub(super) fn find_carrier(round: &VerifiedRound, key: &PublicKey) -> HttpResult<CarrierIndex> {
     round.find_carrier(key).ok_or_else(|| {
@@ -82,7 +90,7 @@ pub(super) async fn get_submissions(
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath((round, key)): ApiPath<(RoundId, PublicKey)>,
     uri: Uri,
-) -> HttpResult<Confidential<Vec<u8>>> {
+) -> HttpResult<Confidential<Response>> {
     api.authorize(round, &uri, Reader::Carrier(key)).await?;
     let Query(query) = Query::<RecordQuery>::try_from_uri(&uri).map_err(|_| {
         HttpError::malformed(
@@ -95,15 +103,62 @@ pub(super) async fn get_submissions(
         .list_carrier_batches(round, carrier, query)
         .await?
         .ok_or_else(unavailable)?;
-    let (mut submissions, mut reservation) = (Vec::new(), connection.reserve(0)?);
-    for items in list {
-        let batches = batches.clone();
-        connection.wait_until_resumed().await;
-        let read = api.read_disk(move || read_accepted_items(&items, &*batches));
-        let mut own = read.await.map_err(|_| unavailable())?;
-        own.retain(|submission| submission.header.carrier == key);
-        reservation.grow(borsh::object_length(&own).unwrap_or(0))?;
-        submissions.extend(own);
+    let reader = SubmissionReader {
+        api,
+        connection,
+        batches,
+        round,
+        key,
+    };
+    Ok(Confidential(reader.create_response(list).await?))
+}
+
+/// Reads the submissions of one carrier from the batches of a round.
+#[derive(Clone)]
+struct SubmissionReader {
+    api: Arc<Api>,
+    connection: Arc<Connection>,
+    batches: Batches,
+    round: RoundId,
+    key: PublicKey,
+}
+
+impl SubmissionReader {
+    /// Returns the number of the carrier's submissions in one batch, and their concatenated encodings.
+    async fn read_batch(self, items: AcceptedItems) -> HttpResult<(u32, Bytes)> {
+        let (api, round) = (self.api.clone(), self.round);
+        self.connection.wait_until_resumed().await;
+        let read = api.read_disk(move || {
+            read_accepted_items(&items, &*self.batches).map(|mut submissions| {
+                submissions.retain(|submission| submission.header.carrier == self.key);
+                let encodings = Bytes::from(encode(&submissions)).slice(size_of::<u32>()..);
+                (submissions.len() as u32, encodings)
+            })
+        });
+        (read.await).map_err(|_| create_unavailable_error("submissions", round))
     }
-    Ok(Confidential(encode_versioned(&submissions)))
+
+    /// The list starts with its length, so every batch is read before the response starts. Those
+    /// beyond [`MAX_BUFFERED_SIZE`] are read again as the client receives them.
+    async fn create_response(self, list: Vec<AcceptedItems>) -> HttpResult<Response> {
+        let (mut total_count, mut buffer, mut unbuffered) = (0, Vec::new(), Vec::new());
+        let mut reservation = self.connection.reserve(0)?;
+        for items in list {
+            let (count, encodings) = self.clone().read_batch(items.clone()).await?;
+            total_count += count;
+            if buffer.len() < MAX_BUFFERED_SIZE {
+                reservation.grow(encodings.len())?;
+                buffer.extend_from_slice(&encodings);
+            } else {
+                unbuffered.push(items);
+            }
+        }
+        let head = Bytes::from([encode_versioned(&total_count), buffer].concat());
+        let tail = stream::iter(unbuffered)
+            .then(move |items| self.clone().read_batch(items))
+            .map_ok(|(_, encodings)| encodings)
+            .map_err(|_| io::Error::other("a batch has become unreadable"));
+        let body = Body::from_stream(stream::iter([Ok(head)]).chain(tail));
+        Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+    }
 }

@@ -142,6 +142,7 @@ impl Api {
                 "/v1/rounds/{round}/carriers/{key}/notice",
                 get(awards::get_notice),
             )
+            .route("/v1/rounds/{round}/selection", post(awards::post_selection))
             .route("/v1/rounds/{round}/notices", post(awards::post_notices))
             .route(
                 "/v1/rounds/{round}/awards",

@@ -44,6 +44,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         awards::get_standing,
         awards::get_notice,
         awards::get_openings,
+        awards::post_selection,
         awards::post_notices,
         awards::post_openings,
         archive::get_archive,

@@ -14,6 +14,7 @@ mod log;
 mod owner;
 mod record;
 mod retention;
+mod selection;
 mod succession_keys;
 #[cfg(test)]
 mod tests;

@@ -267,6 +267,17 @@ pub struct PublishedDeclarations {
 }
 
 impl PublishedDeclarations {
+    /// Returns a bound on the encoded size in bytes, for a round whose result has `summaries`.
+    pub fn get_max_size(summaries: &[LaneSummary]) -> u64 {
+        /// The blinding, and the checkpoint with the signatures of the largest committee.
+        const FIXED_SIZE: u64 = 8 << 10;
+        const LANE_SIZE: u64 = 3 * size_of::<u32>() as u64;
+        const DECLARER_SIZE: u64 = size_of::<(CarrierIndex, Ciphertext)>() as u64;
+
+        let get_size = |lane: &LaneSummary| LANE_SIZE + DECLARER_SIZE * u64::from(lane.bid_count);
+        FIXED_SIZE + summaries.iter().map(get_size).sum::<u64>()
+    }
+
     /// Checks that the committee certified exactly these declarations for `round`.
     pub fn verify(&self, round: &VerifiedRound) -> Result<DeclarationSummary, AwardError> {
         let summary = DeclarationSummary::from_checkpoint(round, &self.checkpoint)?;

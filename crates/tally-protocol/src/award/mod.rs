@@ -5,6 +5,7 @@ mod claims;
 mod counts;
 mod declarations;
 mod openings;
+mod selection;
 mod standing;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +18,7 @@ pub use self::declarations::{
     DeclarationSummary, Declarations, LaneDeclarations, PublishedDeclarations, Ranking,
 };
 pub use self::openings::{LaneOpenings, create_shortfall};
+pub use self::selection::{Ballot, SelectionRequest, SelectionState};
 pub use self::standing::{LaneStanding, Notice, PublishedStanding, Standing};
 use crate::encoding::hash;
 use crate::{

@@ -7,10 +7,17 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::bid::award::{Ciphertext, Shortfall};
 
 use super::{AwardError, ExchangeSigned};
-use crate::{Checkpoint, Digest, LaneIndex, Statement, VerifiedRound};
+use crate::encoding::deserialize_bounded;
+use crate::{Checkpoint, Digest, LaneIndex, Manifest, SignedProposal, Statement, VerifiedRound};
 
 /// Precedes the re-listed lanes, where a statement without any has the number of its openings.
 const RELISTING_PREFIX: [u8; 4] = [0xff; 4];
+/// The encoded size of an opening, with its length.
+const OPENING_SIZE: usize = 4 + 56;
+/// The encoded size of a re-listed lane's index and of its proof's length.
+const RELISTING_OVERHEAD: usize = 4 + 4;
+/// The encoded size of the version, the checkpoint, the prefix, both lengths and the signature.
+const FIXED_SIZE: usize = 1 + 32 + 3 * 4 + 64;
 
 /// The exchange's public statement about a round's awards. It is posted after every notice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +47,25 @@ impl ExchangeSigned<LaneOpenings> {
 }
 
 impl LaneOpenings {
+    /// The size in bytes of the longest signed statement, which proxies and peers' messages admit.
+    pub const MAX_SIZE: usize = SignedProposal::MAX_SIZE;
+
+    /// Returns the size in bytes of a signed statement that re-lists `relisted_lanes` of `round`,
+    /// if it opens every lane.
+    ///
+    /// # Panics
+    /// If `round` lacks one of the lanes.
+    pub fn get_max_size(
+        round: &VerifiedRound,
+        relisted_lanes: impl IntoIterator<Item = LaneIndex>,
+    ) -> usize {
+        let (lanes, key) = (&round.manifest().lanes, round.award_key());
+        let proof_sizes = relisted_lanes.into_iter().map(|lane| {
+            RELISTING_OVERHEAD + key.get_shortfall_proof_size(lanes[lane.0 as usize].demand)
+        });
+        FIXED_SIZE + OPENING_SIZE * lanes.len() + proof_sizes.sum::<usize>()
+    }
+
     /// Returns whether the statement re-lists the cleared `lane`, whose answers add up to `total`,
     /// with a valid proof.
     pub fn proves_shortfall(
@@ -77,6 +103,10 @@ impl BorshSerialize for LaneOpenings {
     }
 }
 
+fn deserialize_lanes<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Vec<T>> {
+    deserialize_bounded::<{ Manifest::MAX_LANES }, T>(reader)
+}
+
 impl BorshDeserialize for LaneOpenings {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (checkpoint, prefix) = <(Digest, [u8; 4])>::deserialize_reader(reader)?;
@@ -84,10 +114,10 @@ impl BorshDeserialize for LaneOpenings {
             return Ok(Self {
                 checkpoint,
                 relisted_lanes: BTreeMap::new(),
-                openings: Vec::deserialize_reader(&mut prefix.as_slice().chain(reader))?,
+                openings: deserialize_lanes(&mut prefix.as_slice().chain(reader))?,
             });
         }
-        let lanes = Vec::<(LaneIndex, Vec<u8>)>::deserialize_reader(reader)?;
+        let lanes = deserialize_lanes::<(LaneIndex, Vec<u8>)>(reader)?;
         if lanes.is_empty() || !lanes.is_sorted_by(|left, right| left.0 < right.0) {
             let message = "relisted_lanes is empty, or not in ascending order";
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -95,7 +125,7 @@ impl BorshDeserialize for LaneOpenings {
         Ok(Self {
             checkpoint,
             relisted_lanes: lanes.into_iter().collect(),
-            openings: Vec::deserialize_reader(reader)?,
+            openings: deserialize_lanes(reader)?,
         })
     }
 }

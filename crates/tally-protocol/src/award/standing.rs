@@ -124,8 +124,7 @@ pub struct Notice {
 }
 
 impl Notice {
-    /// The longest request that posts notices or openings, beyond the round's largest notice. It
-    /// holds the openings of the largest number of lanes.
+    /// The longest request that posts notices, beyond the round's largest notice.
     pub const MAX_UPLOAD_SIZE: usize = 4 << 20;
 
     /// Returns the part of `sealed` for each lane of `standing`. If `sealed` has the wrong length,

@@ -5,7 +5,7 @@
 
 use curve25519_dalek::Scalar;
 
-use super::linear::{Statement, Term};
+use super::linear::{Statement, Term, get_proof_size};
 use super::{AnswerCounts, AnswerScheme, AwardKey, AwardSecret, Ciphertext};
 use crate::Context;
 
@@ -20,6 +20,22 @@ pub struct Shortfall<'a> {
     pub demand: u32,
     /// The certified sum of all answers of the lane.
     pub total: Ciphertext,
+}
+
+fn list_terms(scheme: AnswerScheme, max_supply: u32) -> Vec<Term> {
+    let create_term = |coefficient| Term::new(max_supply, [coefficient, Scalar::ZERO]);
+    let mut terms = vec![create_term(-Scalar::ONE)];
+    if scheme == AnswerScheme::Tiered {
+        terms.push(create_term(Scalar::from(u32::MAX)));
+    }
+    terms
+}
+
+impl AwardKey {
+    /// Returns the size in bytes of the shortfall proof of a lane with `demand`.
+    pub fn get_shortfall_proof_size(&self, demand: u32) -> usize {
+        get_proof_size(&list_terms(self.scheme(), demand.saturating_sub(1)))
+    }
 }
 
 impl Shortfall<'_> {
@@ -41,11 +57,7 @@ impl Shortfall<'_> {
 
     pub(super) fn create_statement(&self) -> Option<Statement> {
         let max_supply = self.demand.checked_sub(1)?;
-        let create_term = |coefficient| Term::new(max_supply, [coefficient, Scalar::ZERO]);
-        let mut terms = vec![create_term(-Scalar::ONE)];
-        if self.key.scheme() == AnswerScheme::Tiered {
-            terms.push(create_term(Scalar::from(u32::MAX)));
-        }
+        let terms = list_terms(self.key.scheme(), max_supply);
         let mut transcript = (self.key).start_transcript("tally v3 shortfall", &self.context);
         transcript
             .append(&self.demand.to_le_bytes())

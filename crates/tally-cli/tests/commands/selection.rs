@@ -1,0 +1,86 @@
+//! Every run of `tally exchange award` signs the same selection of re-listed lanes.
+
+use std::fs;
+
+use serde_json::json;
+use tally_client::{ClientError, SelectionRegister};
+use tally_protocol::LaneIndex;
+use tally_protocol::key_file::read_key_file;
+use tokio::runtime::Runtime;
+
+use crate::awards::{connect_client, list_outcomes};
+use crate::lanes::claim_without_the_floor_bidder;
+use crate::workspace::Workspace;
+
+/// Waits until `node_count` nodes run and have ended round 1.
+fn wait_for_next_round(workspace: &Workspace, node_count: usize) {
+    workspace.wait_for_json("status", |status| {
+        status.to_string().matches("\"is_cancelled\":false").count() == node_count
+    });
+}
+
+#[test]
+fn run_with_a_copy_of_the_key_keeps_a_selection_that_only_a_stopped_node_has_published() {
+    let mut workspace = claim_without_the_floor_bidder("");
+    wait_for_next_round(&workspace, 4);
+    // A directory in place of its temporary file makes a node fail to publish.
+    let obstacles = [2, 3, 4].map(|node| format!("data-{node}/round-1/lane-openings.tmp"));
+    let obstacles = obstacles.map(|name| workspace.get_path(&name));
+    (obstacles.iter()).for_each(|path| fs::create_dir(path).unwrap());
+    let line = "exchange award --relist SHORT";
+    workspace.assert_output(line, 3, "1 nodes have the notices");
+    (1..=4).for_each(|node| workspace.stop_node(node));
+    (obstacles.iter()).for_each(|path| fs::remove_dir(path).unwrap());
+    let [original, copy] = ["exchange.key", "copy.key"].map(|name| workspace.get_path(name));
+    fs::copy(original, copy).unwrap();
+    let line = "exchange award --round 1 --key copy.key --output awards.csv";
+
+    workspace.restart_node(4);
+    wait_for_next_round(&workspace, 1);
+    workspace.run_command(line, 3);
+    assert!(!workspace.get_path("awards.csv").exists());
+    workspace.run_command("round awards --round 1", 3);
+    workspace.run_command("round awards --round 1 --public", 3);
+
+    (2..=3).for_each(|node| workspace.restart_node(node));
+    wait_for_next_round(&workspace, 3);
+    workspace.assert_output(&format!("{line} --relist KEPT"), 2, "already signed");
+    for options in [" --dry-run", ""] {
+        let report = workspace.run_json(&format!("{line}{options}"), 0);
+        assert_eq!(report["relisted_lanes"], json!(["SHORT"]));
+    }
+    assert_eq!(list_outcomes(&workspace, "B", 0)[0], "relisted");
+}
+
+#[test]
+fn concurrent_runs_commit_one_selection() {
+    let workspace = claim_without_the_floor_bidder("");
+    wait_for_next_round(&workspace, 4);
+    Runtime::new().unwrap().block_on(async {
+        let (client, round) = connect_client(&workspace).await;
+        let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
+        let published = client.get_declarations(&round, &key).await.unwrap();
+        let register = SelectionRegister {
+            client: &client,
+            round: &round,
+            checkpoint: &published.checkpoint.statement,
+            exchange_key: &key,
+        };
+        assert_eq!(register.read_lanes().await.unwrap(), None);
+        let commit = |lanes: &'static [LaneIndex]| {
+            register.commit_lanes::<ClientError>(|earlier| Ok(earlier.unwrap_or(lanes.to_vec())))
+        };
+        let results = tokio::join!(
+            commit(&[]),
+            commit(&[LaneIndex(0)]),
+            commit(&[LaneIndex(1)])
+        );
+        let expected = commit(&[LaneIndex(0), LaneIndex(1)]).await.unwrap();
+        assert!(expected.len() < 2, "{expected:?}");
+        for result in <[_; 3]>::from(results) {
+            if !matches!(result, Err(ClientError::Preempted)) {
+                assert_eq!(result.unwrap(), expected);
+            }
+        }
+    });
+}

@@ -1,0 +1,89 @@
+//! Whatever a round accepts, its later steps can transfer.
+
+use tally_client::{Awards, Call, Document, MAX_DOCUMENT_SIZE, Request};
+use tally_protocol::encoding::encode_versioned;
+use tally_protocol::key_file::read_key_file;
+use tally_protocol::{
+    ExchangeSigned, LaneIndex, LaneOpenings, NodeId, Notice, PublishedDeclarations,
+};
+use tokio::runtime::Runtime;
+
+use crate::awards::{CARRIERS, connect_client, run_as_carriers, submit_bids};
+use crate::rounds::prepare_exchange;
+
+/// Lanes with a huge demand and no bids stand for the 13,400 short lanes that need as much room.
+#[test]
+fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
+    let mut lanes = vec![("SHORT".to_owned(), 3, [1000, 1200, 1300, 1400, 1500, 1600])];
+    lanes.extend((0..2_200).map(|index| (format!("L{index}"), 1 << 29, [0; 6])));
+    let workspace = submit_bids(&lanes, " --award-rule cheapest-first");
+    run_as_carriers(&workspace, "claim --wait 2m", &CARRIERS[1..]);
+    workspace.run_command("round awards --public --wait 2m", 0);
+    Runtime::new().unwrap().block_on(async {
+        let (client, round) = connect_client(&workspace).await;
+        let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
+        let mut summaries = client.get_lane_summaries(&round).await.unwrap();
+        let mut published = client.get_declarations(&round, &key).await.unwrap();
+        let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations).unwrap();
+        awards.relist_lanes(&[LaneIndex(0)]).unwrap();
+        let mut publication = awards.create_publication(&published.checkpoint.statement);
+        let mut openings = publication.openings.statement;
+        let proof = vec![0; round.award_key().get_shortfall_proof_size(1 << 29)];
+        let proofs = (1..lanes.len() as u32).map(|index| (LaneIndex(index), proof.clone()));
+        openings.relisted_lanes.extend(proofs);
+        openings.openings = vec![vec![0; 56]; lanes.len()];
+        let max_size = LaneOpenings::get_max_size(&round, openings.relisted_lanes.keys().copied());
+        publication.openings = ExchangeSigned::new(round.committee(), &key, openings);
+        assert_eq!(encode_versioned(&publication.openings).len(), max_size);
+        assert!(max_size > Notice::MAX_UPLOAD_SIZE + 100_000);
+        let (nodes, errors) = client.publish_awards(round.id(), &publication).await;
+        assert!(nodes.len() >= 3, "{errors:?}");
+
+        summaries[0].bid_count = 2_000_000;
+        let declarations = std::sync::Arc::make_mut(&mut published.declarations);
+        let declarers = &mut declarations.lanes[0].declarers;
+        declarers.resize(2_000_000, declarers[0]);
+        let document = Document::new(client.committee(), round.id(), "declarations")
+            .with_source_size(PublishedDeclarations::get_max_size(&summaries));
+        let request = Request {
+            node: NodeId(1),
+            call: Call::Document(document),
+            sent_at: std::time::Duration::ZERO,
+        };
+        let size = encode_versioned(&published).len();
+        assert!((MAX_DOCUMENT_SIZE..=request.max_response_size()).contains(&size));
+    });
+}
+
+#[test]
+fn carrier_recovers_a_list_of_bids_that_exceeds_the_nodes_buffer_budget() {
+    const LANE_COUNT: usize = 3_200;
+
+    let mut workspace = prepare_exchange();
+    let format_rows =
+        |suffix| String::from_iter((0..LANE_COUNT).map(|id| format!("L{id},{suffix}\n")));
+    let header = "lane_id,origin,destination,min_price,price_step,demand\n";
+    workspace.write_file(
+        "lanes.csv",
+        header.to_owned() + &format_rows("x,y,100,10,1"),
+    );
+    workspace.write_file(
+        "prices.csv",
+        "lane_id,price\n".to_owned() + &format_rows("100"),
+    );
+    workspace.start_committee(|_, config| config.api.max_buffered_bytes = 222_222_222);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.run_command("carrier submit prices.csv --directory A", 0);
+    for node in 1..=4 {
+        let name = format!("node-{node}.toml");
+        workspace.write_file(
+            &name,
+            workspace.read_text(&name).replace("222222222", "8400000"),
+        );
+        workspace.restart_node(node);
+    }
+    workspace.run_command("carrier restore A/secret.key --directory second", 0);
+    workspace.wait_for_json("carrier recover --directory second", |report| {
+        report["accepted_count"] == LANE_COUNT
+    });
+}

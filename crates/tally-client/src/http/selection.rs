@@ -1,0 +1,191 @@
+//! What only a quorum can say about a round's awards: that they are not published, and which lanes
+//! the exchange has selected for re-listing (awards.md, section 7.5).
+
+use std::hash::{BuildHasher, RandomState};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tally_protocol::api::ErrorCode;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{
+    Ballot, Checkpoint, ExchangeSigned, LaneIndex, LaneOpenings, NodeId, SelectionRequest,
+    SelectionState, SigningKey, Statement, VerifiedRound, get_wall_time,
+};
+use tokio::time::{Instant, timeout_at};
+
+use super::awards::UPLOAD_TIMEOUT;
+use super::body::{describe_error, read_body};
+use super::{Client, ClientError};
+use crate::{Call, Document, DocumentError, Failure, Request, Response, decode_openings};
+
+/// The attempts that concurrent runs may preempt before this one fails.
+const MAX_ATTEMPT_COUNT: usize = 16;
+
+fn convert_document_error(error: impl Into<DocumentError>) -> Failure {
+    Failure::Other(error.into().to_string())
+}
+
+/// The replies that [`Client::query_quorum`] has got, and the errors of other nodes.
+struct Replies<T> {
+    values: Vec<T>,
+    errors: Vec<ClientError>,
+    is_quorum: bool,
+}
+
+impl<T> Replies<T> {
+    fn require_quorum(self, subject: String) -> Result<Vec<T>, ClientError> {
+        let errors = self.errors;
+        (self.is_quorum.then_some(self.values)).ok_or(ClientError::Unavailable { subject, errors })
+    }
+}
+
+impl Client {
+    /// Runs `query` for all nodes at once, until a quorum has replied or none can reply any more.
+    async fn query_quorum<T, F: Future<Output = Result<T, Failure>>>(
+        &self,
+        query: impl Fn(NodeId) -> F,
+    ) -> Replies<T> {
+        let (committee, deadline) = (self.committee(), Instant::now() + UPLOAD_TIMEOUT);
+        let query_node = |node| {
+            let reply = query(node);
+            async move { (reply.await).map_err(|failure| ClientError::from_failure(node, failure)) }
+        };
+        let mut requests: FuturesUnordered<_> = committee.nodes().iter().map(query_node).collect();
+        let (mut values, mut errors) = (Vec::new(), Vec::new());
+        while values.len() < committee.threshold()
+            && let Ok(Some(result)) = timeout_at(deadline, requests.next()).await
+        {
+            match result {
+                Ok(value) => values.push(value),
+                Err(error) => errors.push(error),
+            }
+        }
+        Replies {
+            is_quorum: values.len() >= committee.threshold(),
+            values,
+            errors,
+        }
+    }
+
+    /// Returns the exchange's public statement about the round that `checkpoint` ended, or `None`
+    /// if a quorum says that it has none.
+    pub async fn find_openings(
+        &self,
+        round: &VerifiedRound,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<LaneOpenings>, ClientError> {
+        let document = &Document::new(self.committee(), round.id(), "awards");
+        let query = |node| async move {
+            let request = Request {
+                node,
+                call: Call::Document(document.clone()),
+                sent_at: self.now(),
+            };
+            match self.execute(&request, |_| {}).await {
+                Response::Body(body) => decode_openings(round, checkpoint, &body)
+                    .map(Some)
+                    .map_err(convert_document_error),
+                Response::Error(error) if error.code == ErrorCode::NotAvailable => Ok(None),
+                response => Err(response.into_failure()),
+            }
+        };
+        let replies = self.query_quorum(query).await;
+        // The copies differ only if the exchange has signed two statements.
+        let copies = replies.values.iter().flatten();
+        let count_copies = |copy: &&ExchangeSigned<_>| {
+            (copies
+                .clone()
+                .filter(|other| other.signature == copy.signature))
+            .count()
+        };
+        match copies.clone().max_by_key(count_copies) {
+            Some(copy) => Ok(Some(copy.statement.clone())),
+            None => (replies.require_quorum(document.subject.clone())).map(|_| None),
+        }
+    }
+}
+
+/// The lanes that the exchange re-lists in one round, which a quorum stores before any notice is signed.
+#[derive(Clone, Copy, Debug)]
+pub struct SelectionRegister<'a> {
+    /// The client of the committee that runs now.
+    pub client: &'a Client,
+    /// The round.
+    pub round: &'a VerifiedRound,
+    /// The round's certified end.
+    pub checkpoint: &'a Checkpoint,
+    /// The exchange's key in that round.
+    pub exchange_key: &'a SigningKey,
+}
+
+impl SelectionRegister<'_> {
+    /// Returns the states of a quorum that has handled the request.
+    async fn send_request(
+        &self,
+        ballot: Ballot,
+        lanes: Option<Vec<LaneIndex>>,
+    ) -> Result<Vec<SelectionState>, ClientError> {
+        let (committee, id) = (self.round.committee(), self.round.id());
+        let request = SelectionRequest {
+            checkpoint: self.checkpoint.get_digest(committee),
+            ballot,
+            lanes,
+        };
+        let request = &ExchangeSigned::new(committee, self.exchange_key, request);
+        let body = &Bytes::from(encode_versioned(request));
+        let query = |node| async move {
+            let response = match self.client.post_body(node, id, "selection", body).await {
+                // A node that is not upgraded yet stores nothing, like one that has lost its disk.
+                Err(Failure::Api(error)) if error.code == ErrorCode::NotFound => {
+                    return Ok(SelectionState::default());
+                }
+                result => result?,
+            };
+            let reply = read_body(response, 2 * SelectionRequest::MAX_SIZE, |_| {}).await;
+            let reply = reply.map_err(|error| Failure::Other(describe_error(error)))?;
+            let state: SelectionState = decode_versioned(&reply).map_err(convert_document_error)?;
+            (state.verify_reply(committee, request)).map_err(convert_document_error)?;
+            Ok(state)
+        };
+        let subject = format!("a quorum's selection of re-listed lanes for round {id}");
+        self.client
+            .query_quorum(query)
+            .await
+            .require_quorum(subject)
+    }
+
+    /// Returns the selection that may be final already. This changes nothing on the nodes.
+    pub async fn read_lanes(&self) -> Result<Option<Vec<LaneIndex>>, ClientError> {
+        let states = self.send_request(Ballot::default(), None).await?;
+        Ok(SelectionState::find_latest_lanes(&states))
+    }
+
+    /// Makes the lanes that `choose_lanes` returns final, and returns them. If that gets the
+    /// selection of an earlier run, it must return that selection or fail.
+    pub async fn commit_lanes<E: From<ClientError>>(
+        &self,
+        mut choose_lanes: impl FnMut(Option<Vec<LaneIndex>>) -> Result<Vec<LaneIndex>, E>,
+    ) -> Result<Vec<LaneIndex>, E> {
+        let find_highest_ballot = |states: &[SelectionState]| {
+            let ballots = states.iter().map(SelectionState::get_highest_ballot);
+            ballots.max().unwrap_or_default()
+        };
+        let mut ballot = Ballot {
+            number: get_wall_time().0.max(1),
+            nonce: RandomState::new().hash_one(()),
+        };
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let mut states = self.send_request(ballot, None).await?;
+            if find_highest_ballot(&states) <= ballot {
+                let lanes = choose_lanes(SelectionState::find_latest_lanes(&states))?;
+                states = self.send_request(ballot, Some(lanes.clone())).await?;
+                if find_highest_ballot(&states) <= ballot {
+                    return Ok(lanes);
+                }
+            }
+            ballot.number = find_highest_ballot(&states).number.saturating_add(1);
+        }
+        Err(ClientError::Preempted.into())
+    }
+}
