@@ -1,13 +1,15 @@
 //! Audits archive files, and downloads them from one node after another until a copy passes.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufReader, ErrorKind, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow};
 use tally_audit::{AuditError, Report, audit_archive};
 use tally_client::{Client, ClientError};
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, SigningKey};
+use tally_protocol::archive::{Entry, FrameReader};
+use tally_protocol::encoding::{decode, hash};
+use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, SigningKey};
 
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
@@ -101,6 +103,55 @@ impl ExpectedArchive<'_> {
     }
 }
 
+/// Returns the hashes of the submissions in the archive at `path`, and whether it has a checkpoint. It
+/// reads up to the first entry that is malformed.
+fn hash_submissions(path: &Path) -> anyhow::Result<(Vec<Digest>, bool)> {
+    let (mut digests, mut has_checkpoint) = (Vec::new(), false);
+    let mut read_entries = || {
+        let mut reader = FrameReader::new(BufReader::new(File::open(path)?))?;
+        while let Some(frame) = reader.read_frame()? {
+            match decode(&frame) {
+                Ok(Entry::Submission(_)) => digests.push(hash("tally archived submission", &frame)),
+                Ok(Entry::Checkpoint(_)) => has_checkpoint = true,
+                Ok(_) => {}
+                Err(_) => break,
+            }
+        }
+        io::Result::Ok(())
+    };
+    match read_entries() {
+        Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
+            Err(error).with_context(|| format!("cannot read {}", path.display()))
+        }
+        _ => Ok((digests, has_checkpoint)),
+    }
+}
+
+/// Fails if `path` is a full archive with bids, claims or a checkpoint that `candidate` lacks. After
+/// retention it may be their only copy.
+fn check_replacement(path: &Path, candidate: &Path) -> anyhow::Result<()> {
+    let (digests, has_checkpoint) = hash_submissions(path)?;
+    if !digests.is_empty() {
+        let (new_digests, has_new_checkpoint) = hash_submissions(candidate)?;
+        anyhow::ensure!(
+            new_digests.starts_with(&digests) && has_new_checkpoint >= has_checkpoint,
+            "{} is a full archive with content that the download lacks; give another --output",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Fails if `path` is a full archive, which only an audited copy may replace.
+pub fn check_unaudited_output(path: &Path) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        hash_submissions(path)?.0.is_empty(),
+        "{} is a full archive, which --no-audit cannot replace; give another --output",
+        path.display()
+    );
+    Ok(())
+}
+
 /// Downloads the archive of `round` until a copy passes `check_copy`, and only then replaces `path`.
 /// It is the full archive with `reader_key`. `first_node` is asked before all others.
 /// Returns the node that served it, and the check's value.
@@ -129,8 +180,10 @@ pub async fn download_archive<T>(
         match result {
             Ok(node) => match check_copy(&candidate)? {
                 Ok(value) => {
-                    candidate
-                        .persist(path)
+                    check_replacement(path, &candidate)?;
+                    File::open(&candidate)
+                        .and_then(|file| file.sync_all())
+                        .and_then(|()| Ok(candidate.persist(path)?))
                         .with_context(|| format!("cannot write {}", path.display()))?;
                     return Ok((node, value));
                 }

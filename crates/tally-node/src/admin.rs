@@ -3,7 +3,7 @@
 //! | Request | Response |
 //! |---|---|
 //! | `GET /health` | 200 while the replica's thread responds |
-//! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares, archives and awards |
+//! | `GET /ready` | 200 once the node hears a quorum, and has its bids, key shares and ended rounds |
 //! | `GET /metrics` | OpenMetrics text |
 //! | `GET /status` | [`AdminStatus`] |
 //! | `GET /proposals/{digest}` | the binary [`SignedProposal`] |

@@ -38,6 +38,8 @@ pub struct NodeConfig {
     pub arithmetic_backend: Option<String>,
     /// The number of threads for HTTP. The default is a quarter of the cores, from 1 to 4.
     pub network_thread_count: Option<usize>,
+    /// The open round that a committee without a certificate of succession may discard.
+    pub abandoned_round: Option<u64>,
     /// The `host:port` to dial for a node, instead of its `peer_address` in the committee file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<u8, String>,
@@ -128,6 +130,7 @@ impl NodeConfig {
             worker_count: None,
             arithmetic_backend: None,
             network_thread_count: None,
+            abandoned_round: None,
             peer_addresses: BTreeMap::new(),
             api: ApiConfig::default(),
             retention: RetentionConfig::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::RoundId;
-use tally_replica::{Batch, BatchId, BatchSource, CacheKey, CacheWrite, Replica};
+use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Replica};
 
 use crate::responder::Responders;
 use crate::storage::{BatchIndex, Cache, Writer};
@@ -19,7 +19,7 @@ pub(crate) struct CurrentRound {
     pub batches: Arc<RoundBatches>,
     pub data_writer: Writer,
     pub key_writer: Writer,
-    pub cache_writer: Writer<CacheWrite>,
+    pub cache_writer: Writer<()>,
     /// Dropping a responder tells its client to retry.
     pub responders: Responders,
 }

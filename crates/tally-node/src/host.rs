@@ -57,12 +57,11 @@ impl Host {
         let round = replica.round();
         tracing::info!(%round, batch_count, commit_count, "opened the round's storage");
         let (index, inbox) = (stored.batches, self.inbox.clone());
-        let cache = Arc::new(stored.cache);
-        let cache_writer = Writer::start(|writes| {
+        let cache = stored.cache;
+        let cache_writer = Writer::start(|signals| {
             let cache = cache.clone();
             spawn_thread("cache-writer", &self.inbox, move || {
-                cache.run_writer(&writes);
-                Ok(())
+                cache.run_writer(&signals)
             })
         })?;
         let batches = Arc::new(RoundBatches {
@@ -149,7 +148,7 @@ impl Host {
                 self.transport.flush(self.config.committee.nodes());
             }
             if checkpoint.is_some() {
-                return Ok(checkpoint);
+                return current.batches.cache.sync_queue().map(|()| checkpoint);
             }
             let end = get_now().monotonic;
             self.metrics
@@ -180,7 +179,10 @@ impl Host {
                 Directory::Data => current.data_writer.queue_write(write),
                 Directory::Key => current.key_writer.queue_write(write),
             },
-            Action::WriteCache(write) => current.cache_writer.queue_write(write),
+            Action::WriteCache(write) => {
+                current.batches.cache.queue_write(write);
+                current.cache_writer.send_signal();
+            }
             Action::Run(job) => self.workers.queue_job(&current.batches, job),
             Action::Respond(id, response) => {
                 if let Some(responder) = current.responders.remove(&id) {

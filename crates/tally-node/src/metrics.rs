@@ -228,7 +228,7 @@ fn list_node_gauges(status: &NodeStatus, threshold: usize) -> Vec<GaugeSample> {
         ),
         (
             "missing_archives",
-            "Ended rounds within retention whose archive the node lacks",
+            "Ended rounds whose archive, receipts or documents the node should have and lacks",
             status.missing_archives.len() as u64,
         ),
         (

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, anyhow};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tally_protocol::api::Alarm;
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, NodeId, SigningKey};
+use tally_protocol::{Committee, NodeId, RoundId, SigningKey};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -66,6 +66,7 @@ impl NodeSetup {
             [&config.key_directory, &config.data_directory],
             &committee,
             &identity,
+            config.abandoned_round.map(RoundId),
         )?;
         let tls_paths = config
             .api
@@ -210,6 +211,7 @@ impl Node {
         let inventory = Arc::new(Inventory::new(
             storage.clone(),
             committee.clone(),
+            identity.clone(),
             retention_period,
         ));
         let api = Api::new(

@@ -1,4 +1,4 @@
-//! Gives a verdict on any item of a round that has ended with a result (replication.md, section 5.5).
+//! Gives a verdict on any item of a round that has ended (replication.md, section 5.5).
 //! The replica of that round is gone, so the host calls this with what it has stored.
 
 use std::collections::HashSet;
@@ -6,8 +6,8 @@ use std::collections::HashSet;
 use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    Answer, Answers, ItemId, ItemKind, Reason, Refusal, RefusalScope, Signed, SigningKey,
-    Submission, VerifiedRound,
+    Answer, Answers, Committee, ItemId, ItemKind, Reason, Refusal, RefusalScope, RoundId, Signed,
+    SigningKey, Submission, VerifiedRound,
 };
 
 use crate::{ArchivePlan, BatchId, BatchSource, StoredOutcomes};
@@ -37,13 +37,33 @@ impl ReceivedItems {
     }
 }
 
+/// Refuses `ids` of the cancelled `round`. They are unknown if `identity` is not in its committee.
+pub fn refuse_cancelled_items(
+    chain: &Committee,
+    identity: &SigningKey,
+    round: RoundId,
+    kind: ItemKind,
+    ids: &[ItemId],
+) -> Answers {
+    let (committee, reason) = (chain.get_round_committee(round), Reason::RoundCancelled);
+    let signer = committee.find_node(&identity.public_key());
+    let answer = signer.map_or(Answer::Unknown, |_| Answer::Refused(reason));
+    let scope = RefusalScope::Items(kind, ids.iter().map(|id| (*id, reason)).collect());
+    Answers {
+        items: ids.iter().map(|id| (*id, answer.clone())).collect(),
+        refusal: (signer.filter(|_| !ids.is_empty()))
+            .map(|signer| Signed::new(committee, signer, identity, Refusal { round, scope })),
+        ..Answers::default()
+    }
+}
+
 /// What one node knows about the items of an ended round.
 pub struct EndedItems<'a> {
     /// The round.
     pub round: &'a VerifiedRound,
     /// The node's identity. It signs refusals only if it is in the round's committee.
     pub identity: &'a SigningKey,
-    /// The outcomes, which include that of every counted item.
+    /// The outcomes. Unless they have every block, an item without one is unknown.
     pub outcomes: &'a StoredOutcomes,
     /// The certificates of `outcomes`.
     pub source: &'a dyn BatchSource,
@@ -74,6 +94,7 @@ impl EndedItems<'_> {
             let reason = match defect {
                 _ if signer.is_none() => return Answer::Unknown,
                 Some((_, reason)) => reason,
+                None if !self.outcomes.has_every_block() => return Answer::Unknown,
                 None if self.received.0.contains(id) => Reason::NotRecordedBeforeClose,
                 None => Reason::Late,
             };

@@ -62,8 +62,8 @@ pub use config::{Config, Limits, Policy, SearchLimits};
 pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
-pub use ended::{EndedItems, ReceivedItems};
-pub use execution::StoredOutcomes;
+pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
+pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};
 pub use host::{
     Action, Directory, Event, Now, Request, RequestId, StoredState, Write, get_current_round,
 };
@@ -75,6 +75,7 @@ pub use message::{
 pub use replica::Replica;
 pub use resolver::Resolver;
 pub use source::{BatchSource, CacheKey, CacheWrite};
+pub use status::MAX_ENDED_ROUNDS;
 pub use tally_crypto::Backend;
 
 // The test harness names this crate as an integration test does.

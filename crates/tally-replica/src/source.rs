@@ -22,7 +22,8 @@ pub trait BatchSource {
     }
 }
 
-/// A change to data that the replica can compute again. The host may lose it, but must never return it
+/// A change to data that no vote or receipt waits for. The host syncs it before a later
+/// [`Write::ArchivePlan`](crate::Write::ArchivePlan) and before the round ends, and must never return it
 /// altered.
 #[derive(Clone)]
 pub enum CacheWrite {
@@ -32,6 +33,8 @@ pub enum CacheWrite {
     Certificate(u32, Bytes),
     /// Replaces the snapshot of the totals. It is useless without the earlier writes.
     Snapshot(Bytes),
+    /// Stores the encoded number of blocks with outcomes, once no further block can have any.
+    BlockCount(Bytes),
 }
 
 /// What [`BatchSource::read_cache`] reads.
@@ -43,4 +46,6 @@ pub enum CacheKey {
     Certificate(u32),
     /// The last [`CacheWrite::Snapshot`].
     Snapshot,
+    /// The last [`CacheWrite::BlockCount`].
+    BlockCount,
 }

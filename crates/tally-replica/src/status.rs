@@ -9,7 +9,8 @@ use crate::Replica;
 use crate::close::Hold;
 use crate::ledger::Stage;
 
-const MAX_ENDED_ROUNDS: usize = 100;
+/// The most entries of [`NodeStatus::ended_rounds`].
+pub const MAX_ENDED_ROUNDS: usize = 100;
 const HOLD_REASON: &str =
     "an outage at the close holds the result; the exchange can extend, cancel or release";
 

@@ -14,6 +14,7 @@ pub(crate) struct Cache {
     certificates: BTreeMap<u32, Bytes>,
     /// Every snapshot that was written. The last one is current.
     snapshots: Vec<Bytes>,
+    block_count: Option<Bytes>,
 }
 
 impl Cache {
@@ -22,6 +23,7 @@ impl Cache {
             CacheWrite::Outcomes(bytes) => self.outcomes.push(bytes),
             CacheWrite::Certificate(index, bytes) => _ = self.certificates.insert(index, bytes),
             CacheWrite::Snapshot(bytes) => self.snapshots.push(bytes),
+            CacheWrite::BlockCount(bytes) => self.block_count = Some(bytes),
         }
     }
 
@@ -30,6 +32,7 @@ impl Cache {
             CacheKey::Outcomes => self.outcomes.clone(),
             CacheKey::Certificate(index) => Vec::from_iter(self.certificates.get(&index).cloned()),
             CacheKey::Snapshot => Vec::from_iter(self.snapshots.last().cloned()),
+            CacheKey::BlockCount => Vec::from_iter(self.block_count.clone()),
         }
     }
 

@@ -61,7 +61,12 @@ impl Simulation<'_> {
         // A backfill takes each certificate from any peer, so a peer that has them all is the closest model.
         let (source, plan, outcomes) = (holders.into_iter())
             .filter(|(.., outcomes)| is_complete(outcomes, &sources))
-            .min_by_key(|(files, _, outcomes)| !is_complete(outcomes, &[*files]))
+            .min_by_key(|(files, _, outcomes)| {
+                (
+                    !outcomes.has_every_block(),
+                    !is_complete(outcomes, &[*files]),
+                )
+            })
             .or_else(|| load(node))?;
         let load_received = |files: &RoundFiles| {
             ReceivedItems::load(files, &plan, &files.batch_order, &files.omissions)

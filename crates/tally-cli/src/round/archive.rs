@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use tally_client::Client;
 
 use super::source::{Milestone, RoundArguments};
-use crate::archive::{ExpectedArchive, download_archive};
+use crate::archive::{ExpectedArchive, check_unaudited_output, download_archive};
 use crate::audit::Summary;
 use crate::exchange_key::KeyArgument;
 use crate::network::block_on;
@@ -62,6 +62,9 @@ pub fn save_archive(arguments: &Arguments, output: &Output) -> anyhow::Result<()
             "--output {} is not a regular file",
             path.display()
         );
+        if arguments.no_audit {
+            check_unaudited_output(&path)?;
+        }
         let expected = ExpectedArchive {
             committee: &committee,
             round,

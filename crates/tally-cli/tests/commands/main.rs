@@ -5,6 +5,7 @@ mod awards;
 mod bidder_list;
 mod carrier;
 mod devices;
+mod ended_rounds;
 #[cfg(unix)]
 mod example;
 mod exchange;

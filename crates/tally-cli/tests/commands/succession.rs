@@ -15,7 +15,7 @@ use crate::operators::wait_until;
 use crate::workspace::Workspace;
 
 /// Runs round 1 to its end. Carrier A wins lanes ONE and TWO, B wins TWO, and F bids only on TWO.
-fn run_first_round() -> Workspace {
+pub fn run_first_round() -> Workspace {
     let prices = [1100, 1200, 1300, 1400, 1500, 1600];
     let without_last = [1100, 1200, 1300, 1400, 1500, 0];
     let workspace = submit_bids(
@@ -28,18 +28,18 @@ fn run_first_round() -> Workspace {
 }
 
 impl Workspace {
-    fn wait_for_round_everywhere(&self, round: u64) {
+    pub fn wait_for_round_everywhere(&self, round: u64) {
         self.wait_for_json("status", |report| {
             let mut nodes = report["nodes"].as_array().unwrap().iter();
             nodes.all(|node| node["status"]["round"] == round)
         });
     }
 
-    fn load_config(&self, node: usize) -> NodeConfig {
+    pub fn load_config(&self, node: usize) -> NodeConfig {
         toml::from_str(&self.read_text(&format!("node-{node}.toml"))).unwrap()
     }
 
-    fn wait_for_readiness_reply(&self, node: usize, expected: &str) {
+    pub fn wait_for_readiness_reply(&self, node: usize, expected: &str) {
         let address = self.load_config(node).admin_listen.unwrap();
         wait_until(|| {
             let (mut stream, mut reply) = (TcpStream::connect(address).ok()?, String::new());
@@ -50,11 +50,11 @@ impl Workspace {
         });
     }
 
-    fn wait_for_readiness(&self, node: usize) {
+    pub fn wait_for_readiness(&self, node: usize) {
         self.wait_for_readiness_reply(node, "200 OK");
     }
 
-    fn replace_data_disks(&mut self, nodes: impl IntoIterator<Item = usize>) {
+    pub fn replace_data_disks(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for node in nodes {
             self.stop_node(node);
             fs::remove_dir_all(self.get_path(&format!("data-{node}"))).unwrap();
@@ -65,7 +65,7 @@ impl Workspace {
 
     /// Checks that the nodes serve the awards of round 1 to a device that has only the key of A.
     #[track_caller]
-    fn assert_awards_are_served(&self, options: &str) {
+    pub fn assert_awards_are_served(&self, options: &str) {
         let _ = fs::remove_dir_all(self.get_path("new"));
         self.run_command("carrier restore A/secret.key --directory new", 0);
         assert_eq!(
@@ -81,12 +81,12 @@ impl Workspace {
         check.map(Value::to_string).unwrap_or_default()
     }
 
-    fn copy_file(&self, source: &str, target: &str) {
+    pub fn copy_file(&self, source: &str, target: &str) {
         self.write_file(target, fs::read(self.get_path(source)).unwrap());
     }
 
     /// Assembles the committee of `firms`, and returns its fingerprint.
-    fn assemble_firms(&self, firms: &[usize], key_file: &str, options: &str) -> String {
+    pub fn assemble_firms(&self, firms: &[usize], key_file: &str, options: &str) -> String {
         let members: String = firms.iter().map(|n| format!("firm-{n}.toml ")).collect();
         let key = self.run_json(&format!("exchange key show --key {key_file}"), 0);
         let key = key["public_key"].as_str().unwrap();
@@ -98,7 +98,7 @@ impl Workspace {
     }
 
     /// Runs `tally identity export` or `renew`.
-    fn write_public_part(&self, command: &str, node: usize) {
+    pub fn write_public_part(&self, command: &str, node: usize) {
         let config = self.load_config(node);
         let line = format!(
             "identity {command} --key-directory keys-{node} --name firm-{node} --output \
@@ -110,7 +110,12 @@ impl Workspace {
 
     /// Prepares `next.toml` and its endorsements. Returns its fingerprint, and the command that
     /// approves it.
-    fn prepare_successor(&self, firms: &[usize], key_file: &str, round: u64) -> (String, String) {
+    pub fn prepare_successor(
+        &self,
+        firms: &[usize],
+        key_file: &str,
+        round: u64,
+    ) -> (String, String) {
         firms
             .iter()
             .for_each(|node| self.write_public_part("renew", *node));
@@ -127,13 +132,13 @@ impl Workspace {
         (fingerprint, approve)
     }
 
-    fn run_as_operators(&self, line: &str, nodes: &[usize], exit_code: i32) {
+    pub fn run_as_operators(&self, line: &str, nodes: &[usize], exit_code: i32) {
         for node in nodes {
             self.run_command(&format!("{line} --config node-{node}.toml"), exit_code);
         }
     }
 
-    fn wait_for_certified_successor(&self) {
+    pub fn wait_for_certified_successor(&self) {
         self.wait_for_status(|status| {
             status
                 .to_string()
@@ -141,7 +146,7 @@ impl Workspace {
         });
     }
 
-    fn restart_nodes(&mut self, nodes: &[usize]) {
+    pub fn restart_nodes(&mut self, nodes: &[usize]) {
         nodes.iter().for_each(|node| self.restart_node(*node));
         nodes.iter().for_each(|node| self.wait_for_readiness(*node));
     }
@@ -349,7 +354,7 @@ fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
 }
 
 /// Starts a committee, and cancels its first round.
-fn cancel_first_round() -> Workspace {
+pub fn cancel_first_round() -> Workspace {
     let mut workspace = Workspace::new();
     for id in ["A", "B", "C", "D", "E"] {
         workspace.enrol_carrier(id);
@@ -424,4 +429,40 @@ fn opened_round_excludes_a_successor() {
         workspace.run_json("committee update", 0)["predecessors"],
         json!([])
     );
+}
+
+#[test]
+fn uncertified_successor_cannot_start_over_an_open_round_unless_that_is_abandoned() {
+    let mut workspace = cancel_first_round();
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    wait_until(|| {
+        workspace
+            .get_path("data-1/round-2/archive-plan")
+            .exists()
+            .then_some(())
+    });
+    workspace.stop_node(1);
+    workspace.assemble_firms(
+        &[1, 2, 3],
+        "exchange.key",
+        "--first-round 3 --previous committee.toml",
+    );
+    for line in [
+        "node check --config node-1.toml",
+        "node --config node-1.toml",
+    ] {
+        workspace.assert_output(line, 2, "set abandoned_round = 2");
+    }
+    let key_path = workspace.get_path("keys-1/round-2");
+    assert!(key_path.exists());
+
+    workspace.write_file(
+        "node-1.toml",
+        format!(
+            "abandoned_round = 2\n{}",
+            workspace.read_text("node-1.toml")
+        ),
+    );
+    workspace.restart_node(1);
+    wait_until(|| (!key_path.exists()).then_some(()));
 }

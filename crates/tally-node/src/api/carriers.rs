@@ -65,7 +65,9 @@ impl Api {
         if self.has_ended(round) {
             self.check_not_cancelled(round)?;
             let (outcomes, files, _) = &*self.get_ended_outcomes(round).await?;
-            return Ok(Some((outcomes.list_batches(carrier, query), files.clone())));
+            let list =
+                (outcomes.has_every_accepted_item()).then(|| outcomes.list_batches(carrier, query));
+            return Ok(list.zip(Some(files.clone() as Batches)));
         }
         let call = self.inbox.call(Priority::Low, move |current| {
             let list = current.replica.list_carrier_batches(carrier, query);

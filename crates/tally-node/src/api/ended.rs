@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use tally_protocol::{Answers, PublishedEnding, RoundId};
-use tally_replica::{BatchSource, EndedItems, ReceivedItems, Request, StoredOutcomes};
+use tally_protocol::{Answer, Answers, PublishedEnding, RoundId};
+use tally_replica::{EndedItems, ReceivedItems, Request, StoredOutcomes, refuse_cancelled_items};
 
 use super::Api;
 use super::sources::create_unavailable_error;
@@ -21,9 +21,16 @@ impl Api {
         let read = move || {
             let unavailable = || create_unavailable_error("outcomes", round);
             let stored = storage.open_ended_round(round)?.ok_or_else(unavailable)?;
-            let outcomes = StoredOutcomes::load(&*stored.files, &stored.plan);
+            let outcomes = StoredOutcomes::load_intact_blocks(&*stored.files, &stored.plan);
+            if !outcomes.has_every_block() {
+                storage.report_suspect_round(round);
+            }
+            stored.files.cache.check_reads()?;
+            if outcomes.is_empty() && !outcomes.has_every_accepted_item() {
+                return Err(unavailable());
+            }
             let received = storage.read_received_items(&stored)?;
-            Ok((outcomes.ok_or_else(unavailable)?, stored.files, received))
+            Ok((outcomes, stored.files, received))
         };
         let load = async move { api.read_disk(read).await };
         self.get_caches(round)
@@ -38,21 +45,7 @@ impl Api {
     ) -> HttpResult<Arc<PublishedEnding>> {
         let (api, reader) = (self.clone(), self.clone());
         let read = move || {
-            let stored = reader.storage.open_ended_round(round)?;
-            let ending = stored.and_then(|stored| {
-                let batches = stored
-                    .plan
-                    .records
-                    .iter()
-                    .map(|id| stored.files.read_batch(id));
-                let batches = batches.collect::<Option<Vec<_>>>()?;
-                let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
-                Some(PublishedEnding::new(
-                    &reader.storage.get_chain(),
-                    stored.checkpoint,
-                    records,
-                ))
-            });
+            let ending = reader.storage.find_ending(round)?;
             ending.ok_or_else(|| create_unavailable_error("ending", round))
         };
         let load = async move { api.read_disk(read).await };
@@ -62,16 +55,22 @@ impl Api {
             .await
     }
 
-    /// Answers `request` if its round has ended with a result, unless retention has deleted that.
+    /// Answers `request` if its round has ended, unless retention has deleted its outcomes.
     pub(super) async fn answer_for_ended_round(
         self: &Arc<Self>,
         request: &Request,
     ) -> HttpResult<Option<Answers>> {
         let (round_id, kind, ids) = request.get_subject();
-        if !self.has_ended(round_id)
-            || self.check_not_cancelled(round_id).is_err()
-            || self.inventory.is_expired(round_id)
-        {
+        let chain = self.has_ended(round_id).then(|| self.storage.get_chain());
+        let Some(chain) = chain.filter(|chain| chain.get_earliest_round() <= round_id) else {
+            return Ok(None);
+        };
+        if self.storage.get_checkpoint(round_id).is_none() {
+            return Err(create_unavailable_error("checkpoint", round_id));
+        } else if self.check_not_cancelled(round_id).is_err() {
+            let answers = refuse_cancelled_items(&chain, &self.identity, round_id, kind, ids);
+            return Ok(Some(answers));
+        } else if self.inventory.is_expired(round_id) {
             return Ok(None);
         }
         let submission = match request {
@@ -89,7 +88,11 @@ impl Api {
                 source: &**files,
                 received,
             };
-            items.get_answers(kind, &ids, submission.as_ref())
+            let answers = items.get_answers(kind, &ids, submission.as_ref());
+            if (answers.items.iter()).any(|(_, answer)| *answer == Answer::Unknown) {
+                api.storage.report_suspect_round(round_id);
+            }
+            answers
         };
         Ok(Some(self.read_disk(read).await))
     }

@@ -65,7 +65,7 @@ impl Api {
         inventory: Arc<Inventory>,
         metrics: Metrics,
     ) -> Arc<Self> {
-        Arc::new(Self {
+        let api = Arc::new(Self {
             committee,
             identity,
             inbox,
@@ -76,7 +76,11 @@ impl Api {
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),
             awards: Cache::new(4, true),
-        })
+        });
+        let weak_api = Arc::downgrade(&api);
+        let release_archives = move || _ = weak_api.upgrade().inspect(|api| api.release_archives());
+        (api.inventory.change_listener).get_or_init(|| Box::new(release_archives));
+        api
     }
 
     /// Closes the files of archives that nobody is downloading, so that deleting them frees space.

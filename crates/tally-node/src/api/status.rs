@@ -60,7 +60,10 @@ impl Api {
         let mut status = call.await.ok()?;
         status.missing_archives = self.inventory.list_missing();
         status.missing_awards = self.inventory.list_missing_awards();
-        self.inventory.mark_awarded_rounds(&mut status.ended_rounds);
+        status.ended_rounds = self.inventory.list_ended_rounds();
+        status
+            .ended_rounds
+            .retain(|ended| ended.round < status.round);
         status.alarms.extend(self.metrics.alarms.list_active());
         let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
         let snapshot = Snapshot {

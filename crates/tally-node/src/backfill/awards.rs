@@ -7,15 +7,15 @@ use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::api::EndedRound;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    CarrierIndex, Certificate, Checkpoint, Digest, ExchangeSigned, LaneOpenings, NodeId, NodeSet,
-    PublishedDeclarations, RoundId, Statement, VerifiedRound,
+    CarrierIndex, Checkpoint, Digest, ExchangeSigned, LaneOpenings, NodeId, NodeSet, RoundId,
+    Statement, VerifiedRound,
 };
-use tally_replica::ArchivePlan;
+use tally_replica::MAX_ENDED_ROUNDS;
 
 use super::Inventory;
+use super::attempts::{Offers, Part};
 use super::client::{Client, STATE_TIMEOUT};
 use super::protocol::{Query, REPLY_SIZE, Reply};
-use crate::clock::get_wall_time;
 use crate::storage::AwardStore;
 
 /// What this node knows of the awards that it lacks.
@@ -23,12 +23,8 @@ use crate::storage::AwardStore;
 pub(super) struct AwardStates {
     /// The rounds whose awards were published.
     published: BTreeSet<RoundId>,
-    /// Those of them whose awards every peer lacks too.
-    lost: BTreeSet<RoundId>,
     /// The rounds whose awards this node has had at any time.
     received: BTreeSet<RoundId>,
-    /// Whether a quorum has reported its awards, and this node has tried to get them.
-    pub has_quorum_read: bool,
 }
 
 impl Inventory {
@@ -37,12 +33,16 @@ impl Inventory {
         self.awards.lock().received.insert(round);
     }
 
-    /// Sets [`EndedRound::has_awards`], without reading the disk.
-    pub fn mark_awarded_rounds(&self, rounds: &mut [EndedRound]) {
+    /// Returns the latest ended rounds, including restored ones, without reading the disk.
+    pub fn list_ended_rounds(&self) -> Vec<EndedRound> {
+        let checkpoints = self.storage.list_checkpoints(MAX_ENDED_ROUNDS);
         let states = self.awards.lock();
-        for ended in rounds {
-            ended.has_awards = states.received.contains(&ended.round);
-        }
+        let describe_round = |checkpoint: Checkpoint| EndedRound {
+            round: checkpoint.round,
+            is_cancelled: checkpoint.conclusion.get_cancellation().is_some(),
+            has_awards: states.received.contains(&checkpoint.round),
+        };
+        checkpoints.into_iter().map(describe_round).collect()
     }
 
     /// Returns the rounds whose awards were published, and are not on this node.
@@ -52,15 +52,18 @@ impl Inventory {
         published.iter().copied().collect()
     }
 
+    /// Returns whether `round` is neither cancelled nor awarded, as far as this node knows.
+    fn can_lack_awards(&self, round: RoundId) -> bool {
+        let checkpoint = self.storage.get_checkpoint(round);
+        checkpoint.is_none_or(|end| end.statement.conclusion.get_cancellation().is_none())
+            && !self.storage.has_awards(round)
+    }
+
     /// Returns a round whose awards a peer may still supply.
     pub(super) fn find_pending_awards(&self) -> Option<RoundId> {
-        let missing = self.list_missing_awards();
-        let states = self.awards.lock();
-        if states.has_quorum_read {
-            (missing.into_iter()).rfind(|round| !states.lost.contains(round))
-        } else {
-            (self.list_rounds()).find(|round| !self.storage.has_awards(*round))
-        }
+        (self.list_rounds()).find(|round| {
+            !self.attempts.is_lost(*round, Part::Awards) && self.can_lack_awards(*round)
+        })
     }
 
     /// Records the rounds whose awards this node has had at any time.
@@ -81,15 +84,16 @@ impl Inventory {
 }
 
 impl Client {
-    /// Asks all peers which awards they have, and restores those that this node lacks.
-    pub fn backfill_awards(&self) {
+    /// Asks all peers which awards they have, and restores those that this node lacks. Returns whether a
+    /// quorum has answered.
+    pub fn backfill_awards(&self) -> bool {
         let inventory = &self.inventory;
-        let rounds = inventory.list_rounds();
-        let rounds = rounds.filter(|round| !inventory.storage.has_awards(*round));
+        let rounds = inventory
+            .list_rounds()
+            .filter(|round| inventory.can_lack_awards(*round));
         let mut offers: BTreeMap<_, _> = rounds.map(|round| (round, NodeSet::default())).collect();
         let Some(&latest) = offers.keys().next_back() else {
-            inventory.awards.lock().has_quorum_read = true;
-            return;
+            return true;
         };
         let mut reporters = NodeSet::default();
         for (peer, reply) in self.ask_peers(self.peers, latest, Query::Awarded, STATE_TIMEOUT) {
@@ -100,35 +104,41 @@ impl Client {
                 }
             }
         }
-        for (round, peers) in &offers {
-            let states = &mut *inventory.awards.lock();
-            if peers.len() >= inventory.committee.weak_quorum() {
-                states.published.insert(*round);
-            }
-            if !peers.is_empty() {
-                states.lost.remove(round);
-            } else if reporters == self.peers
-                && states.published.contains(round)
-                && states.lost.insert(*round)
-            {
-                tracing::error!(%round, "no node has the awards; the exchange must post them again");
-            }
-        }
+        let published =
+            (offers.iter()).filter(|(_, peers)| peers.len() >= inventory.committee.weak_quorum());
+        (inventory.awards.lock().published).extend(published.map(|(round, _)| round));
         // A peer that fails is not asked for further rounds, so it costs at most one timeout.
-        let mut failed = NodeSet::default();
+        let (mut failed, has_quorum) = (NodeSet::default(), self.is_quorum(reporters.len()));
         for (round, peers) in offers.into_iter().rev() {
-            self.try_sources(round, "awards", peers.difference(failed), |peer| {
-                (self.restore_awards(round, peer))
-                    .inspect(|()| tracing::info!(%round, %peer, "restored a round's awards"))
-                    .inspect_err(|_| _ = failed.insert(peer))
-            });
+            let restore = || {
+                (inventory.get_round_state(round)).is_some_and(|state| state.summary.has_documents)
+                    && self.try_sources(round, "awards", peers.difference(failed), |peer| {
+                        (self.restore_awards(round, peer))
+                            .inspect(
+                                |()| tracing::info!(%round, %peer, "restored a round's awards"),
+                            )
+                            .inspect_err(|_| _ = failed.insert(peer))
+                    })
+            };
+            let is_published = inventory.awards.lock().published.contains(&round);
+            let offers = Offers {
+                holder_count: peers.len(),
+                has_quorum,
+                has_absent_source: is_published && reporters != self.peers,
+            };
+            if inventory
+                .attempts
+                .run_attempt(round, Part::Awards, offers, restore)
+                && is_published
+            {
+                tracing::error!(%round, "no peer supplies the awards; the exchange must post them again");
+            }
         }
-        inventory.awards.lock().has_quorum_read |=
-            reporters.len() + 1 >= inventory.committee.threshold();
+        has_quorum
     }
 
     fn restore_awards(&self, id: RoundId, peer: NodeId) -> Result<()> {
-        let (round, checkpoint, store) = self.open_award_store(id, peer)?;
+        let (round, checkpoint, store) = self.open_award_store(id)?;
         let committee = round.committee();
         let mut start = CarrierIndex(0);
         loop {
@@ -159,21 +169,15 @@ impl Client {
                 && openings.verify_signature(committee).is_ok(),
             "the exchange has not signed the openings for this round"
         );
+        self.inventory.record_awards(id);
         Ok(store.publish_openings(&body)??)
     }
 
-    /// Returns round `id`, the digest of its checkpoint and its store. Without the round's archive,
-    /// its documents come from `peer`.
-    fn open_award_store(
-        &self,
-        id: RoundId,
-        peer: NodeId,
-    ) -> Result<(VerifiedRound, Digest, Arc<AwardStore>)> {
+    /// Returns round `id`, the digest of its checkpoint and its store.
+    fn open_award_store(&self, id: RoundId) -> Result<(VerifiedRound, Digest, Arc<AwardStore>)> {
         let storage = &self.inventory.storage;
-        let (plan, checkpoint) = match storage.read_final_plan(id).unwrap_or_default() {
-            Some(stored) => stored,
-            None => self.restore_documents(id, peer)?,
-        };
+        let (plan, checkpoint) =
+            (storage.read_final_plan(id)?).context("the round's documents are missing")?;
         let (certified, (_, declarations)) =
             (plan.round.zip(plan.declarations)).context("the round has no declarations")?;
         let round = VerifiedRound::new(&storage.get_chain(), certified)?;
@@ -181,45 +185,5 @@ impl Client {
         let store = storage.open_award_store(id)?;
         let digest = checkpoint.statement.get_digest(round.committee());
         Ok((round, digest, store.context("the standings are missing")?))
-    }
-
-    /// Stores the certified documents of a round whose bids no node has to keep any more.
-    fn restore_documents(
-        &self,
-        id: RoundId,
-        peer: NodeId,
-    ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
-        let storage = &self.inventory.storage;
-        let (plan, checkpoint) = self.fetch_plan(id, peer, Query::Documents)?;
-        let plan = select_documents(plan);
-        let (Some(certified), Some(result), Some((_, declarations))) =
-            (&plan.round, &plan.result, &plan.declarations)
-        else {
-            bail!("the plan lacks the round, its result or its declarations");
-        };
-        let round = VerifiedRound::new(&storage.get_chain(), certified.clone())?;
-        ensure!(
-            !round.manifest().carriers.listed().is_empty(),
-            "the round lacks its roster"
-        );
-        result.verify(&round)?;
-        let published = PublishedDeclarations {
-            declarations: declarations.clone(),
-            checkpoint: checkpoint.clone(),
-        };
-        published.verify(&round)?;
-        let end_time = storage.get_end_time(id).unwrap_or_else(get_wall_time);
-        storage.store_final_plan(&plan, checkpoint.clone(), end_time)?;
-        Ok((plan, checkpoint))
-    }
-}
-
-/// Returns the parts of `plan` that can be verified without the round's batches.
-pub(super) fn select_documents(plan: ArchivePlan) -> ArchivePlan {
-    ArchivePlan {
-        round: plan.round,
-        result: plan.result,
-        declarations: plan.declarations,
-        ..ArchivePlan::default()
     }
 }

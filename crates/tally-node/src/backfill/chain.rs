@@ -29,9 +29,8 @@ impl Client {
             }
             if storage.get_chain().get_earliest_round() < earliest {
                 tracing::info!("learned of an earlier committee from peers");
-                inventory.awards.lock().has_quorum_read = false;
             }
-            if reports.len() + 1 < inventory.committee.threshold() {
+            if !self.is_quorum(reports.len()) {
                 return;
             }
         }

@@ -1,26 +1,29 @@
-//! Finds the archives that this node lacks, and the peers that have them.
+//! Runs the passes over the ended rounds, and sends their requests to peers.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, RecvTimeoutError};
 use parking_lot::Mutex;
 use rand_core::Rng;
-use tally_protocol::encoding::{encode, hash};
-use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
-use tally_replica::{Message, Resolver, StoredOutcomes};
+use tally_protocol::encoding::encode;
+use tally_protocol::{NodeId, NodeSet, RoundId};
+use tally_replica::{Message, Resolver};
 
+use super::attempts::{Offers, Part};
+use super::inspection::RoundState;
 use super::protocol::{ArchiveState, Query, Reply, Request};
+use super::reports::Reports;
 use super::{Inventory, SendMessage};
 use crate::clock::get_wall_time;
 use crate::workers::SYSTEM_RNG;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const STATE_TIMEOUT: Duration = Duration::from_secs(2);
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a peer is asked last after a failed transfer.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(3600);
 /// The pause after a pass. Once a quorum has answered, it doubles up to the maximum.
@@ -41,52 +44,8 @@ pub(super) struct Client {
     pub resolver: Mutex<Resolver<()>>,
     /// The origin of the resolver's times.
     pub started_at: Instant,
-}
-
-impl Inventory {
-    fn has_expired(&self, end_time: Timestamp) -> bool {
-        end_time + self.retention_period <= get_wall_time()
-    }
-
-    /// Records what the disk has of `round`, if that is unknown or retention may have deleted it.
-    pub(super) fn inspect_round(&self, round: RoundId) {
-        let is_current = match self.get_state(round) {
-            Some(ArchiveState::Complete { end_time, .. }) if self.has_expired(end_time) => {
-                self.storage.has_batches(round)
-            }
-            state => state.is_some(),
-        };
-        if is_current {
-            return;
-        }
-        // A new firm's node has seen no round end.
-        let end_time = (self.storage.get_end_time(round)).unwrap_or_else(get_wall_time);
-        let stored = self
-            .storage
-            .open_ended_round(round)
-            .unwrap_or_else(|error| {
-                tracing::warn!(%round, error = format!("{error:#}"), "cannot open an ended round");
-                None
-            });
-        if stored.as_ref().is_some_and(|stored| {
-            stored.plan.result.is_some()
-                && StoredOutcomes::load(&*stored.files, &stored.plan).is_none()
-        }) {
-            self.lost_outcomes.lock().insert(round);
-        }
-        let state = match stored.map(|stored| stored.plan) {
-            Some(plan) => {
-                let content = hash(
-                    "tally v2 archive content",
-                    &(plan.records, plan.bids, plan.claim_batches),
-                );
-                ArchiveState::Complete { end_time, content }
-            }
-            None if self.has_expired(end_time) => ArchiveState::Expired,
-            None => ArchiveState::Missing,
-        };
-        self.states.lock().insert(round, state);
-    }
+    /// The rounds whose log this run has executed again.
+    pub replayed_rounds: Mutex<BTreeSet<RoundId>>,
 }
 
 impl Client {
@@ -94,11 +53,12 @@ impl Client {
     pub fn run(&self) {
         let inventory = &self.inventory;
         let (mut next_pass, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
-        let mut last_work = (None, Vec::new());
+        let mut last_round = None;
         loop {
-            let damaged_rounds = inventory.storage.list_damaged_rounds();
-            let work = (inventory.list_rounds().next(), damaged_rounds.clone());
-            if std::mem::replace(&mut last_work, work) != last_work {
+            let has_changed = inventory.inspect_suspect_rounds();
+            if std::mem::replace(&mut last_round, inventory.list_rounds().next()) != last_round
+                || has_changed
+            {
                 (next_pass, retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
             }
             if Instant::now() >= next_pass {
@@ -107,30 +67,80 @@ impl Client {
                 inventory
                     .list_rounds()
                     .for_each(|round| inventory.inspect_round(round));
-                for round in inventory.list_missing().into_iter().rev() {
-                    let state = self.backfill_round(round);
-                    if inventory.states.lock().insert(round, state) != Some(state)
-                        && state == ArchiveState::Lost
-                    {
-                        tracing::error!(%round, "no node has the archive of an ended round");
-                    }
-                }
-                // Such a round stays complete meanwhile, so that its intact batches can repair peers.
-                for round in damaged_rounds {
-                    if let Some(ArchiveState::Complete { .. }) = inventory.get_state(round) {
-                        self.backfill_round(round);
-                    }
-                }
-                self.backfill_outcomes();
-                self.backfill_awards();
+                let quorum_reads = [
+                    inventory.has_chain_quorum_read.load(Ordering::Relaxed),
+                    self.backfill_rounds(),
+                    self.backfill_awards(),
+                ];
                 next_pass = Instant::now() + retry_delay;
-                if inventory.has_quorum_read() {
+                if !quorum_reads.contains(&false) {
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
             }
             if self.sleep(POLL_INTERVAL).is_err() {
                 return;
             }
+        }
+    }
+
+    /// Tries once to restore what each round lacks, and returns whether a quorum has answered.
+    fn backfill_rounds(&self) -> bool {
+        let (inventory, mut responders) = (&self.inventory, None);
+        for round in inventory.list_rounds().take_while(|_| !self.is_stopping()) {
+            let mut reports = None;
+            for part in [Part::Archive, Part::Outcomes, Part::Documents] {
+                // A peer with a longer retention period may return.
+                let is_needed = |state: &RoundState| {
+                    state.is_unconfirmed(part)
+                        || (part, state.archive) == (Part::Archive, ArchiveState::Expired)
+                            && !inventory.has_expired(inventory.get_end_time(round))
+                };
+                let Some(state) = inventory.get_round_state(round).filter(is_needed) else {
+                    continue;
+                };
+                let responders = *responders.get_or_insert_with(|| self.find_responders(round));
+                let reports =
+                    reports.get_or_insert_with(|| self.collect_reports(round, responders));
+                match part {
+                    Part::Archive => self.backfill_archive(round, &state, reports),
+                    Part::Outcomes => self.backfill_outcomes(round, &state, reports),
+                    _ => self.backfill_documents(round, &state, reports),
+                }
+            }
+        }
+        responders.is_none_or(|responders| self.is_quorum(responders.live.len()))
+    }
+
+    /// Makes one attempt at `part`, which `holders` offer. `restore` returns whether it has changed the round's files.
+    pub fn attempt_part(
+        &self,
+        round: RoundId,
+        part: Part,
+        (reports, holders): (&Reports, NodeSet),
+        restore: impl FnOnce() -> Result<bool>,
+    ) {
+        let (inventory, name) = (&self.inventory, part.name());
+        let is_missing = || {
+            inventory
+                .get_round_state(round)
+                .is_some_and(|state| state.is_missing(part))
+        };
+        let offers = Offers {
+            holder_count: holders.len(),
+            has_quorum: reports.has_quorum,
+            has_absent_source: is_missing() && reports.by_peer.len() < self.peers.len(),
+        };
+        let is_lost = inventory.attempts.run_attempt(round, part, offers, || {
+            let has_changed = restore().unwrap_or_else(|error| {
+                if !self.is_stopping() {
+                    tracing::warn!(%round, error = format!("{error:#}"), "cannot restore a round's {name}");
+                }
+                true
+            });
+            has_changed && !self.is_stopping() && !inventory.update_state(round).is_unconfirmed(part)
+        });
+        if is_lost && is_missing() && !self.is_stopping() {
+            tracing::error!(%round, "no peer supplies the {name} of an ended round");
         }
     }
 
@@ -174,14 +184,27 @@ impl Client {
             .collect()
     }
 
-    /// Asks for a part of an archive, unless a close is near.
-    pub fn fetch_part(&self, peer: NodeId, round: RoundId, query: Query) -> Result<Reply> {
-        let is_near = |close: Timestamp| {
+    pub fn is_close_near(&self) -> bool {
+        let close = *self.inventory.pending_close.lock();
+        close.is_some_and(|close| {
             Duration::from_millis(close.0.abs_diff(get_wall_time().0)) < CLOSE_MARGIN
-        };
-        while { *self.inventory.pending_close.lock() }.is_some_and(is_near) {
+        })
+    }
+
+    pub fn wait_until_close_passes(&self) -> Result<()> {
+        while self.is_close_near() {
             self.sleep(POLL_INTERVAL)?;
         }
+        Ok(())
+    }
+
+    /// Asks for a part of a round, once no close is near.
+    pub fn fetch_part(&self, peer: NodeId, round: RoundId, query: Query) -> Result<Reply> {
+        self.wait_until_close_passes()?;
+        self.ask_peer(peer, round, query)
+    }
+
+    pub fn ask_peer(&self, peer: NodeId, round: RoundId, query: Query) -> Result<Reply> {
         let reply = self
             .ask_peers(peer.into(), round, query, TRANSFER_TIMEOUT)
             .pop();
@@ -220,48 +243,5 @@ impl Client {
             }
         }
         false
-    }
-
-    /// Tries each peer that has the archive of `round`, and returns the new state.
-    fn backfill_round(&self, round: RoundId) -> ArchiveState {
-        let (mut offers, mut expired_count, mut missing_count) = (Vec::new(), 0, 0);
-        for (peer, reply) in self.ask_peers(self.peers, round, Query::State, STATE_TIMEOUT) {
-            match reply {
-                Reply::State(ArchiveState::Complete { end_time, content })
-                    if !self.inventory.has_expired(end_time) =>
-                {
-                    offers.push((end_time, content, peer))
-                }
-                Reply::State(ArchiveState::Complete { .. } | ArchiveState::Expired) => {
-                    expired_count += 1
-                }
-                _ => missing_count += 1,
-            }
-        }
-        offers.sort_unstable();
-        let end_time = offers
-            .get(offers.len() / 2)
-            .map_or(Timestamp(0), |offer| offer.0.min(get_wall_time()));
-        let sources = offers.iter().map(|(.., peer)| *peer).collect();
-        let mut sources_by_content = BTreeMap::<_, NodeSet>::new();
-        for (_, content, peer) in offers {
-            sources_by_content.entry(content).or_default().insert(peer);
-        }
-        let mut groups = Vec::from_iter(sources_by_content.into_values());
-        groups.sort_by_key(|group| Reverse(group.len()));
-        let restore_archive = |peer| self.restore_archive(round, peer, sources, end_time);
-        let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
-        if groups.into_iter().any(try_group) {
-            self.inventory.states.lock().remove(&round);
-            self.inventory.inspect_round(round);
-            return (self.inventory.get_state(round)).unwrap_or(ArchiveState::Missing);
-        }
-        if expired_count >= self.inventory.committee.weak_quorum() {
-            ArchiveState::Expired
-        } else if expired_count + missing_count == self.peers.len() {
-            ArchiveState::Lost
-        } else {
-            ArchiveState::Missing
-        }
     }
 }

@@ -1,32 +1,40 @@
-//! Restores the archives and awards of ended rounds from peers (`docs/spec/storage.md`, "Backfill").
+//! Restores all that a node serves of ended rounds (`docs/spec/storage.md`, "Backfill").
 //!
 //! A node lacks an archive if it skipped to the round's checkpoint or lost its data directory, and
 //! a part of one if a read finds a damaged batch. It fetches only the batches that it does not have,
 //! and serves the archive only after a full audit.
 
+mod attempts;
 mod awards;
 mod chain;
 mod client;
+mod documents;
+mod inspection;
+mod outcomes;
 mod protocol;
+mod replay;
+mod reports;
 mod restore;
 mod server;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Sender, bounded, unbounded};
 use parking_lot::Mutex;
-use tally_protocol::{Committee, NodeId, NodeSet, RoundId, Timestamp};
+use tally_protocol::{Committee, NodeId, NodeSet, RoundId, SigningKey, Timestamp};
 use tally_replica::Message;
 
+use self::attempts::{Attempts, Part};
 use self::awards::AwardStates;
 use self::client::Client;
+use self::inspection::RoundState;
 use self::protocol::{ArchiveState, MAX_REQUEST_SIZE};
 use crate::inbox::Inbox;
 use crate::storage::Storage;
@@ -37,14 +45,18 @@ const NICENESS: i32 = 19;
 
 type SendMessage = Arc<dyn Fn(NodeSet, Message) + Send + Sync>;
 
-/// Which archives and awards this node has.
+/// What this node has of each ended round.
 pub(crate) struct Inventory {
     storage: Arc<Storage>,
     committee: Committee,
+    identity: SigningKey,
     retention_period: Duration,
-    states: Mutex<BTreeMap<RoundId, ArchiveState>>,
-    /// The rounds with a complete archive whose outcomes are lost.
-    lost_outcomes: Mutex<BTreeSet<RoundId>>,
+    states: Mutex<BTreeMap<RoundId, RoundState>>,
+    attempts: Attempts,
+    /// Called after the files of an ended round have changed.
+    pub change_listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// The number of those changes.
+    change_count: AtomicU64,
     awards: Mutex<AwardStates>,
     /// Whether a quorum has reported the committees before the earliest one that this node knows.
     has_chain_quorum_read: AtomicBool,
@@ -53,13 +65,21 @@ pub(crate) struct Inventory {
 }
 
 impl Inventory {
-    pub fn new(storage: Arc<Storage>, committee: Committee, retention_period: Duration) -> Self {
+    pub fn new(
+        storage: Arc<Storage>,
+        committee: Committee,
+        identity: SigningKey,
+        retention_period: Duration,
+    ) -> Self {
         Self {
             storage,
+            attempts: Attempts::new(committee.weak_quorum()),
             committee,
+            identity,
             retention_period,
             states: Mutex::default(),
-            lost_outcomes: Mutex::default(),
+            change_listener: OnceLock::new(),
+            change_count: AtomicU64::new(0),
             awards: Mutex::default(),
             has_chain_quorum_read: AtomicBool::new(false),
             pending_close: Mutex::default(),
@@ -73,41 +93,55 @@ impl Inventory {
             .map(RoundId)
     }
 
-    fn get_state(&self, round: RoundId) -> Option<ArchiveState> {
+    fn get_round_state(&self, round: RoundId) -> Option<RoundState> {
         self.states.lock().get(&round).copied()
     }
 
-    /// Returns whether `round` is past the retention period, and this node lacks its archive.
+    fn get_state(&self, round: RoundId) -> Option<ArchiveState> {
+        Some(match self.get_round_state(round)?.archive {
+            ArchiveState::Missing if self.attempts.is_lost(round, Part::Archive) => {
+                ArchiveState::Lost
+            }
+            state => state,
+        })
+    }
+
+    /// Makes the API and the server read the files of ended rounds again.
+    fn report_change(&self) {
+        self.change_count.fetch_add(1, Ordering::Relaxed);
+        if let Some(listener) = self.change_listener.get() {
+            listener();
+        }
+    }
+
+    /// Returns whether this node lacks the archive of `round` because of retention.
     pub fn is_expired(&self, round: RoundId) -> bool {
         self.get_state(round) == Some(ArchiveState::Expired)
     }
 
-    /// Returns the rounds within the retention period whose archive this node lacks.
+    /// Returns the rounds of which this node should have the archive, receipts or documents, and does not.
     pub fn list_missing(&self) -> Vec<RoundId> {
         let states = self.states.lock();
-        let missing = states
-            .iter()
-            .filter(|(_, state)| matches!(state, ArchiveState::Missing | ArchiveState::Lost));
+        let missing =
+            (states.iter()).filter(|(_, state)| state.list_missing_parts().next().is_some());
         missing.map(|(round, _)| *round).collect()
     }
 
     /// Names something that is not inspected yet, or that a peer may still supply.
     pub fn find_pending(&self) -> Option<String> {
-        let is_pending =
-            |round: &RoundId| matches!(self.get_state(*round), None | Some(ArchiveState::Missing));
         if !self.has_chain_quorum_read.load(Ordering::Relaxed) {
-            Some("the earlier committees".to_owned())
-        } else if let Some(round) = self.list_rounds().find(is_pending) {
-            Some(format!("the archive of round {round}"))
-        } else {
-            let round = self.find_pending_awards()?;
-            Some(format!("the awards of round {round}"))
+            return Some("the earlier committees".to_owned());
         }
-    }
-
-    /// Returns whether this node has heard from a quorum what there is to restore.
-    fn has_quorum_read(&self) -> bool {
-        self.has_chain_quorum_read.load(Ordering::Relaxed) && self.awards.lock().has_quorum_read
+        let find_part = |round| match self.get_round_state(round) {
+            None => Some(Part::Archive),
+            Some(state) => {
+                (state.list_unconfirmed_parts()).find(|part| !self.attempts.is_lost(round, *part))
+            }
+        };
+        let (round, part) = (self.list_rounds())
+            .find_map(|round| Some((round, find_part(round)?)))
+            .or_else(|| Some((self.find_pending_awards()?, Part::Awards)))?;
+        Some(format!("the {} of round {round}", part.name()))
     }
 }
 
@@ -150,6 +184,7 @@ impl Backfill {
             awaited: Arc::default(),
             resolver: Mutex::default(),
             started_at: Instant::now(),
+            replayed_rounds: Mutex::default(),
         };
         let (awaited, inventory) = (client.awaited.clone(), inventory.clone());
         let threads = vec![

@@ -1,12 +1,18 @@
 //! The content of [`tally_replica::Message::BackfillRequest`] and of its reply.
+//!
+//! New variants go last. A node ignores a query that it cannot decode.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::{CarrierIndex, Digest, ExchangeSigned, Notice, RoundId, Timestamp};
-use tally_replica::{BatchId, CertifiedOutcomes};
+use tally_protocol::{
+    CarrierIndex, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding, RoundId, Signature,
+    Timestamp,
+};
+use tally_replica::{BatchId, CertifiedOutcomes, OutcomeSummary};
 
 /// A reply takes no further batch or notice once it has this many bytes.
 pub(super) const REPLY_SIZE: usize = 4 << 20;
 pub(super) const MAX_REQUESTED_BATCHES: usize = 1024;
+pub(super) const MAX_REQUESTED_SIGNATURES: usize = 1024;
 pub(super) const MAX_REQUEST_SIZE: usize = 64 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,7 +29,7 @@ pub(super) enum Query {
     /// The encoded plan and checkpoint, from this offset on.
     Plan(u32),
     Batches(Vec<BatchId>),
-    /// Certified outcomes, from this block index on.
+    /// The receiver's certified blocks of outcomes by ascending height, from this index on.
     Outcomes(u32),
     /// Like [`Self::Plan`], with only the round's certified documents.
     Documents(u32),
@@ -34,6 +40,11 @@ pub(super) enum Query {
     Openings,
     /// The committees that the receiver knows.
     Chain,
+    /// Release 0.3.0 knows neither this query nor the later ones.
+    Summary,
+    Ending,
+    /// The receiver's signatures on the roots of the blocks at these heights.
+    OutcomeSignatures(Vec<u64>),
 }
 
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
@@ -50,6 +61,26 @@ pub(super) enum Reply {
     Openings(Vec<u8>),
     /// The text of a committee file.
     Chain(String),
+    /// It is empty for a round that the sender has not inspected.
+    Summary(RoundSummary),
+    Ending(Box<PublishedEnding>),
+    /// The sender's number in the round's committee, and one entry per requested height.
+    OutcomeSignatures(NodeId, Vec<Option<Signature>>),
+}
+
+/// What a node has of an ended round, besides its [`ArchiveState`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct RoundSummary {
+    /// Present if the node has the round's checkpoint.
+    pub end_time: Option<Timestamp>,
+    pub is_exported: bool,
+    /// Whether it has the checkpoint, and the result and claims that this certifies.
+    pub has_documents: bool,
+    /// A round that was cancelled before its keys has no manifest.
+    pub has_manifest: bool,
+    pub has_ending: bool,
+    /// Present if the node has the archive, and that has a result.
+    pub outcomes: Option<OutcomeSummary>,
 }
 
 /// What a node has of an ended round's archive.
@@ -60,9 +91,9 @@ pub(super) enum ArchiveState {
         /// The digest of the part of the plan that is the same on all honest nodes.
         content: Digest,
     },
-    /// Its retention period is over.
+    /// It is exported, and retention has deleted it or would.
     Expired,
     Missing,
-    /// Every other node lacks it too.
+    /// No peer supplies it.
     Lost,
 }

@@ -1,23 +1,57 @@
-//! Fetches one round's plan, batches and outcomes, and audits them.
+//! Fetches one round's plan and batches, and audits them.
 
-use std::collections::{HashSet, VecDeque};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::io::{self, BufReader, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::{Certificate, Checkpoint, NodeId, NodeSet, RoundId, Timestamp};
-use tally_replica::{ArchivePlan, Batch, BatchSource, StoredOutcomes};
+use tally_replica::{ArchivePlan, Batch, BatchSource};
 
-use super::client::{Client, STATE_TIMEOUT};
+use super::attempts::Part;
+use super::client::Client;
+use super::inspection::RoundState;
 use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Reply};
-use crate::storage::{BatchIndex, Restoration, RoundFiles};
+use super::reports::Reports;
+use crate::storage::{BatchIndex, Restoration};
 
 const MAX_PLAN_SIZE: usize = 256 << 20;
 
 impl Client {
+    /// Restores the archive of `round`, unless it has expired and a weak quorum has exported it.
+    pub fn backfill_archive(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+        let mut sources_by_content = BTreeMap::<_, NodeSet>::new();
+        for (peer, report) in &reports.by_peer {
+            if let ArchiveState::Complete { content, .. } = report.archive {
+                sources_by_content.entry(content).or_default().insert(*peer);
+            }
+        }
+        let mut groups = Vec::from_iter(sources_by_content.into_values());
+        groups.sort_by_key(|group| Reverse(group.len()));
+        let sources: NodeSet = groups.iter().flat_map(|group| group.iter()).collect();
+        let is_past_period = self.inventory.has_expired(reports.end_time);
+        let exporters = reports.select_peers(|report| {
+            report.archive == ArchiveState::Expired
+                || is_past_period && report.summary.is_some_and(|summary| summary.is_exported)
+        });
+        let has_expired = !matches!(state.archive, ArchiveState::Complete { .. })
+            && exporters.len() >= self.inventory.committee.weak_quorum()
+            && (is_past_period || sources.is_empty());
+        self.attempt_part(round, Part::Archive, (reports, sources), || {
+            if has_expired && state.archive == ArchiveState::Missing {
+                return self.inventory.storage.mark_expired(round).map(|()| true);
+            }
+            let restore_archive =
+                |peer| self.restore_archive(round, peer, sources, reports.end_time);
+            let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
+            Ok(!has_expired && groups.into_iter().any(try_group))
+        });
+    }
+
     /// Restores the archive that `peer` lays out, with whatever that lacks from the other `sources`.
-    pub fn restore_archive(
+    fn restore_archive(
         &self,
         round: RoundId,
         peer: NodeId,
@@ -25,47 +59,15 @@ impl Client {
         end_time: Timestamp,
     ) -> Result<()> {
         let (plan, checkpoint) = self.fetch_plan(round, peer, Query::Plan)?;
+        ensure!(!plan.records.is_empty(), "the plan has no records");
         let sources = [vec![peer], self.rank_peers(sources.difference(peer.into()))].concat();
         let mut restoration = self.inventory.storage.start_restoration(round)?;
         let byte_count = self.fetch_batches(round, &sources, &plan, &mut restoration)?;
         tracing::info!(%round, %peer, "auditing a peer's archive before serving it");
         self.audit_archive(&plan, &checkpoint, &restoration.batches)?;
-        let has_receipts = |files: RoundFiles| {
-            StoredOutcomes::load(&files, &plan)
-                .is_some_and(|stored| stored.has_every_certificate(&[&files]))
-        };
-        if plan.result.is_some()
-            && !has_receipts(restoration.open_files()?)
-            && !self.restore_outcomes(round, &sources, &plan, &restoration)
-        {
-            self.sleep(Duration::ZERO)?;
-            tracing::warn!(%round, "no peer supplied the receipts of an ended round");
-        }
         restoration.finish(&plan, checkpoint, end_time)?;
         tracing::info!(%round, %peer, byte_count, "restored and audited an archive");
         Ok(())
-    }
-
-    /// Fetches the lost outcomes of rounds whose archive this node has. Peers need not have
-    /// stored any.
-    pub fn backfill_outcomes(&self) {
-        let (storage, lost) = (&self.inventory.storage, &self.inventory.lost_outcomes);
-        let restore_outcomes = |round| {
-            let (plan, _) = storage.read_final_plan(round).ok()??;
-            let restoration = storage.start_restoration(round).ok()?;
-            let replies = self.ask_peers(self.peers, round, Query::State, STATE_TIMEOUT);
-            let is_complete =
-                |reply: &_| matches!(reply, Reply::State(ArchiveState::Complete { .. }));
-            let holders = replies.into_iter().filter(|(_, reply)| is_complete(reply));
-            let holders = Vec::from_iter(holders.map(|(peer, _)| peer));
-            Some(self.restore_outcomes(round, &holders, &plan, &restoration))
-        };
-        let rounds = lost.lock().clone();
-        for round in rounds {
-            if !storage.has_batches(round) || restore_outcomes(round) == Some(true) {
-                lost.lock().remove(&round);
-            }
-        }
     }
 
     /// Returns a plan that matches the certified checkpoint of `round`.
@@ -88,7 +90,8 @@ impl Client {
                     borsh::from_slice(&bytes).context("the plan is malformed")?;
                 checkpoint.verify(&self.inventory.storage.get_chain())?;
                 ensure!(
-                    checkpoint.statement.round == round && plan.is_final(&checkpoint.statement),
+                    checkpoint.statement.round == round
+                        && plan.has_documents(&checkpoint.statement),
                     "the plan does not match the checkpoint of round {round}"
                 );
                 return Ok((plan, checkpoint));
@@ -182,64 +185,5 @@ impl Client {
             );
             written
         })
-    }
-
-    /// Returns whether the outcomes could be fetched, starting with any one of `sources`.
-    fn restore_outcomes(
-        &self,
-        round: RoundId,
-        sources: &[NodeId],
-        plan: &ArchivePlan,
-        restoration: &Restoration,
-    ) -> bool {
-        let fetch = |start| {
-            let order = [&sources[start..], &sources[..start]].concat();
-            self.fetch_outcomes(round, &order, plan, restoration).ok()
-        };
-        (0..sources.len()).find_map(fetch) == Some(true)
-    }
-
-    /// Where one of `sources` has lost a certificate, the next continues. Each block is certified, but a
-    /// peer can leave one out. [`StoredOutcomes::load`] notices that unless the block has only refusals.
-    /// Returns `false` if no peer has any.
-    fn fetch_outcomes(
-        &self,
-        round: RoundId,
-        sources: &[NodeId],
-        plan: &ArchivePlan,
-        restoration: &Restoration,
-    ) -> Result<bool> {
-        restoration.delete_caches()?;
-        let chain = self.inventory.storage.get_chain();
-        let (files, mut index, mut height) = (restoration.open_files()?, 0, 0);
-        let (mut peers, mut failure_count) = (sources.iter().cycle(), 0);
-        while failure_count < sources.len()
-            && let Some(peer) = peers.next()
-        {
-            let start = index;
-            while let Ok(Reply::Outcomes(blocks)) =
-                self.fetch_part(*peer, round, Query::Outcomes(index))
-                && !blocks.is_empty()
-            {
-                for block in blocks {
-                    let previous_height =
-                        std::mem::replace(&mut height, block.certificate.statement.height);
-                    ensure!(
-                        height > previous_height && block.is_valid(&chain, round),
-                        "the outcomes of block {height} are invalid"
-                    );
-                    (block.into_writes(index).into_iter())
-                        .try_for_each(|write| files.cache.write(write))?;
-                    index += 1;
-                }
-            }
-            files.cache.sync()?;
-            if StoredOutcomes::load(&files, plan).is_some() {
-                return Ok(true);
-            }
-            failure_count = if index > start { 0 } else { failure_count + 1 };
-        }
-        ensure!(index == 0, "the outcomes end at block {index}");
-        Ok(false)
     }
 }

@@ -1,16 +1,21 @@
-//! Answers the peers that restore an archive or awards.
+//! Answers the peers that restore a part of an ended round.
 
 use std::cell::OnceCell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use crossbeam_channel::Receiver;
 use tally_protocol::encoding::encode;
-use tally_protocol::{CarrierIndex, ExchangeSigned, NodeId, Notice, RoundId, Statement};
+use tally_protocol::{
+    CarrierIndex, ExchangeSigned, NodeId, Notice, OutcomeRoot, PublishedEnding, RoundId, Statement,
+};
 use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
 
-use super::awards::select_documents;
-use super::protocol::{ArchiveState, Query, REPLY_SIZE, Reply, Request};
+use super::documents::select_documents;
+use super::protocol::{
+    ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Request, RoundSummary,
+};
 use super::{Inventory, SendMessage};
 use crate::storage::{AwardStore, EndedRound, Storage};
 
@@ -21,7 +26,22 @@ const MAX_OPEN_ROUNDS: usize = 2;
 struct OpenRound {
     stored: EndedRound,
     encoded_plan: Vec<u8>,
-    outcomes: OnceCell<Option<StoredOutcomes>>,
+    /// The outcomes, and the indices of their certified blocks.
+    outcomes: OnceCell<(StoredOutcomes, Vec<u32>)>,
+}
+
+impl Inventory {
+    /// Signs `roots`, which this node has executed or has seen certified, if it was in the committee of `round`.
+    pub(super) fn sign_roots<'a>(
+        &self,
+        round: RoundId,
+        roots: impl Iterator<Item = Option<&'a OutcomeRoot>>,
+    ) -> Option<Reply> {
+        let chain = self.storage.get_chain();
+        let signer = (chain.get_round_committee(round)).find_node(&self.identity.public_key())?;
+        let signatures = roots.map(|root| Some(self.identity.sign(&root?.get_digest(&chain))));
+        Some(Reply::OutcomeSignatures(signer, signatures.collect()))
+    }
 }
 
 pub(super) fn run(
@@ -47,9 +67,12 @@ pub(super) fn run(
 
 #[derive(Default)]
 pub(super) struct Server {
+    /// The value of [`Inventory::change_count`] at which the other fields were read.
+    change_count: u64,
     rounds: Vec<OpenRound>,
-    /// The encoded documents, and the store, of the round that was requested last.
+    /// The encoded documents, the ending and the store of the round that was requested last.
     documents: Option<(RoundId, Vec<u8>)>,
+    ending: Option<(RoundId, PublishedEnding)>,
     awards: Option<Arc<AwardStore>>,
 }
 
@@ -61,7 +84,20 @@ fn slice_plan(encoded_plan: &[u8], offset: u32) -> Option<Reply> {
 impl Server {
     pub fn answer_request(&mut self, inventory: &Inventory, request: &Request) -> Option<Reply> {
         let (storage, round) = (&*inventory.storage, request.round);
+        let change_count = inventory.change_count.load(Ordering::Relaxed);
+        if self.change_count != change_count {
+            *self = Self {
+                change_count,
+                ..Self::default()
+            };
+        }
         let reply = match request.query {
+            Query::Summary => Some(Reply::Summary(RoundSummary {
+                is_exported: matches!(storage.is_exported(round), Ok(true)),
+                ..(inventory.get_round_state(round))
+                    .map_or_else(RoundSummary::default, |state| state.summary)
+            })),
+            Query::Ending => self.read_ending(storage, round),
             Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
             Query::Awarded => {
                 let rounds = inventory.list_rounds();
@@ -78,10 +114,17 @@ impl Server {
 
     fn read_documents(&mut self, storage: &Storage, round: RoundId, offset: u32) -> Option<Reply> {
         if (self.documents.as_ref()).is_none_or(|(cached, _)| *cached != round) {
-            let (plan, checkpoint) = storage.read_final_plan(round).ok()??;
+            let (plan, checkpoint) = storage.read_documents(round).ok()??;
             self.documents = Some((round, encode(&(select_documents(plan), checkpoint))));
         }
         slice_plan(&self.documents.as_ref()?.1, offset)
+    }
+
+    fn read_ending(&mut self, storage: &Storage, round: RoundId) -> Option<Reply> {
+        if (self.ending.as_ref()).is_none_or(|(cached, _)| *cached != round) {
+            self.ending = Some((round, storage.find_ending(round).ok()??));
+        }
+        Some(Reply::Ending(self.ending.clone()?.1.into()))
     }
 
     fn read_notices(
@@ -125,6 +168,17 @@ impl Server {
             encoded_plan,
             outcomes,
         } = self.open_round(inventory, request)?;
+        let load_outcomes = || {
+            let outcomes = StoredOutcomes::load_intact_blocks(&*stored.files, &stored.plan);
+            let indices = outcomes.list_certified_blocks(&*stored.files);
+            let reported = inventory
+                .get_round_state(request.round)
+                .and_then(|state| state.summary.outcomes);
+            if reported.is_some_and(|reported| reported.certified_count as usize > indices.len()) {
+                inventory.storage.report_suspect_round(request.round);
+            }
+            (outcomes, indices)
+        };
         Some(match &request.query {
             Query::Plan(offset) => slice_plan(encoded_plan, *offset)?,
             Query::Batches(ids) => {
@@ -141,14 +195,17 @@ impl Server {
                 Reply::Batches(encodings)
             }
             Query::Outcomes(start) => {
-                let outcomes =
-                    outcomes.get_or_init(|| StoredOutcomes::load(&*stored.files, &stored.plan));
-                Reply::Outcomes(
-                    outcomes
-                        .iter()
-                        .flat_map(|outcomes| outcomes.export_blocks(&*stored.files, *start))
-                        .collect(),
-                )
+                let (outcomes, indices) = outcomes.get_or_init(load_outcomes);
+                let indices = indices.get(*start as usize..).unwrap_or_default();
+                Reply::Outcomes(outcomes.export_blocks(&*stored.files, indices))
+            }
+            Query::OutcomeSignatures(heights) => {
+                let (outcomes, _) = outcomes.get_or_init(load_outcomes);
+                let heights = heights.iter().take(MAX_REQUESTED_SIGNATURES);
+                inventory.sign_roots(
+                    request.round,
+                    heights.map(|height| outcomes.find_root(*height)),
+                )?
             }
             _ => return None,
         })

@@ -70,6 +70,7 @@ fn run_backfill_without(
         Arc::new(Inventory::new(
             Arc::new(storage.unwrap()),
             committee.clone(),
+            identity.clone(),
             CENTURY,
         ))
     };
@@ -132,6 +133,10 @@ fn plans_that_fail_the_audit_and_forged_batches_are_discarded() {
         Reply::Plan(bytes) => {
             let (mut plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
                 borsh::from_slice(bytes).unwrap();
+            if plan.records.is_empty() {
+                // These are only the documents.
+                return;
+            }
             match counter.fetch_add(1, Ordering::Relaxed) {
                 0 => _ = plan.bids.pop(),
                 1 => plan.claim_batches.clear(),

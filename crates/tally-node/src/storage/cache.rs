@@ -1,15 +1,16 @@
 //! One round's outcomes, their certificates, and the snapshot of its totals.
 //!
-//! The replica can compute all of these again, so an error here is logged and does not stop the node.
+//! No vote or receipt waits for these files. An error in the snapshot is only logged.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, RecvTimeoutError};
+use crossbeam_channel::Receiver;
 use parking_lot::Mutex;
 use tally_protocol::Committee;
 use tally_replica::{CacheKey, CacheWrite};
@@ -21,9 +22,11 @@ use super::record::{HEADER_SIZE, Header, RecordCodec};
 
 const OUTCOMES_FILE_NAME: &str = "outcomes";
 const CERTIFICATES_FILE_NAME: &str = "certificates";
+const BLOCK_COUNT_FILE_NAME: &str = "block-count";
 pub(super) const SNAPSHOT_FILE_NAME: &str = "snapshot";
 /// The files that retention deletes.
-pub(super) const FILE_NAMES: [&str; 3] = [
+pub(super) const FILE_NAMES: [&str; 4] = [
+    BLOCK_COUNT_FILE_NAME,
     OUTCOMES_FILE_NAME,
     CERTIFICATES_FILE_NAME,
     SNAPSHOT_FILE_NAME,
@@ -39,6 +42,10 @@ pub(crate) struct Cache {
     certificates: File,
     /// The distance between two records of `certificates`.
     slot_size: u64,
+    queue: Mutex<Vec<CacheWrite>>,
+    /// Locked while queued writes are applied. Linux reports a failed sync only once.
+    has_write_error: Mutex<bool>,
+    has_read_error: AtomicBool,
 }
 
 impl Cache {
@@ -53,6 +60,9 @@ impl Cache {
             outcomes: Mutex::default(),
             certificates: open_or_create(&directory.join(CERTIFICATES_FILE_NAME))?,
             slot_size: (HEADER_SIZE + 64 + 65 * committee.threshold()) as u64,
+            queue: Mutex::default(),
+            has_write_error: Mutex::default(),
+            has_read_error: AtomicBool::default(),
         })
     }
 
@@ -60,8 +70,19 @@ impl Cache {
     pub fn read(&self, key: CacheKey) -> Vec<Bytes> {
         self.try_read(key).unwrap_or_else(|error| {
             tracing::warn!(error = format!("{error:#}"), "cannot read a cache");
+            self.has_read_error.store(true, Ordering::Relaxed);
             Vec::new()
         })
+    }
+
+    /// Fails if [`Self::read`] has returned nothing because of an error.
+    pub fn check_reads(&self) -> Result<()> {
+        ensure!(
+            !self.has_read_error.load(Ordering::Relaxed),
+            "cannot read the outcomes in {}",
+            self.directory.display()
+        );
+        Ok(())
     }
 
     fn try_read(&self, key: CacheKey) -> Result<Vec<Bytes>> {
@@ -82,6 +103,9 @@ impl Cache {
             CacheKey::Snapshot => self
                 .codec
                 .read_single_record(&self.directory.join(SNAPSHOT_FILE_NAME))?,
+            CacheKey::BlockCount => self
+                .codec
+                .read_single_record(&self.directory.join(BLOCK_COUNT_FILE_NAME))?,
         };
         Ok(payload.into_iter().map(Bytes::from).collect())
     }
@@ -115,7 +139,18 @@ impl Cache {
                     .write_all_at(&record, offset)
                     .with_path("write a certificate in", &self.directory)
             }
-            CacheWrite::Snapshot(bytes) => self.sync().and_then(|()| self.replace_snapshot(&bytes)),
+            CacheWrite::Snapshot(bytes) => self.sync().map(|()| {
+                if let Err(error) = self.replace_snapshot(&bytes) {
+                    tracing::warn!(
+                        error = format!("{error:#}"),
+                        "cannot write a snapshot; a restart will take longer"
+                    );
+                }
+            }),
+            CacheWrite::BlockCount(bytes) => self.sync().and_then(|()| {
+                let path = self.directory.join(BLOCK_COUNT_FILE_NAME);
+                self.codec.replace_single_record(&path, &bytes)
+            }),
         }
     }
 
@@ -141,27 +176,42 @@ impl Cache {
         self.outcomes.lock().iter_mut().try_for_each(Log::sync)
     }
 
-    /// Applies `writes` until the channel closes.
-    pub fn run_writer(&self, writes: &Receiver<CacheWrite>) {
-        let mut has_failed = false;
-        let mut report = |result: Result<()>| {
-            if let Err(error) = result
-                && !std::mem::replace(&mut has_failed, true)
-            {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "cannot write a cache; a restart will take longer"
-                );
-            }
-        };
-        for first in writes {
+    /// Adds a write for [`Self::run_writer`] or [`Self::sync_queue`].
+    pub fn queue_write(&self, write: CacheWrite) {
+        self.queue.lock().push(write);
+    }
+
+    fn apply_queue(&self, finish: fn(&Self) -> Result<()>) -> Result<()> {
+        let mut has_write_error = self.has_write_error.lock();
+        ensure!(
+            !*has_write_error,
+            "an earlier write of the outcomes in {} has failed",
+            self.directory.display()
+        );
+        let writes = std::mem::take(&mut *self.queue.lock());
+        let result = (writes.into_iter().try_for_each(|write| self.write(write)))
+            .and_then(|()| finish(self));
+        *has_write_error = result.is_err();
+        result
+    }
+
+    /// Makes every write that is queued so far durable. Any thread may call this.
+    pub fn sync_queue(&self) -> Result<()> {
+        self.apply_queue(Self::sync)
+    }
+
+    /// Applies the queued writes after each of `signals`, until the channel closes or a write fails.
+    pub fn run_writer(&self, signals: &Receiver<()>) -> Result<()> {
+        for () in signals {
             let sync_time = Instant::now() + SYNC_INTERVAL;
-            let mut next: Result<_, RecvTimeoutError> = Ok(first);
-            while let Ok(write) = next {
-                report(self.write(write));
-                next = writes.recv_deadline(sync_time);
+            loop {
+                self.apply_queue(|_| Ok(()))?;
+                if signals.recv_deadline(sync_time).is_err() {
+                    break;
+                }
             }
-            report(self.sync());
+            self.sync_queue()?;
         }
+        Ok(())
     }
 }

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Certificate, Checkpoint, RoundId, Timestamp};
-use tally_replica::{ArchivePlan, Batch, BatchId, BatchSource, CacheKey, ReceivedItems};
+use tally_replica::{
+    ArchivePlan, Batch, BatchId, BatchSource, CacheKey, ReceivedItems, StoredState,
+};
 
 use super::batches::BatchWriter;
-use super::cache::FILE_NAMES;
-use super::files::{PathContext, allow_missing, create_directory};
+use super::commits::CommitLog;
+use super::files::create_directory;
 use super::log::Log;
 use super::{BatchIndex, Cache, Storage, get_available_bytes};
 
@@ -91,6 +93,10 @@ impl Storage {
 
     /// Returns `None` if a part of the round's archive is missing.
     pub fn open_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
+        self.report_if_missing(round, self.load_ended_round(round))
+    }
+
+    fn load_ended_round(&self, round: RoundId) -> Result<Option<EndedRound>> {
         let Some((plan, checkpoint)) = self.read_final_plan(round)? else {
             return Ok(None);
         };
@@ -113,7 +119,12 @@ impl Storage {
         let path = self.data_rounds.get_path(files.round.0).join("omissions");
         let (_, omissions) = Log::open_cache(&path, self.codec)?;
         let batches = files.batches.list_ids();
-        Ok(ReceivedItems::load(&**files, plan, &batches, &omissions))
+        Ok(ReceivedItems::load(
+            &*files.batches,
+            plan,
+            &batches,
+            &omissions,
+        ))
     }
 
     fn open_files(&self, round: RoundId, batches: Arc<BatchIndex>) -> Result<RoundFiles> {
@@ -128,6 +139,48 @@ impl Storage {
     /// Returns the ended rounds in which a read has found a damaged batch since their last restoration.
     pub fn list_damaged_rounds(&self) -> Vec<RoundId> {
         self.damaged_rounds.lock().iter().copied().collect()
+    }
+
+    /// Removes `round` from [`Self::list_damaged_rounds`].
+    pub fn clear_damage(&self, round: RoundId) {
+        self.damaged_rounds.lock().remove(&round);
+    }
+
+    /// Has `round` inspected again, because a read has found a part of it missing.
+    pub fn report_suspect_round(&self, round: RoundId) {
+        if round < self.get_current_round() {
+            self.suspect_rounds.lock().insert(round);
+        }
+    }
+
+    pub(super) fn report_if_missing<T>(
+        &self,
+        round: RoundId,
+        result: Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        if !matches!(result, Ok(Some(_))) {
+            self.report_suspect_round(round);
+        }
+        result
+    }
+
+    pub fn list_suspect_rounds(&self) -> Vec<RoundId> {
+        self.suspect_rounds.lock().iter().copied().collect()
+    }
+
+    pub fn clear_suspect_round(&self, round: RoundId) {
+        self.suspect_rounds.lock().remove(&round);
+    }
+
+    /// Returns what a replica needs to execute the log of `ended` again.
+    pub fn read_log_state(&self, ended: &EndedRound) -> Result<StoredState> {
+        let directory = self.data_rounds.get_path(ended.files.round.0);
+        Ok(StoredState {
+            batches: ended.files.batches.list_ids(),
+            commits: CommitLog::open(&directory, self.codec)?.1,
+            archive_plan: Some(ended.plan.clone()),
+            ..StoredState::default()
+        })
     }
 
     pub(super) fn open_cache(&self, round: RoundId) -> Result<Cache> {
@@ -165,18 +218,6 @@ impl Restoration<'_> {
         self.writer.sync()
     }
 
-    pub fn open_files(&self) -> Result<RoundFiles> {
-        self.storage.open_files(self.round, self.batches.clone())
-    }
-
-    pub fn delete_caches(&self) -> Result<()> {
-        let directory = self.storage.data_rounds.get_path(self.round.0);
-        for path in FILE_NAMES.map(|name| directory.join(name)) {
-            allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
-        }
-        Ok(())
-    }
-
     /// Makes the audited archive the one that this node serves.
     pub fn finish(
         mut self,
@@ -186,7 +227,7 @@ impl Restoration<'_> {
     ) -> Result<()> {
         self.earlier_segments = None;
         self.storage.store_final_plan(plan, checkpoint, end_time)?;
-        self.storage.damaged_rounds.lock().remove(&self.round);
+        self.storage.clear_damage(self.round);
         Ok(())
     }
 }

@@ -26,6 +26,11 @@ pub(super) fn allow_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     }
 }
 
+/// Unlike [`Path::exists`], it does not take an error for an absence.
+pub(super) fn check_existence(path: &Path) -> Result<bool> {
+    path.try_exists().with_path("find", path)
+}
+
 /// Opens `path` for reading and writing. A new file is private.
 pub(super) fn open_or_create(path: &Path) -> Result<File> {
     let mut options = OpenOptions::new();

@@ -1,5 +1,5 @@
 //! A cache beside a segment or the commit log, which spares a start from reading each of its records
-//! (`docs/spec/storage.md`, "Caches").
+//! (`docs/spec/storage.md`, "Outcomes and caches").
 //!
 //! An entry summarizes a span of records, and is written after they are synced. So an index can lag
 //! behind its file, but is never ahead of it unless the file was damaged or restored from a copy.

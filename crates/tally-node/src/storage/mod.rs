@@ -6,8 +6,10 @@ mod batches;
 mod cache;
 mod chain;
 mod commits;
+mod documents;
 mod ended;
 mod files;
+mod handover;
 mod index;
 mod keys;
 mod log;
@@ -21,11 +23,10 @@ mod tests;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
@@ -38,7 +39,8 @@ use self::batches::BatchWriter;
 pub(crate) use self::cache::Cache;
 use self::commits::CommitLog;
 pub(crate) use self::ended::{EndedRound, Restoration, RoundFiles};
-use self::files::{PathContext, Series, create_directory, sync_directory};
+use self::files::{Series, create_directory};
+use self::handover::claim_directories;
 use self::keys::{KeyStore, erase_round};
 use self::log::Log;
 use self::owner::{DirectoryLock, Owner, lock_directory};
@@ -50,6 +52,7 @@ pub(crate) use self::writer::{Store, Writer, run_writer};
 
 const ROUND_PREFIX: &str = "round";
 const PLAN_FILE_NAME: &str = "archive-plan";
+const CHECKPOINTS_FILE_NAME: &str = "checkpoints";
 const LAST_ENDING_FILE_NAME: &str = "last-checkpoint";
 
 /// A round that has ended, as the checkpoint log records it.
@@ -70,7 +73,7 @@ impl Ending {
 pub(crate) struct OpenRound {
     pub state: StoredState,
     pub batches: Arc<BatchIndex>,
-    pub cache: Cache,
+    pub cache: Arc<Cache>,
     pub data_store: DataStore,
     pub key_store: KeyStore,
 }
@@ -87,7 +90,11 @@ pub(crate) struct Storage {
     data_rounds: Series,
     checkpoint_log: Mutex<Log>,
     endings: RwLock<Vec<Ending>>,
+    /// Locked while a round's `ending` file is written.
+    ending_lock: Mutex<()>,
     damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
+    /// The rounds of which a read has found a part missing since their last inspection.
+    suspect_rounds: Mutex<BTreeSet<RoundId>>,
     _locks: [DirectoryLock; 2],
 }
 
@@ -113,7 +120,8 @@ impl Storage {
             codec,
         )?;
 
-        let (checkpoint_log, records) = Log::open(&data_directory.join("checkpoints"), codec)?;
+        let (checkpoint_log, records) =
+            Log::open(&data_directory.join(CHECKPOINTS_FILE_NAME), codec)?;
         let endings = records.iter().map(|record| decode_versioned(record));
         let mut endings: Vec<Ending> = endings
             .collect::<Result<_, _>>()
@@ -128,7 +136,9 @@ impl Storage {
             data_rounds,
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
+            ending_lock: Mutex::default(),
             damaged_rounds: Arc::default(),
+            suspect_rounds: Mutex::default(),
             _locks: locks,
         };
         storage.reconcile_endings()?;
@@ -157,18 +167,6 @@ impl Storage {
 
     fn get_last_ending_path(&self) -> PathBuf {
         self.key_rounds.directory.join(LAST_ENDING_FILE_NAME)
-    }
-
-    /// Checks, without locking or changing them, that a node could open the directories.
-    pub fn check_owner(
-        directories: [&Path; 2],
-        committee: &Committee,
-        identity: &SigningKey,
-    ) -> Result<()> {
-        let owner = Owner::new(committee, identity.public_key());
-        directories
-            .into_iter()
-            .try_for_each(|path| owner.check_directory(path).map(drop))
     }
 
     /// Returns the round after the last one that has ended.
@@ -217,18 +215,20 @@ impl Storage {
         let (announcements, records) = Log::open(&directory.join("announcements"), self.codec)?;
         state.announcements = records;
         // The replica lays a damaged plan out again.
-        state.archive_plan = self.read_archive_plan(round).unwrap_or_default();
+        state.archive_plan = self.read_archive_plan(round)?;
+        let cache = Arc::new(self.open_cache(round)?);
         let data_store = DataStore {
             batches: BatchWriter::new(&directory, self.codec, batches.clone()),
             commits,
             uptimes,
             omissions,
             announcements,
+            cache: cache.clone(),
             plan_path: self.get_plan_path(round),
             codec: self.codec,
         };
         Ok(OpenRound {
-            cache: self.open_cache(round)?,
+            cache,
             state,
             batches,
             data_store,
@@ -262,6 +262,13 @@ impl Storage {
         Ok(())
     }
 
+    /// Returns the last `max_count` checkpoints' statements, oldest first.
+    pub fn list_checkpoints(&self, max_count: usize) -> Vec<Checkpoint> {
+        let endings = self.endings.read();
+        let latest = &endings[endings.len().saturating_sub(max_count)..];
+        Vec::from_iter(latest.iter().map(|ending| ending.checkpoint.statement))
+    }
+
     /// Returns the checkpoint of `round`, unless it has not ended or this node skipped past it.
     pub fn get_checkpoint(&self, round: RoundId) -> Option<Certificate<Checkpoint>> {
         let endings = self.endings.read();
@@ -277,8 +284,8 @@ impl Storage {
 
     /// Reads the latest archive plan that the replica of `round` stored.
     pub fn read_archive_plan(&self, round: RoundId) -> Result<Option<ArchivePlan>> {
-        let bytes = self.codec.read_single_record(&self.get_plan_path(round))?;
-        bytes
+        let bytes = self.codec.read_single_record(&self.get_plan_path(round));
+        (self.report_if_missing(round, bytes)?)
             .map(|bytes| decode_versioned(&bytes))
             .transpose()
             .context("cannot read an archive plan")
@@ -288,35 +295,4 @@ impl Storage {
     pub fn load_batches(&self, round: RoundId) -> Result<BatchIndex> {
         Ok(BatchIndex::load(&self.data_rounds.get_path(round.0), self.codec)?.0)
     }
-}
-
-/// Makes `owner` the owner of both directories. The committee that it succeeds has usually begun to
-/// wait for a manifest in the new committee's first round, and those files are deleted.
-fn claim_directories(
-    owner: &Owner,
-    key_rounds: &Series,
-    data_rounds: &Series,
-    codec: RecordCodec,
-) -> Result<()> {
-    let succeeds_in_keys = owner.check_directory(&key_rounds.directory)?;
-    let succeeds_in_data = owner.check_directory(&data_rounds.directory)?;
-    let round = owner.first_round;
-    let (key_path, data_path) = (key_rounds.get_path(round.0), data_rounds.get_path(round.0));
-    if succeeds_in_data && data_path.exists() {
-        ensure!(
-            BatchIndex::load(&data_path, codec)?
-                .1
-                .iter()
-                .all(|id| id.kind.is_none()),
-            "the previous committee has taken bids in round {round}; the new committee's \
-             first_round must be later"
-        );
-        fs::remove_dir_all(&data_path).with_path("delete", &data_path)?;
-        sync_directory(&data_rounds.directory)?;
-    }
-    if succeeds_in_keys && key_path.exists() {
-        erase_round(&key_path)?;
-    }
-    owner.write(&key_rounds.directory)?;
-    owner.write(&data_rounds.directory)
 }

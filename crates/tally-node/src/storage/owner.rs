@@ -18,7 +18,7 @@ const FORMAT_VERSION: u32 = 1;
 pub(super) struct Owner {
     version: u32,
     public_key: PublicKey,
-    committee: Digest,
+    pub committee: Digest,
     pub first_round: RoundId,
 }
 
@@ -33,14 +33,13 @@ impl Owner {
         }
     }
 
-    /// Checks that this owner may use `directory`, and returns whether it succeeds an earlier
-    /// committee there.
-    pub fn check_directory(&self, directory: &Path) -> Result<bool> {
+    /// Checks that this owner may use `directory`, and returns the earlier owner that it succeeds there.
+    pub fn check_directory(&self, directory: &Path) -> Result<Option<Self>> {
         let (name, path) = (directory.display(), directory.join(FILE_NAME));
         let last_round = Series::new(directory, ROUND_PREFIX).list_numbers()?.pop();
         let Some(text) = allow_missing(fs::read_to_string(&path)).with_path("read", &path)? else {
             ensure!(last_round.is_none(), "{name} has rounds but no {FILE_NAME}");
-            return Ok(false);
+            return Ok(None);
         };
         let stored: Self =
             toml::from_str(&text).with_context(|| format!("{} is invalid", path.display()))?;
@@ -56,7 +55,7 @@ impl Owner {
             self.public_key
         );
         if stored.committee == self.committee {
-            return Ok(false);
+            return Ok(None);
         }
         let lowest_round = stored
             .first_round
@@ -70,7 +69,7 @@ impl Owner {
             self.committee,
             self.first_round
         );
-        Ok(true)
+        Ok(Some(stored))
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {

@@ -10,7 +10,9 @@ use tally_protocol::{RoundId, Timestamp};
 
 use super::Storage;
 use super::batches::{INDEX_PREFIX, SEGMENT_PREFIX};
-use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
+use super::files::{
+    PathContext, Series, allow_missing, check_existence, create_directory, replace_file,
+};
 
 /// The node's use of its disks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,9 +49,26 @@ impl Storage {
         Some(endings.iter().find(|ending| ending.round() >= round)?.time)
     }
 
-    pub fn has_batches(&self, round: RoundId) -> bool {
-        self.list_segments(round)
-            .is_ok_and(|paths| !paths.is_empty())
+    pub fn has_batches(&self, round: RoundId) -> Result<bool> {
+        Ok(!self.list_segments(round)?.is_empty())
+    }
+
+    pub fn is_exported(&self, round: RoundId) -> Result<bool> {
+        check_existence(&self.get_export_marker_path(round))
+    }
+
+    fn get_expiry_marker_path(&self, round: RoundId) -> PathBuf {
+        self.data_rounds.get_path(round.0).join("expired")
+    }
+
+    /// Records that enough peers have exported the archive of `round` for this node not to need it.
+    pub fn mark_expired(&self, round: RoundId) -> Result<()> {
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        replace_file(&self.get_expiry_marker_path(round), &[])
+    }
+
+    pub fn is_marked_expired(&self, round: RoundId) -> Result<bool> {
+        check_existence(&self.get_expiry_marker_path(round))
     }
 
     pub(super) fn list_segments(&self, round: RoundId) -> Result<Vec<PathBuf>> {
@@ -68,7 +87,7 @@ impl Storage {
                 let metadata = allow_missing(fs::metadata(&path)).with_path("read", &path)?;
                 batch_bytes += metadata.map_or(0, |metadata| metadata.len());
             }
-            let is_exported = self.get_export_marker_path(round).exists();
+            let is_exported = self.is_exported(round)?;
             rounds.push(StoredRound {
                 round,
                 end_time,
@@ -89,7 +108,7 @@ impl Storage {
     }
 
     /// Deletes the batches and blocks of the exported rounds that ended more than `period` before
-    /// `now`. The archive plan and the awards stay, so the round's documents are still served.
+    /// `now`. The plan, the ending and the awards stay, so the round's documents are still served.
     /// It returns whether anything was deleted.
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
         let mut has_deleted = false;
@@ -97,6 +116,7 @@ impl Storage {
             if !stored.is_exported || stored.batch_bytes == 0 || now < stored.end_time + period {
                 continue;
             }
+            self.preserve_ending(stored.round)?;
             let directory = self.data_rounds.get_path(stored.round.0);
             let names = ["omissions", "announcements"]
                 .into_iter()

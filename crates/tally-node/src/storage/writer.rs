@@ -1,15 +1,17 @@
 //! Applies a replica's writes with group commit: whatever queues up during one sync shares the next.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender, unbounded};
 use prometheus_client::metrics::histogram::Histogram;
-use tally_replica::{CacheWrite, Directory, Write};
+use tally_replica::{Directory, Write};
 
 use super::batches::BatchWriter;
+use super::cache::Cache;
 use super::commits::CommitLog;
 use super::keys::KeyStore;
 use super::log::Log;
@@ -37,6 +39,7 @@ pub(crate) struct DataStore {
     pub(super) uptimes: Log,
     pub(super) omissions: Log,
     pub(super) announcements: Log,
+    pub(super) cache: Arc<Cache>,
     pub(super) plan_path: PathBuf,
     pub(super) codec: RecordCodec,
 }
@@ -55,6 +58,8 @@ impl Store for DataStore {
             Write::Announcements(bytes) => _ = self.announcements.append(&bytes),
             Write::ArchivePlan(bytes) => {
                 self.sync()?;
+                // The checkpoint is signed after this write, so its signers have every outcome.
+                self.cache.sync_queue()?;
                 self.codec.replace_single_record(&self.plan_path, &bytes)?;
             }
             _ => unreachable!("the write is for the key directory"),
@@ -98,11 +103,12 @@ impl<W> Writer<W> {
     }
 }
 
-impl Writer<CacheWrite> {
-    pub fn queue_write(&self, write: CacheWrite) {
+impl Writer<()> {
+    /// Tells the thread that there is work.
+    pub fn send_signal(&self) {
         if let Some((sender, _)) = &self.0 {
-            // This fails only after the thread has panicked, which stops the node.
-            let _ = sender.send(write);
+            // This fails only after the thread has failed, which stops the node.
+            let _ = sender.send(());
         }
     }
 }

@@ -80,6 +80,12 @@ impl ArchivePlan {
         }
     }
 
+    /// Returns whether this plan has the result and the claims that `checkpoint` certifies, if any.
+    pub fn has_documents(&self, checkpoint: &Checkpoint) -> bool {
+        self.is_final(checkpoint)
+            || self.result.is_none() && checkpoint.conclusion.get_cancellation().is_some()
+    }
+
     /// Returns the batches that the archive needs, in order.
     pub fn list_batches(&self) -> Vec<BatchId> {
         self.list_pieces(None)

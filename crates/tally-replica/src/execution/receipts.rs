@@ -14,7 +14,7 @@ use tally_protocol::{
 };
 
 use super::ExecutionOutput;
-use super::stored::{Roots, read_certificate};
+use super::stored::{Roots, create_block_count_write, read_certificate};
 use crate::certified_outcomes::{build_tree, get_tree_root};
 use crate::context::Context;
 use crate::timer::Timer;
@@ -43,6 +43,7 @@ pub(crate) struct Receipts {
     unread: BTreeSet<u32>,
     is_reading: bool,
     has_started_scan: bool,
+    has_stored_block_count: bool,
     /// The most recently built trees, by height.
     trees: VecDeque<(u64, MerkleTree)>,
     unsent: Vec<(u64, Signature)>,
@@ -299,9 +300,13 @@ impl Receipts {
         });
     }
 
-    /// Searches the disk once for lost certificates. A restart trusts those that its snapshot counts,
-    /// and no peer signs again after the round.
+    /// Call this once every block has its outcomes. It stores their number, and searches the disk once
+    /// for lost certificates, since a restart trusts those that its snapshot counts.
     pub(super) fn start_scan(&mut self, context: &mut Context) {
+        if !std::mem::replace(&mut self.has_stored_block_count, true) {
+            let write = create_block_count_write(self.block_count());
+            context.push_action(Action::WriteCache(write));
+        }
         if self.is_reading || std::mem::replace(&mut self.has_started_scan, true) {
             return;
         }

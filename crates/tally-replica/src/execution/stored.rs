@@ -1,13 +1,16 @@
-//! Outcomes as they are stored (`docs/spec/storage.md`, "Caches").
+//! Outcomes as they are stored (`docs/spec/storage.md`, "Outcomes and caches").
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
-    Answer, CarrierIndex, Certificate, Digest, ItemId, ItemKind, Outcome, OutcomeRoot, Receipt,
+    Answer, CarrierIndex, Certificate, Digest, ItemId, ItemKind, Outcome, OutcomeRoot, Reason,
+    Receipt,
 };
 
 use super::outcomes::Outcomes;
@@ -19,29 +22,11 @@ const MAX_EXPORTED_OUTCOMES: u32 = 65_536;
 /// The bytes of an encoded [`OutcomeRecord`] up to the end of its `index`.
 const INDEX_END: usize = 5;
 
-impl CertifiedOutcomes {
-    /// Returns the writes that store this as the block at `index` of a round that has ended.
-    pub fn into_writes(self, index: u32) -> [CacheWrite; 2] {
-        let certificate = encode_versioned(&self.certificate).into();
-        let record = OutcomeRecord {
-            index,
-            block: Digest([0; 32]),
-            root: self.certificate.statement,
-            outcomes: self.outcomes,
-            accepted: None,
-            ciphertexts: Vec::new(),
-        };
-        [
-            CacheWrite::Certificate(index, certificate),
-            CacheWrite::Outcomes(encode_versioned(&record).into()),
-        ]
-    }
-}
-
 /// One record of the outcome log. It replaces an earlier one with the same `index`.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct OutcomeRecord {
-    /// The block's index among the blocks whose items count.
+    /// The index of the block's certificate. While the round runs, it is the block's index among the
+    /// blocks whose items count.
     pub index: u32,
     /// The block's id, which commits to the whole log up to it.
     pub block: Digest,
@@ -119,14 +104,46 @@ pub(super) fn load_records(
     (roots, outcomes, blocks)
 }
 
+/// Calls `visit` with the latest intact record of each block of the round of `plan`, by ascending height.
+pub(super) fn visit_records(
+    source: &dyn BatchSource,
+    plan: &ArchivePlan,
+    visit: impl FnMut(OutcomeRecord),
+) {
+    let round = (plan.result.as_ref()).map(|result| result.certificate.statement.round);
+    let decode_record = |bytes: &Bytes| {
+        let record = decode_versioned::<OutcomeRecord>(bytes).ok()?;
+        (Some(record.root.round) == round).then_some(record)
+    };
+    // Decoding each record twice keeps a second copy of all outcomes out of memory.
+    let encodings = source.read_cache(CacheKey::Outcomes).into_iter();
+    let latest: BTreeMap<_, _> = encodings
+        .filter_map(|bytes| Some((decode_record(&bytes)?.root.height, bytes)))
+        .collect();
+    latest.values().filter_map(decode_record).for_each(visit);
+}
+
+pub(super) fn create_block_count_write(block_count: u32) -> CacheWrite {
+    CacheWrite::BlockCount(encode_versioned(&block_count).into())
+}
+
+pub(super) fn read_block_count(source: &dyn BatchSource) -> Option<u32> {
+    decode_versioned(&source.read_cache(CacheKey::BlockCount).pop()?).ok()
+}
+
 pub(super) fn read_certificate(
     source: &dyn BatchSource,
     index: u32,
     root: &OutcomeRoot,
 ) -> Option<Certificate<OutcomeRoot>> {
-    let bytes = source.read_cache(CacheKey::Certificate(index)).pop()?;
-    let certificate: Certificate<OutcomeRoot> = decode_versioned(&bytes).ok()?;
-    (certificate.statement == *root).then_some(certificate)
+    read_any_certificate(source, index).filter(|certificate| certificate.statement == *root)
+}
+
+pub(super) fn read_any_certificate(
+    source: &dyn BatchSource,
+    index: u32,
+) -> Option<Certificate<OutcomeRoot>> {
+    decode_versioned(&source.read_cache(CacheKey::Certificate(index)).pop()?).ok()
 }
 
 /// Returns how many of the blocks with `roots` go into one message.
@@ -188,7 +205,11 @@ impl Roots {
 /// The outcomes of a round that has ended with a result.
 pub struct StoredOutcomes {
     roots: Roots,
+    /// The [`OutcomeRecord::index`] of each of `roots`.
+    certificate_indices: Vec<u32>,
     outcomes: Outcomes,
+    has_every_accepted_item: bool,
+    final_block_count: Option<u32>,
 }
 
 impl StoredOutcomes {
@@ -196,31 +217,82 @@ impl StoredOutcomes {
     /// result, or if the outcome of an accepted item is missing.
     pub fn load(source: &dyn BatchSource, plan: &ArchivePlan) -> Option<Self> {
         plan.result.as_ref()?;
-        let (roots, mut outcomes, _) = load_records(source, 0, |_| true);
-        let start = outcomes.index_batches(ItemKind::Bid, 0, plan.bids.iter().cloned())?;
-        outcomes.index_batches(ItemKind::Claim, start, plan.claim_batches.iter().cloned())?;
-        Some(Self { roots, outcomes })
+        Some(Self::load_intact_blocks(source, plan)).filter(Self::has_every_accepted_item)
+    }
+
+    /// Like [`Self::load`], but a missing block costs only its own outcomes.
+    pub fn load_intact_blocks(source: &dyn BatchSource, plan: &ArchivePlan) -> Self {
+        let (mut roots, mut outcomes) = (Roots::default(), Outcomes::default());
+        let mut certificate_indices = Vec::new();
+        visit_records(source, plan, |record| {
+            for outcome in record.outcomes {
+                outcomes.push(record.root.kind, outcome);
+            }
+            roots.push(record.root);
+            certificate_indices.push(record.index);
+        });
+        let end = (outcomes.index_batches(ItemKind::Bid, 0, plan.bids.iter().cloned())).and_then(
+            |start| {
+                outcomes.index_batches(ItemKind::Claim, start, plan.claim_batches.iter().cloned())
+            },
+        );
+        Self {
+            roots,
+            certificate_indices,
+            outcomes,
+            has_every_accepted_item: end.is_some(),
+            final_block_count: read_block_count(source),
+        }
+    }
+
+    /// Returns whether no block is stored.
+    pub fn is_empty(&self) -> bool {
+        self.certificate_indices.is_empty()
+    }
+
+    /// Returns whether each item of the archive has its outcome.
+    pub fn has_every_accepted_item(&self) -> bool {
+        self.has_every_accepted_item
+    }
+
+    /// Returns whether an item without an outcome here is known to have none in the log.
+    pub fn has_every_block(&self) -> bool {
+        self.has_every_accepted_item
+            && (self.final_block_count).is_some_and(|count| count <= self.roots.count())
+    }
+
+    /// Returns the root of the block at `height`.
+    pub fn find_root(&self, height: u64) -> Option<&OutcomeRoot> {
+        Some(self.roots.get(self.roots.find_height(height)?))
+    }
+
+    fn read_block_certificate(
+        &self,
+        source: &dyn BatchSource,
+        index: u32,
+    ) -> Option<Certificate<OutcomeRoot>> {
+        let certificate_index = self.certificate_indices[index as usize];
+        read_certificate(source, certificate_index, self.roots.get(index))
     }
 
     /// Returns whether the certificate of every block is in one of `sources`. A node that stopped just
     /// after it had executed a block has only the outcomes.
     pub fn has_every_certificate(&self, sources: &[&dyn BatchSource]) -> bool {
         (0..self.roots.count()).all(|index| {
-            let root = self.roots.get(index);
-            (sources.iter()).any(|source| read_certificate(*source, index, root).is_some())
+            (sources.iter()).any(|source| self.read_block_certificate(*source, index).is_some())
         })
     }
 
     /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
     /// [`Answer::Unknown`] if `source` lacks the certificate.
     pub fn get_answers(&self, source: &dyn BatchSource, ids: &[ItemId]) -> Vec<Option<Answer>> {
-        let mut blocks = std::collections::BTreeMap::new();
+        let mut blocks = BTreeMap::new();
         let mut get_receipt = |outcome_index: u32| {
             let index = self.roots.find_outcome(outcome_index)?;
             let range = self.roots.get_range(index);
             let leaf_index = outcome_index - range.start as u32;
             let load_block = || {
-                let certificate = read_certificate(source, index, self.roots.get(index))?;
+                let certificate = self.read_block_certificate(source, index)?;
                 Some((
                     Arc::new(certificate),
                     build_tree(&self.outcomes.list[range]),
@@ -241,6 +313,7 @@ impl StoredOutcomes {
                 .find_first(index, receipt.certificate.statement.kind)
             {
                 Some(first_index) => Some(get_receipt(first_index)?),
+                None if receipt.outcome.refusal == Some(Reason::Duplicate) => return None,
                 None => None,
             };
             Some(Answer::Decided { receipt, first })
@@ -250,7 +323,8 @@ impl StoredOutcomes {
             .collect()
     }
 
-    /// Returns the batches with an accepted bid or claim of `carrier`, in log order.
+    /// Returns the batches with an accepted bid or claim of `carrier`, in log order. It requires
+    /// [`Self::has_every_accepted_item`].
     pub fn list_batches(
         &self,
         carrier: CarrierIndex,
@@ -263,17 +337,26 @@ impl StoredOutcomes {
             .collect()
     }
 
-    /// Returns one message's worth of blocks from index `start` on, up to the first missing certificate.
-    pub fn export_blocks(&self, source: &dyn BatchSource, start: u32) -> Vec<CertifiedOutcomes> {
-        let indices = start..self.roots.count();
-        let count = count_exported_blocks(indices.clone().map(|index| self.roots.get(index)));
-        let read_block = |index| {
+    /// Returns the indices of the blocks whose certificate `source` has.
+    pub fn list_certified_blocks(&self, source: &dyn BatchSource) -> Vec<u32> {
+        let is_certified = |index: &u32| self.read_block_certificate(source, *index).is_some();
+        (0..self.roots.count()).filter(is_certified).collect()
+    }
+
+    /// Returns one message's worth of the blocks at `indices`, without those that lack a certificate.
+    pub fn export_blocks(
+        &self,
+        source: &dyn BatchSource,
+        indices: &[u32],
+    ) -> Vec<CertifiedOutcomes> {
+        let count = count_exported_blocks(indices.iter().map(|index| self.roots.get(*index)));
+        let read_block = |&index: &u32| {
             Some(CertifiedOutcomes {
-                certificate: read_certificate(source, index, self.roots.get(index))?,
+                certificate: self.read_block_certificate(source, index)?,
                 outcomes: self.outcomes.list[self.roots.get_range(index)].to_vec(),
             })
         };
-        indices.take(count).map_while(read_block).collect()
+        indices[..count].iter().filter_map(read_block).collect()
     }
 }
 

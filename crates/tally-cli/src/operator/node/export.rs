@@ -18,7 +18,7 @@ use crate::output::Output;
 /// Save and audit an ended round's full archive, so that retention may delete the round's bids
 #[derive(clap::Args)]
 #[command(after_help = "Example:
-  tally node export --round 7 --archive /mnt/archives/round-7.archive --config node.toml
+  tally node export --round 7 --archive /mnt/archives/round-7-full.archive --config node.toml
 
 Exit codes: 0 exported, 1 the audit failed, 3 the round has not ended or no node has its archive.")]
 pub struct Arguments {

@@ -172,6 +172,7 @@ fn corrupt_torn_or_foreign_caches_are_read_as_missing() {
         CacheWrite::Outcomes("second".into()),
         CacheWrite::Certificate(1, "certificate".into()),
         CacheWrite::Snapshot("snapshot".into()),
+        CacheWrite::BlockCount("count".into()),
     ];
     let cache = disk.open_round().cache;
     writes
@@ -183,7 +184,7 @@ fn corrupt_torn_or_foreign_caches_are_read_as_missing() {
         CacheKey::Certificate(1),
         CacheKey::Snapshot,
     ];
-    let read_all = |cache: Cache| keys.map(|key| cache.read(key)).concat();
+    let read_all = |cache: Arc<Cache>| keys.map(|key| cache.read(key)).concat();
     assert_eq!(
         read_all(disk.open_round().cache),
         ["first", "second", "certificate", "snapshot"]
@@ -209,4 +210,22 @@ fn corrupt_torn_or_foreign_caches_are_read_as_missing() {
     let certificates = disk.open_file("data/round-1/certificates");
     (certificates.set_len(certificates.metadata().unwrap().len() - 1)).unwrap();
     assert_eq!(read_all(disk.open_round().cache), ["second"]);
+}
+
+#[test]
+fn archive_plan_is_stored_only_after_the_queued_outcomes() {
+    let disk = Disk::new();
+    let mut round = disk.open_round();
+    let plan = || Write::ArchivePlan(encode_versioned(&ArchivePlan::default()).into());
+    round.cache.queue_write(CacheWrite::Outcomes("last".into()));
+    round.data_store.apply(plan()).unwrap();
+    assert_eq!(disk.open_round().cache.read(CacheKey::Outcomes), ["last"]);
+
+    // This write fails, since it exceeds the certificate's slot.
+    (round.cache).queue_write(CacheWrite::Certificate(0, vec![0; 1000].into()));
+    let (sender, signals) = crossbeam_channel::unbounded();
+    sender.send(()).unwrap();
+    drop(sender);
+    assert!(get_error(round.cache.run_writer(&signals)).contains("certificate 0"));
+    assert!(get_error(round.data_store.apply(plan())).contains("an earlier write"));
 }

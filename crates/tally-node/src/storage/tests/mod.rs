@@ -1,7 +1,7 @@
 mod caches;
 
 use std::cell::RefCell;
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::time::Duration;
 

@@ -1,0 +1,103 @@
+//! Restores the checkpoint, manifest, result, claims and ending of a round without its archive.
+
+use anyhow::{Context, Result, bail, ensure};
+use tally_protocol::{NodeId, PublishedDeclarations, RoundId, Timestamp, VerifiedRound};
+use tally_replica::ArchivePlan;
+
+use super::attempts::Part;
+use super::client::Client;
+use super::inspection::RoundState;
+use super::protocol::{Query, Reply};
+use super::reports::Reports;
+
+impl Client {
+    pub fn backfill_documents(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+        let own = state.summary;
+        let manifest_holders =
+            reports.select_by_summary(|other| other.has_manifest && !own.has_manifest);
+        let holders = reports.select_by_summary(|other| other.has_documents && !own.has_documents);
+        let possible_holders =
+            reports.select_peers(|report| report.summary.is_none() && !own.has_documents);
+        let ending_holders = reports.select_by_summary(|other| other.has_ending && !own.has_ending);
+        let offers = (
+            reports,
+            manifest_holders.union(holders).union(ending_holders),
+        );
+        self.attempt_part(round, Part::Documents, offers, || {
+            let try_sources = |sources, requires_manifest| {
+                self.try_sources(round, "documents", sources, |peer| {
+                    self.restore_documents(round, peer, requires_manifest, reports.end_time)
+                })
+            };
+            let other_sources = holders.union(possible_holders).difference(manifest_holders);
+            let has_new_documents =
+                try_sources(manifest_holders, true) || try_sources(other_sources, false);
+            let restore_ending = |peer| self.restore_ending(round, peer);
+            Ok(
+                self.try_sources(round, "ending", ending_holders, restore_ending)
+                    || has_new_documents,
+            )
+        });
+    }
+
+    /// Stores the certified documents as a plan without records.
+    fn restore_documents(
+        &self,
+        id: RoundId,
+        peer: NodeId,
+        requires_manifest: bool,
+        end_time: Timestamp,
+    ) -> Result<()> {
+        let storage = &self.inventory.storage;
+        let (plan, checkpoint) = self.fetch_plan(id, peer, Query::Documents)?;
+        let plan = select_documents(plan);
+        if requires_manifest || plan != ArchivePlan::default() {
+            let certified = plan.round.clone().context("the plan lacks the manifest")?;
+            let round = VerifiedRound::new(&storage.get_chain(), certified)?;
+            ensure!(
+                round.id() == id && !round.manifest().carriers.listed().is_empty(),
+                "the plan lacks the roster of round {id}"
+            );
+            if let Some(result) = &plan.result {
+                result.verify(&round)?;
+            }
+            ensure!(
+                plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
+                "the plan has claims that its checkpoint does not certify"
+            );
+            if let Some((_, declarations)) = plan.declarations.clone() {
+                let checkpoint = checkpoint.clone();
+                PublishedDeclarations {
+                    declarations,
+                    checkpoint,
+                }
+                .verify(&round)?;
+            }
+        }
+        // After a failed inspection, the disk may have the plan of the whole archive.
+        match storage.read_documents(id)? {
+            Some((stored, _)) if stored != ArchivePlan::default() => Ok(()),
+            _ => storage.store_final_plan(&plan, checkpoint, end_time),
+        }
+    }
+
+    fn restore_ending(&self, round: RoundId, peer: NodeId) -> Result<()> {
+        let Reply::Ending(ending) = self.fetch_part(peer, round, Query::Ending)? else {
+            bail!("the peer no longer has the ending");
+        };
+        let storage = &self.inventory.storage;
+        ending.verify(&storage.get_chain(), round)?;
+        storage.store_ending(&ending)
+    }
+}
+
+/// Returns the parts of `plan` that can be verified without the round's batches.
+pub(super) fn select_documents(plan: ArchivePlan) -> ArchivePlan {
+    ArchivePlan {
+        round: plan.round,
+        result: plan.result,
+        claims: plan.claims,
+        declarations: plan.declarations,
+        ..ArchivePlan::default()
+    }
+}

@@ -1,0 +1,187 @@
+//! Finds out what the disk has of each ended round.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tally_protocol::encoding::hash;
+use tally_protocol::{Format, RoundId, Timestamp};
+use tally_replica::OutcomeMerger;
+
+use super::Inventory;
+use super::attempts::Part;
+use super::protocol::{ArchiveState, RoundSummary};
+use crate::clock::get_wall_time;
+
+/// It bounds the work that requests for a missing part can cause.
+const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
+const PARTS: [Part; 3] = [Part::Archive, Part::Outcomes, Part::Documents];
+
+#[derive(Clone, Copy)]
+pub(super) struct RoundState {
+    pub archive: ArchiveState,
+    pub summary: RoundSummary,
+    /// The archive stays complete meanwhile, so that its intact batches can repair peers.
+    has_damaged_batch: bool,
+    /// Release 0.1.0 stored no outcomes, so a version 1 round need not have any.
+    pub requires_outcomes: bool,
+    inspected_at: Instant,
+}
+
+impl RoundState {
+    /// Returns whether the node should have `part`, and does not.
+    pub fn is_missing(&self, part: Part) -> bool {
+        match part {
+            Part::Archive => self.archive == ArchiveState::Missing || self.has_damaged_batch,
+            Part::Outcomes => {
+                self.requires_outcomes && (self.summary.outcomes).is_some_and(|own| !own.is_intact)
+            }
+            Part::Documents => !self.summary.has_documents,
+            Part::Awards => false,
+        }
+    }
+
+    /// Returns whether `part` is missing, or only peers can tell that there is no more of it.
+    pub fn is_unconfirmed(&self, part: Part) -> bool {
+        self.is_missing(part)
+            || match part {
+                Part::Outcomes => (self.summary.outcomes).is_some_and(|own| !own.is_complete),
+                Part::Documents => {
+                    !(matches!(self.archive, ArchiveState::Complete { .. })
+                        || self.summary.has_manifest && self.summary.has_ending)
+                }
+                Part::Archive | Part::Awards => false,
+            }
+    }
+
+    pub fn list_missing_parts(self) -> impl Iterator<Item = Part> {
+        PARTS.into_iter().filter(move |part| self.is_missing(*part))
+    }
+
+    pub fn list_unconfirmed_parts(self) -> impl Iterator<Item = Part> {
+        PARTS
+            .into_iter()
+            .filter(move |part| self.is_unconfirmed(*part))
+    }
+}
+
+impl Inventory {
+    pub(super) fn has_expired(&self, end_time: Timestamp) -> bool {
+        end_time + self.retention_period <= get_wall_time()
+    }
+
+    /// Returns when `round` ended at the latest. A new firm's node has seen no round end.
+    pub(super) fn get_end_time(&self, round: RoundId) -> Timestamp {
+        (self.storage.get_end_time(round)).unwrap_or_else(get_wall_time)
+    }
+
+    /// Inspects `round`, if its state is unknown or retention has changed it.
+    pub(super) fn inspect_round(&self, round: RoundId) {
+        let is_current = self
+            .get_round_state(round)
+            .is_some_and(|state| match state.archive {
+                ArchiveState::Complete { end_time, .. } if self.has_expired(end_time) => {
+                    matches!(self.storage.has_batches(round), Ok(true))
+                }
+                ArchiveState::Missing => matches!(self.is_past_retention(round), Ok(false)),
+                _ => true,
+            });
+        if !is_current {
+            self.update_state(round);
+        }
+    }
+
+    /// Inspects the rounds in which a read has failed, and returns whether a state has changed.
+    pub(super) fn inspect_suspect_rounds(&self) -> bool {
+        let get_content =
+            |state: RoundState| (state.archive, state.summary, state.has_damaged_batch);
+        let (mut has_changed, damaged) = (false, self.storage.list_damaged_rounds());
+        for &round in damaged.iter().chain(&self.storage.list_suspect_rounds()) {
+            let is_due = |state: &RoundState| match damaged.contains(&round) {
+                true => !state.has_damaged_batch,
+                false => state.inspected_at.elapsed() >= MIN_INSPECTION_INTERVAL,
+            };
+            if let Some(previous) = self.get_round_state(round).filter(is_due) {
+                let state = self.read_state(round);
+                if get_content(state) != get_content(previous) {
+                    self.report_change();
+                    has_changed = true;
+                }
+                self.states.lock().insert(round, state);
+            }
+        }
+        has_changed
+    }
+
+    /// Inspects `round` after a change of its files.
+    pub(super) fn update_state(&self, round: RoundId) -> RoundState {
+        let state = self.read_state(round);
+        if self.get_round_state(round).is_some() {
+            self.report_change();
+        }
+        self.states.lock().insert(round, state);
+        for part in PARTS
+            .into_iter()
+            .filter(|part| !state.is_unconfirmed(*part))
+        {
+            self.attempts.clear_part(round, part);
+        }
+        state
+    }
+
+    /// What an error hides counts as missing, until a later inspection succeeds.
+    fn read_state(&self, round: RoundId) -> RoundState {
+        let mut state = RoundState {
+            archive: ArchiveState::Missing,
+            summary: RoundSummary::default(),
+            has_damaged_batch: false,
+            requires_outcomes: false,
+            inspected_at: Instant::now(),
+        };
+        match self.fill_state(round, &mut state) {
+            Ok(()) => self.storage.clear_suspect_round(round),
+            Err(error) => {
+                tracing::warn!(%round, error = format!("{error:#}"), "cannot open an ended round");
+                self.storage.report_suspect_round(round);
+            }
+        }
+        if !matches!(state.archive, ArchiveState::Complete { .. }) {
+            self.storage.clear_damage(round);
+        }
+        state.has_damaged_batch = self.storage.list_damaged_rounds().contains(&round);
+        state
+    }
+
+    fn is_past_retention(&self, round: RoundId) -> Result<bool> {
+        Ok(self.storage.is_marked_expired(round)?
+            || self.has_expired(self.get_end_time(round)) && self.storage.is_exported(round)?)
+    }
+
+    fn fill_state(&self, round: RoundId, state: &mut RoundState) -> Result<()> {
+        let (storage, summary, end_time) =
+            (&self.storage, &mut state.summary, self.get_end_time(round));
+        summary.end_time = storage.get_checkpoint(round).map(|_| end_time);
+        let Some(stored) = storage.open_ended_round(round)? else {
+            if self.is_past_retention(round)? {
+                state.archive = ArchiveState::Expired;
+            }
+            if let Some((plan, _)) = storage.read_documents(round)? {
+                (summary.has_documents, summary.has_manifest) = (true, plan.round.is_some());
+            }
+            summary.has_ending = storage.read_ending(round)?.is_some();
+            return Ok(());
+        };
+        let (plan, files) = (stored.plan, stored.files);
+        (summary.has_documents, summary.has_ending) = (true, true);
+        summary.has_manifest = plan.round.is_some();
+        summary.outcomes =
+            (plan.result.is_some()).then(|| OutcomeMerger::load(&*files, &plan).get_summary());
+        state.requires_outcomes =
+            (plan.round).is_some_and(|round| round.manifest.format != Format::V1);
+        let content = hash(
+            "tally v2 archive content",
+            &(plan.records, plan.bids, plan.claim_batches),
+        );
+        state.archive = ArchiveState::Complete { end_time, content };
+        files.cache.check_reads()
+    }
+}

@@ -1,0 +1,188 @@
+//! Restores the receipts of a round whose archive this node has: from its peers' certified blocks,
+//! from its own log, and by collecting new signatures.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tally_protocol::{Certificate, NodeId, NodeSet, RoundId};
+use tally_replica::{CacheWrite, OutcomeMerger};
+
+use super::attempts::Part;
+use super::client::{Client, TRANSFER_TIMEOUT};
+use super::inspection::RoundState;
+use super::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
+use super::reports::Reports;
+use crate::storage::EndedRound;
+
+/// Outcomes are about a hundredth of an archive, so near a close they are only slowed, to 1 MB/s.
+const PAUSE_PER_BYTE_NEAR_CLOSE: Duration = Duration::from_micros(1);
+
+/// One attempt to complete a round's outcomes.
+struct Repair<'a> {
+    client: &'a Client,
+    round: RoundId,
+    stored: &'a EndedRound,
+    merger: OutcomeMerger<'a>,
+    has_written: bool,
+}
+
+impl Client {
+    pub fn backfill_outcomes(&self, round: RoundId, state: &RoundState, reports: &Reports) {
+        let own_count = state.summary.outcomes.map_or(0, |own| own.certified_count);
+        let holders = reports.select_by_summary(|summary| {
+            (summary.outcomes).is_some_and(|other| other.certified_count > own_count)
+        });
+        let has_only_summaries = reports
+            .by_peer
+            .values()
+            .all(|report| report.summary.is_some());
+        self.attempt_part(round, Part::Outcomes, (reports, holders), || {
+            let is_futile = !(state.requires_outcomes && reports.has_quorum) && own_count == 0;
+            if reports.by_peer.is_empty() || is_futile && holders.is_empty() && has_only_summaries {
+                return Ok(false);
+            }
+            let stored = self.inventory.storage.open_ended_round(round)?;
+            let stored = &stored.context("the archive is no longer complete")?;
+            let mut repair = Repair {
+                client: self,
+                round,
+                stored,
+                merger: OutcomeMerger::load(&*stored.files, &stored.plan),
+                has_written: false,
+            };
+            repair.merge_lists(reports)?;
+            if reports.has_quorum {
+                if state.requires_outcomes && !repair.merger.has_every_block() {
+                    self.replay_log(stored, |write| {
+                        let write = repair.merger.add_replayed_write(write);
+                        repair.store_writes(write)
+                    })?;
+                }
+                let signers = reports.select_by_summary(|summary| summary.outcomes.is_some());
+                repair.collect_signatures(signers)?;
+            }
+            stored.files.cache.sync()?;
+            Ok(repair.has_written)
+        });
+    }
+}
+
+impl Repair<'_> {
+    fn store_writes(&mut self, writes: impl IntoIterator<Item = CacheWrite>) -> Result<()> {
+        let cache = &self.stored.files.cache;
+        // The merger would overwrite what it could not read.
+        cache.check_reads()?;
+        writes.into_iter().try_for_each(|write| {
+            self.has_written = true;
+            cache.write(write)
+        })
+    }
+
+    /// Fetches the blocks of each peer whose list differs. The list is complete once it includes the
+    /// intact lists of a quorum, since one of those nodes is honest and has signed the checkpoint.
+    fn merge_lists(&mut self, reports: &Reports) -> Result<()> {
+        let holders =
+            reports.select_peers(|report| matches!(report.archive, ArchiveState::Complete { .. }));
+        let (mut merged, mut previous_count) = (NodeSet::default(), None);
+        loop {
+            let own = self.merger.get_summary();
+            if own.is_complete {
+                return Ok(());
+            } else if own.is_intact && self.client.is_quorum(merged.len()) {
+                let write = self.merger.mark_complete();
+                return self.store_writes([write]);
+            } else if previous_count.replace(own.certified_count) == Some(own.certified_count) {
+                return Ok(());
+            }
+            for peer in self.client.rank_peers(holders.difference(merged)) {
+                if !self.merger.get_summary().is_complete && self.merge_list(peer, reports)? {
+                    merged.insert(peer);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the list of `peer` is intact, and this node now has all of it.
+    fn merge_list(&mut self, peer: NodeId, reports: &Reports) -> Result<bool> {
+        let own = self.merger.get_summary();
+        let Some(summary) = reports.by_peer[&peer].summary else {
+            // This peer's list has no gaps, so it equals an intact one with the same last block.
+            let start = if own.is_intact {
+                own.certified_count.saturating_sub(1)
+            } else {
+                0
+            };
+            let (end, own) = (self.fetch_blocks(peer, start)?, self.merger.get_summary());
+            return Ok(own.is_intact && end == Some(own.certified_count));
+        };
+        let Some(other) = summary.outcomes else {
+            return Ok(false);
+        };
+        if other.certified_count > own.certified_count && own.certified_count > 0 {
+            self.fetch_blocks(peer, own.certified_count)?;
+        }
+        let has_list = other.certified_count == 0
+            || other.digest == self.merger.get_summary().digest
+            || self.fetch_blocks(peer, 0)? >= Some(other.certified_count);
+        Ok(has_list && other.is_intact)
+    }
+
+    /// Stores the blocks of `peer` from `index` on. Returns the index after its last one, or `None` if
+    /// a reply was missing or invalid.
+    fn fetch_blocks(&mut self, peer: NodeId, mut index: u32) -> Result<Option<u32>> {
+        let (client, round, mut height) = (self.client, self.round, 0);
+        let chain = client.inventory.storage.get_chain();
+        while let Ok(Reply::Outcomes(blocks)) = client.ask_peer(peer, round, Query::Outcomes(index))
+        {
+            if blocks.is_empty() {
+                return Ok(Some(index));
+            }
+            if client.is_close_near() {
+                client.sleep(PAUSE_PER_BYTE_NEAR_CLOSE * borsh::object_length(&blocks)? as u32)?;
+            }
+            for block in blocks {
+                let previous_height =
+                    std::mem::replace(&mut height, block.certificate.statement.height);
+                let is_new = !self.merger.is_certified(height);
+                if height <= previous_height || is_new && !block.is_valid(&chain, round) {
+                    tracing::warn!(%round, %peer, height, "a peer sent invalid outcomes");
+                    return Ok(None);
+                } else if is_new {
+                    let writes = self.merger.add_block(block);
+                    self.store_writes(writes)?;
+                }
+                index += 1;
+            }
+        }
+        client.sleep(Duration::ZERO).map(|()| None)
+    }
+
+    /// Certifies again the blocks whose certificate no peer has supplied.
+    fn collect_signatures(&mut self, mut signers: NodeSet) -> Result<()> {
+        let inventory = &self.client.inventory;
+        let chain = inventory.storage.get_chain();
+        for roots in (self.merger.list_uncertified_roots()).chunks(MAX_REQUESTED_SIGNATURES) {
+            let query = Query::OutcomeSignatures(roots.iter().map(|root| root.height).collect());
+            let replies = (self.client).ask_peers(signers, self.round, query, TRANSFER_TIMEOUT);
+            signers = replies.iter().map(|(peer, _)| *peer).collect();
+            let own = inventory.sign_roots(self.round, roots.iter().map(Some));
+            let replies = Vec::from_iter(replies.into_iter().map(|(_, reply)| reply).chain(own));
+            for (index, root) in roots.iter().enumerate() {
+                let signatures = replies.iter().filter_map(|reply| match reply {
+                    Reply::OutcomeSignatures(signer, signatures) => {
+                        Some((*signer, (*signatures.get(index)?)?))
+                    }
+                    _ => None,
+                });
+                if let Some(certificate) = Certificate::assemble(&chain, root.clone(), signatures) {
+                    let write = self.merger.add_certificate(&certificate);
+                    self.store_writes(write)?;
+                }
+            }
+            if roots.len() == MAX_REQUESTED_SIGNATURES {
+                self.client.wait_until_close_passes()?;
+            }
+        }
+        Ok(())
+    }
+}

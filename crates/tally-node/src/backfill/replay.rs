@@ -1,0 +1,115 @@
+//! Computes an ended round's outcomes again, with a replica that has the stored log and no peers.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use tally_protocol::RoundId;
+use tally_replica::{
+    Action, Backend, CacheWrite, Config, Event, Job, JobOutput, Limits, Now, Policy, Replica,
+};
+
+use super::client::Client;
+use crate::clock::get_now;
+use crate::storage::EndedRound;
+use crate::workers::SYSTEM_RNG;
+
+/// The simulated time without a job after which the stored log or its batches are exhausted.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const TIME_STEP: Duration = Duration::from_millis(100);
+
+/// The jobs read only the batches, since the stored outcomes may have gaps.
+fn run_jobs(jobs: Vec<Job>, stored: &EndedRound) -> Vec<JobOutput> {
+    std::thread::scope(|scope| {
+        let spawn_job =
+            |job: Job| scope.spawn(|| job.run(&*stored.files.batches, &mut { SYSTEM_RNG }));
+        let threads = Vec::from_iter(jobs.into_iter().map(spawn_job));
+        let outputs = threads.into_iter().map(|thread| thread.join());
+        outputs
+            .map(|output| output.expect("no job panics"))
+            .collect()
+    })
+}
+
+impl Client {
+    /// Returns `None` if this node took no part in the round.
+    fn create_replica(&self, stored: &EndedRound, now: Now) -> Result<Option<Replica>> {
+        let (inventory, round) = (&self.inventory, stored.checkpoint.statement.round);
+        let committee = inventory
+            .storage
+            .get_chain()
+            .get_round_committee(round)
+            .without_chain();
+        let mut state = inventory.storage.read_log_state(stored)?;
+        if state.commits.is_empty()
+            || committee
+                .find_node(&inventory.identity.public_key())
+                .is_none()
+        {
+            return Ok(None);
+        }
+        // The replica takes only its round from this, since it sends nothing.
+        let mut previous = stored.checkpoint.clone();
+        previous.statement.round = RoundId(round.0 - 1);
+        state.checkpoints = vec![previous];
+        let config = Config {
+            committee,
+            identity: inventory.identity.clone(),
+            policy: Policy::default(),
+            limits: Limits {
+                snapshot_bid_count: usize::MAX,
+                ..Limits::default()
+            },
+            worker_count: self.audit_thread_count,
+            backend: Backend::detect(),
+        };
+        Ok(Some(Replica::new(config, state, Box::new(SYSTEM_RNG), now)))
+    }
+
+    /// Executes as much of the log of `stored` as this node has, at most once per run, and passes the
+    /// outcomes to `store_write`.
+    pub fn replay_log(
+        &self,
+        stored: &EndedRound,
+        mut store_write: impl FnMut(CacheWrite) -> Result<()>,
+    ) -> Result<()> {
+        let (round, mut now) = (stored.checkpoint.statement.round, get_now());
+        if self.replayed_rounds.lock().contains(&round) {
+            return Ok(());
+        }
+        if let Some(mut replica) = self.create_replica(stored, now)? {
+            tracing::info!(%round, "executing the log of an ended round again, for its receipts");
+            // The replica would log the round's events as if they happened now.
+            let _guard = tracing::subscriber::set_default(tracing::subscriber::NoSubscriber::new());
+            let (mut idle_time, mut is_complete) = (Duration::ZERO, false);
+            while idle_time < IDLE_TIMEOUT && !is_complete {
+                self.sleep(Duration::ZERO)?;
+                self.wait_until_close_passes()?;
+                let mut jobs = Vec::new();
+                for action in replica.poll_actions(now) {
+                    match action {
+                        Action::Run(job) => jobs.push(job),
+                        Action::WriteCache(write) => {
+                            is_complete |= matches!(write, CacheWrite::BlockCount(_));
+                            store_write(write)?;
+                        }
+                        _ => {}
+                    }
+                }
+                idle_time = if jobs.is_empty() {
+                    idle_time + TIME_STEP
+                } else {
+                    Duration::ZERO
+                };
+                for output in run_jobs(jobs, stored) {
+                    replica.handle_event(now, Event::JobDone(output));
+                }
+                now = Now {
+                    monotonic: now.monotonic + TIME_STEP,
+                    wall: now.wall + TIME_STEP,
+                };
+            }
+        }
+        self.replayed_rounds.lock().insert(round);
+        Ok(())
+    }
+}

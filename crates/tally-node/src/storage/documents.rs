@@ -1,0 +1,71 @@
+//! The certified documents of an ended round, which outlast its retention period.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{Certificate, Checkpoint, PublishedEnding, RoundId};
+use tally_replica::{ArchivePlan, BatchSource};
+
+use super::Storage;
+use super::files::create_directory;
+
+impl Storage {
+    fn get_ending_path(&self, round: RoundId) -> PathBuf {
+        self.data_rounds.get_path(round.0).join("ending")
+    }
+
+    /// Like [`Self::read_final_plan`], but the plan of a cancelled round need not list its records.
+    pub fn read_documents(
+        &self,
+        round: RoundId,
+    ) -> Result<Option<(ArchivePlan, Certificate<Checkpoint>)>> {
+        let stored = self
+            .read_archive_plan(round)?
+            .zip(self.get_checkpoint(round));
+        Ok(stored.filter(|(plan, checkpoint)| plan.has_documents(&checkpoint.statement)))
+    }
+
+    /// Returns the ending that [`Self::store_ending`] has stored.
+    pub fn read_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
+        let bytes = self.codec.read_single_record(&self.get_ending_path(round));
+        let ending = (self.report_if_missing(round, bytes)?).map(|bytes| decode_versioned(&bytes));
+        ending.transpose().context("cannot read a round's ending")
+    }
+
+    /// Durably stores the verified `ending`.
+    pub fn store_ending(&self, ending: &PublishedEnding) -> Result<()> {
+        let round = ending.checkpoint.statement.round;
+        // Retention and backfill would share the temporary file.
+        let _guard = self.ending_lock.lock();
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        (self.codec).replace_single_record(&self.get_ending_path(round), &encode_versioned(ending))
+    }
+
+    /// Selects the ending from the records of the archive, unless one of them is missing.
+    fn derive_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
+        Ok(self.open_ended_round(round)?.and_then(|stored| {
+            let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
+            let batches = batches.collect::<Option<Vec<_>>>()?;
+            let records = batches.iter().filter_map(|batch| Some(&**batch.record()?));
+            Some(PublishedEnding::new(
+                &self.get_chain(),
+                stored.checkpoint,
+                records,
+            ))
+        }))
+    }
+
+    /// Returns the stored ending, or else that of the archive.
+    pub fn find_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
+        match self.read_ending(round)? {
+            None => self.derive_ending(round),
+            stored => Ok(stored),
+        }
+    }
+
+    /// Stores the ending of the archive of `round` apart from its batches.
+    pub(super) fn preserve_ending(&self, round: RoundId) -> Result<()> {
+        (self.derive_ending(round)?).map_or(Ok(()), |ending| self.store_ending(&ending))
+    }
+}

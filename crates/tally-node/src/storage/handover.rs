@@ -1,0 +1,111 @@
+//! Passes a node's directories from one committee to the next (`docs/spec/storage.md`, "Ownership").
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use tally_protocol::encoding::decode_versioned;
+use tally_protocol::{Committee, RoundId, SigningKey};
+
+use super::files::{PathContext, Series, allow_missing, check_existence, sync_directory};
+use super::keys::erase_round;
+use super::owner::Owner;
+use super::record::RecordCodec;
+use super::{
+    BatchIndex, CHECKPOINTS_FILE_NAME, Ending, LAST_ENDING_FILE_NAME, PLAN_FILE_NAME, ROUND_PREFIX,
+    Storage,
+};
+
+impl Storage {
+    /// Checks, without locking or changing them, that a node may open the directories. An uncertified
+    /// committee may replace one with an open round only if that is `abandoned_round`.
+    pub fn check_owner(
+        [key_directory, data_directory]: [&Path; 2],
+        committee: &Committee,
+        identity: &SigningKey,
+        abandoned_round: Option<RoundId>,
+    ) -> Result<()> {
+        let (owner, codec) = (
+            Owner::new(committee, identity.public_key()),
+            RecordCodec::new(identity),
+        );
+        owner.check_directory(key_directory)?;
+        let Some(previous) = owner.check_directory(data_directory)? else {
+            return Ok(());
+        };
+        let data_rounds = Series::new(data_directory, ROUND_PREFIX);
+        check_first_round(&owner, &data_rounds, codec)?;
+        let is_certified_successor = |link: &Committee| {
+            link.succession().is_some()
+                && link.predecessor().map(Committee::id) == Some(&previous.committee)
+        };
+        if committee.list_chain().any(is_certified_successor) {
+            return Ok(());
+        }
+        let mut round = previous.first_round;
+        for path in [
+            key_directory.join(LAST_ENDING_FILE_NAME),
+            data_directory.join(CHECKPOINTS_FILE_NAME),
+        ] {
+            let bytes = allow_missing(fs::read(&path)).with_path("read", &path)?;
+            for record in codec
+                .parse_records(&bytes.unwrap_or_default().into(), 0, &path)
+                .0
+            {
+                round = round.max(decode_versioned::<Ending>(&record)?.round().next());
+            }
+        }
+        let directory = data_rounds.get_path(round.0);
+        let is_open =
+            check_existence(&directory.join(PLAN_FILE_NAME))? || has_items(&directory, codec)?;
+        ensure!(
+            !is_open || abandoned_round == Some(round),
+            "round {round} of committee {} has not ended on this node, and the committee file has no \
+             certificate of succession; a start would erase the round's key shares. Run the node with \
+             the previous file until the round has ended. If it cannot end, or has ended without this \
+             node, set abandoned_round = {round} in the configuration",
+            previous.committee
+        );
+        Ok(())
+    }
+}
+
+/// Returns whether a round's `directory` has bids or claims.
+fn has_items(directory: &Path, codec: RecordCodec) -> Result<bool> {
+    let (_, ids) = BatchIndex::load(directory, codec)?;
+    Ok(ids.iter().any(|id| id.kind.is_some()))
+}
+
+fn check_first_round(owner: &Owner, data_rounds: &Series, codec: RecordCodec) -> Result<()> {
+    let round = owner.first_round;
+    ensure!(
+        !has_items(&data_rounds.get_path(round.0), codec)?,
+        "the previous committee has taken bids in round {round}; the new committee's first_round \
+         must be later"
+    );
+    Ok(())
+}
+
+/// Makes `owner` the owner of both directories. The committee that it succeeds has usually begun to
+/// wait for a manifest in the new committee's first round, and those files are deleted.
+pub(super) fn claim_directories(
+    owner: &Owner,
+    key_rounds: &Series,
+    data_rounds: &Series,
+    codec: RecordCodec,
+) -> Result<()> {
+    let succeeds_in_keys = owner.check_directory(&key_rounds.directory)?.is_some();
+    let succeeds_in_data = owner.check_directory(&data_rounds.directory)?.is_some();
+    let round = owner.first_round;
+    let (key_path, data_path) = (key_rounds.get_path(round.0), data_rounds.get_path(round.0));
+    if succeeds_in_data && check_existence(&data_path)? {
+        check_first_round(owner, data_rounds, codec)?;
+        fs::remove_dir_all(&data_path).with_path("delete", &data_path)?;
+        sync_directory(&data_rounds.directory)?;
+    }
+    if succeeds_in_keys && check_existence(&key_path)? {
+        erase_round(&key_path)?;
+    }
+    owner.write(&key_rounds.directory)?;
+    owner.write(&data_rounds.directory)
+}
