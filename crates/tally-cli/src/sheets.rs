@@ -7,6 +7,14 @@ use serde::Serialize;
 use tally_sheets::{Errors, MAX_FILE_SIZE, SheetError};
 
 use crate::files::read_file;
+use crate::output::Output;
+
+/// Prints the `warnings` of the sheet at `path`.
+pub fn print_warnings(path: &Path, warnings: &[String], output: &Output) {
+    for warning in warnings {
+        output.print_message(&format!("Warning: {}: {warning}.", path.display()));
+    }
+}
 
 /// One fault in an input file.
 #[derive(Debug, Serialize)]

@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use crate::words::{is_listed, split_words};
+use crate::words::{has_word, is_listed, split_words};
 
 /// Each currency with the marks other than its code, which are recognized in any case. Those in
 /// lowercase are shared by the currencies in [`SHARED_MARKS`], or are the subunit of any.
@@ -81,6 +81,10 @@ const RARE_CODES: &str = "AFN AMD AOA AWG AZN BAM BBD BDT BHD BIF BMD BND BOB BS
 const WORD_MARKS: &str = "RON TRY COP RUB PEN euro kr kr. yuan yen sterling Ft lei leva TL lira R rand won dong Rp Rp. RM S/ S/. soles Rs Rs. Fr Fr. CFA NIS zl Dhs cents ¢ ￠ р. 元 원";
 /// How many characters of a title or note are searched for a currency.
 const MAX_SEARCHED_LENGTH: usize = 500;
+/// A clause with one of these words is about the amounts of the table.
+const AMOUNT_WORDS: &str = "all price prices priced pricing rate rates amount amounts bid bids quote quotes quoted figures values funds currency lanes incl including includes included";
+/// A clause or a title that starts with one of these words is about other amounts or things.
+pub(crate) const OTHER_CHARGE_WORDS: &str = "toll tolls fuel fsc surcharge detention layover lumper lumpers accessorial accessorials insurance customs border fee fees tax taxes pallet pallets";
 const SHARED_MARKS: [(&str, &str); 9] = [
     (
         "$",
@@ -157,9 +161,89 @@ fn is_ambiguous(mark: &str) -> bool {
         || (is_listed(mark, WORD_MARKS) && !CODES.split(' ').any(|code| code == mark))
 }
 
-/// Returns the currencies that `text` names, each with whether it follows the word `in`. Unless the
-/// text `is_about_amount`, an ambiguous mark counts only there, alone, or alone in brackets.
-fn list_mentions(text: &str, is_about_amount: bool) -> Vec<(Currency, bool)> {
+/// How surely a currency in a text is that of the table's amounts, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Relevance {
+    /// `Tolls are billed in CAD`.
+    OtherCharge,
+    /// A part of an exchange rate, or of a name such as `CDN Logistics`.
+    Possible,
+    /// Any other.
+    Direct,
+}
+
+/// A currency in a text.
+pub(crate) struct Mention {
+    pub currency: Currency,
+    pub relevance: Relevance,
+    /// Whether it follows the word `in`.
+    is_stated: bool,
+    /// Whether it can only be a currency, and its clause says that amounts are in it.
+    is_explicit: bool,
+}
+
+/// Returns the clause of `text` that has the bytes from `start` to `end`.
+fn get_clause(text: &str, start: usize, end: usize) -> &str {
+    const SEPARATORS: [&str; 4] = [";", ". ", ", ", "\n"];
+    let after = &text[end..text.floor_char_boundary(end + MAX_SEARCHED_LENGTH)];
+    let first = SEPARATORS
+        .iter()
+        .filter_map(|separator| text[..start].rfind(separator))
+        .max();
+    let length = SEPARATORS
+        .iter()
+        .filter_map(|separator| after.find(separator))
+        .min();
+    &text[first.unwrap_or(0)..end + length.unwrap_or(after.len())]
+}
+
+/// Judges the mark between `start` and `end` in `text` by the words around it.
+fn create_mention(currency: Currency, text: &str, start: usize, end: usize) -> Mention {
+    let (before, after, clause) = (&text[..start], &text[end..], get_clause(text, start, end));
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_stated = split_words(before)
+        .next_back()
+        .is_some_and(|word| is_listed(word, "in en"));
+    let is_about_amounts = has_word(clause, AMOUNT_WORDS);
+    let has_number =
+        before.trim_end().ends_with(is_digit) || after.trim_start().starts_with(is_digit);
+    let is_exchange_rate = clause.contains(is_digit)
+        && ((has_number && clause.contains('='))
+            || has_word(clause, "fx conversion")
+            || clause.to_lowercase().contains("exchange rate"));
+    let is_source = before.to_lowercase().ends_with("converted from ");
+    let next_word = after
+        .strip_prefix(' ')
+        .and_then(|rest| rest.split(' ').next());
+    let is_name = next_word.is_some_and(|word| {
+        word.starts_with(char::is_uppercase)
+            && !has_word(word, AMOUNT_WORDS)
+            && !has_word(word, "only dollars per")
+    });
+    let is_other_charge = !is_about_amounts
+        && split_words(clause)
+            .take(3)
+            .any(|word| is_listed(word, OTHER_CHARGE_WORDS));
+    let is_predicate = before.ends_with(" is ") || before.ends_with(" are ");
+    let is_alone = split_words(clause).count() == split_words(&text[start..end]).count();
+    Mention {
+        currency,
+        relevance: match is_other_charge {
+            true => Relevance::OtherCharge,
+            false if !is_stated && (is_exchange_rate || is_source || is_name) => {
+                Relevance::Possible
+            }
+            false => Relevance::Direct,
+        },
+        is_stated,
+        is_explicit: !is_ambiguous(&text[start..end])
+            && (is_stated || is_alone || is_predicate || (is_about_amounts && !has_number)),
+    }
+}
+
+/// Returns the currencies that `text` names. Unless the text `is_about_amount`, an ambiguous mark
+/// counts only after the word `in`, alone, or alone in brackets.
+pub(crate) fn list_mentions(text: &str, is_about_amount: bool) -> Vec<Mention> {
     let (mut mentions, mut end) = (Vec::new(), 0);
     for (start, _) in text.char_indices().take(MAX_SEARCHED_LENGTH) {
         let (before, rest) = text.split_at(start);
@@ -173,6 +257,15 @@ fn list_mentions(text: &str, is_about_amount: bool) -> Vec<(Currency, bool)> {
         };
         end = start + mark.len();
         let word = &text[start..end];
+        // A repetition adds nothing to a plain `$`, or to a mention that is as clear as one can be.
+        let is_repeated = |other: &Mention| {
+            other.currency.0 == code
+                && other.relevance == Relevance::Direct
+                && (code == "$" || (other.is_stated && other.is_explicit))
+        };
+        if mentions.iter().any(is_repeated) {
+            continue;
+        }
         let follows = |expected| {
             split_words(before)
                 .next_back()
@@ -193,19 +286,19 @@ fn list_mentions(text: &str, is_about_amount: bool) -> Vec<(Currency, bool)> {
             || (!is_unit
                 && ((is_about_amount && !is_equipment) || is_alone || (is_stated && !is_name)));
         if is_currency && !follows("not") {
-            mentions.push((Currency(code.to_owned()), follows("in en")));
+            mentions.push(create_mention(Currency(code.to_owned()), text, start, end));
         }
     }
     mentions
 }
 
 /// Returns the one currency of `mentions`. Those after the word `in` take precedence.
-fn select_mention(mut mentions: Vec<(Currency, bool)>) -> Option<Currency> {
-    let is_stated = |(currency, is_stated): &(Currency, bool)| *is_stated && currency.0 != "$";
+fn select_mention(mut mentions: Vec<Mention>) -> Option<Currency> {
+    let is_stated = |mention: &Mention| mention.is_stated && mention.currency.0 != "$";
     if mentions.iter().any(is_stated) {
         mentions.retain(is_stated);
     }
-    let mut currencies = mentions.into_iter().map(|(currency, _)| currency);
+    let mut currencies = mentions.into_iter().map(|mention| mention.currency);
     let first = currencies.next()?;
     currencies.try_fold(first, |first, other| first.unify(&other))
 }
@@ -327,17 +420,27 @@ impl Currency {
         select_mention(list_mentions(title, true))
     }
 
-    /// Returns the currency that a cell outside the currency column gives its row: `CAD`, or
+    /// Returns the currencies that a cell outside the currency column gives its row: `CAD`, or
     /// `quoted in CAD`, but not `tolls are paid in CAD`. An ambiguous mark alone counts only in a
     /// column that `is_for_units`.
-    pub(crate) fn find_in_remark(text: &str, is_for_units: bool) -> Option<Self> {
+    pub(crate) fn find_in_remark(text: &str, is_for_units: bool) -> Vec<Self> {
         const FILLER_WORDS: &str = "all price prices rate rates amount amounts quoted is are in";
         let is_filler = |word: &&str| is_listed(word, FILLER_WORDS);
         let mark = Vec::from_iter(text.split_whitespace().skip_while(is_filler)).join(" ");
-        let currency =
-            Self::parse_mark(&mark).or_else(|| Self::parse_mark(mark.trim_end_matches('.')))?;
+        let Some(currency) =
+            Self::parse_mark(&mark).or_else(|| Self::parse_mark(mark.trim_end_matches('.')))
+        else {
+            let mentions = list_mentions(text, false).into_iter();
+            return mentions
+                .filter(|mention| {
+                    (mention.is_explicit || (is_for_units && text.contains('/')))
+                        && mention.relevance == Relevance::Direct
+                })
+                .map(|mention| mention.currency)
+                .collect();
+        };
         let is_word = is_listed(text, WORD_MARKS) || is_listed(text, RARE_CODES);
-        (is_for_units || !is_word).then_some(currency)
+        Vec::from_iter((is_for_units || !is_word).then_some(currency))
     }
 }
 

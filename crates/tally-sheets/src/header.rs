@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use crate::Currency;
 use crate::grid::{Cell, Grid, GridRow};
-use crate::words::{is_listed, normalize_name, split_words};
+use crate::words::{has_word, is_listed, normalize_name, split_words};
 
 /// How many rows, not counting blank ones, are searched for the header.
 pub(crate) const HEADER_SEARCH_ROW_COUNT: usize = 102;
@@ -16,6 +16,8 @@ const HEADER_SEARCH_CELL_COUNT: usize = 500;
 const REFERENCE_WORDS: &str = "last previous prev prior old former past historic historical incumbent target reference ref market benchmark average avg lw suggested recommended estimated competitor clearing awarded winning example";
 /// After one of these words, as in `Origin market` or `Lane ref`, a word above has another meaning.
 const SUBJECT_WORDS: &str = "lane origin destination dest";
+/// With one of these words, as in `New min price`, a title may replace the one without it.
+const VERSION_WORDS: &str = "new updated revised corrected current final latest replacement v2";
 
 /// Returns the indices of the headers that can be those of a column.
 type Selector = fn(&Column, &[Header]) -> Vec<usize>;
@@ -62,15 +64,58 @@ impl Column {
         header.has_name(self.name) || self.aliases.iter().any(|alias| header.has_name(alias))
     }
 
-    /// Prefers the name without a note. Otherwise `Demand (loads)` and `Carriers needed` both match.
+    /// Makes the name with any note, as in `Min price (2027)`, compete with the plain name.
+    pub(crate) const fn to_unique(self) -> Self {
+        self.with_selector(|column, headers| column.select_with_rivals(headers, true))
+    }
+
+    /// Returns whether `header` is a name of this column with a word such as `new`.
+    pub(crate) fn is_revised_by(&self, header: &Header) -> bool {
+        let is_name = |title: &str| {
+            let words = split_words(title).filter(|word| !is_listed(word, VERSION_WORDS));
+            self.is_named_by(&Header::from_title(&String::from_iter(words)))
+        };
+        header.has_word(VERSION_WORDS) && header.list_names().into_iter().any(is_name)
+    }
+
     fn select_closest(&self, headers: &[Header]) -> Vec<usize> {
-        let exact = filter_headers(headers, |header| {
+        self.select_with_rivals(headers, false)
+    }
+
+    /// Prefers the name without a note, unless it is hidden or the column `is_unique`. Without that
+    /// name, `Demand (loads)` and `Carriers needed` both match.
+    fn select_with_rivals(&self, headers: &[Header], is_unique: bool) -> Vec<usize> {
+        let mut indices = filter_headers(headers, |header| {
             header.has_name(self.name) && !header.has_note()
         });
-        if !exact.is_empty() {
-            return exact;
+        if indices.is_empty() {
+            indices = filter_headers(headers, |header| self.is_named_by(header));
         }
-        filter_headers(headers, |header| self.is_named_by(header))
+        if let [index] = indices[..]
+            && self.is_required
+        {
+            let is_hidden = headers[index].is_hidden;
+            let is_rival = |header: &Header| match (
+                header.has_name(self.name),
+                is_hidden && !header.is_hidden,
+            ) {
+                (true, is_shown_instead) => {
+                    is_unique || is_shown_instead || self.is_revised_by(header)
+                }
+                (false, is_shown_instead) => {
+                    is_unique
+                        && (self.is_revised_by(header)
+                            || (is_shown_instead && self.is_named_by(header)))
+                }
+            };
+            indices.extend(
+                filter_headers(headers, is_rival)
+                    .into_iter()
+                    .filter(|other| *other != index),
+            );
+            indices.sort_unstable();
+        }
+        indices
     }
 
     pub(crate) fn select_headers(&self, headers: &[Header]) -> Vec<usize> {
@@ -153,7 +198,7 @@ impl Header {
 
     /// Returns whether the title has one of the space-separated `words`.
     pub fn has_word(&self, words: &str) -> bool {
-        split_words(&self.title).any(|word| is_listed(word, words))
+        has_word(&self.title, words)
     }
 
     pub fn is_reference(&self) -> bool {
@@ -188,6 +233,22 @@ impl HeaderMatch {
             headers,
             missing_names,
         }
+    }
+
+    /// Returns whether the first of `columns` is named only since the text of the lower row was taken
+    /// for a part of a note in brackets, as in `Carrier ID (MC number)` above `MC-1`.
+    fn has_data_row(&self, columns: &[Column]) -> bool {
+        columns.first().is_some_and(|column| {
+            column
+                .select_headers(&self.headers)
+                .into_iter()
+                .any(|index| {
+                    let header = &self.headers[index];
+                    let (group, own) = header.title.split_at(header.own_offset);
+                    Header::from_title(group).has_note()
+                        && !column.is_named_by(&Header::from_title(own))
+                })
+        })
     }
 
     pub fn is_complete(&self) -> bool {
@@ -261,7 +322,10 @@ pub(crate) fn find_header(grid: &Grid, columns: &[Column]) -> HeaderMatch {
             {
                 let pair =
                     HeaderMatch::new(index..index + 2, list_headers(Some(row), next), columns);
-                if pair.is_complete() && next.cells.iter().all(|cell| cell.as_text().is_some()) {
+                if pair.is_complete()
+                    && !(single.is_complete() && pair.has_data_row(columns))
+                    && next.cells.iter().all(|cell| cell.as_text().is_some())
+                {
                     return pair;
                 }
             }

@@ -1,6 +1,6 @@
 //! The rules for a manifest's identifiers, texts and row counts, checked by cell.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tally_protocol::Manifest;
 use unicode_normalization::UnicodeNormalization;
@@ -50,6 +50,85 @@ pub(crate) fn check_row_count(table: &Table, limit: usize) -> Result<(), Errors>
             Err(SheetError::new(format!("the sheet has {count} rows; the limit is {limit}")).into())
         }
         _ => Ok(()),
+    }
+}
+
+/// Returns the first words of prose, with the punctuation inside them, as in `CHI-DAL` or `$1,850`.
+pub(crate) fn split_tokens(text: &str) -> impl Iterator<Item = &str> {
+    const MAX_TOKEN_COUNT: usize = 100;
+    text.split(|character: char| character.is_whitespace() || ":;=@|()".contains(character))
+        .map(|token| token.trim_matches(|character: char| !character.is_alphanumeric()))
+        .filter(|token| !token.is_empty())
+        .take(MAX_TOKEN_COUNT)
+}
+
+/// The patterns of a set of ids, by which `PDX-BIO` is known to be an id like `CHI-DAL` and no label.
+pub(crate) struct IdShapes {
+    distinctive: HashSet<Vec<char>>,
+    has_numbers: bool,
+    /// The lengths of the ids that have only capitals.
+    code_lengths: HashSet<usize>,
+}
+
+fn is_number(id: &str) -> bool {
+    id.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_code(id: &str) -> bool {
+    id.bytes().all(|byte| byte.is_ascii_uppercase())
+}
+
+impl IdShapes {
+    pub(crate) fn new<'a>(ids: impl Iterator<Item = &'a str>) -> Self {
+        let mut shapes = Self {
+            distinctive: HashSet::new(),
+            has_numbers: false,
+            code_lengths: HashSet::new(),
+        };
+        for id in ids {
+            shapes
+                .distinctive
+                .extend(Self::is_distinctive(id).then(|| Self::get_shape(id)));
+            shapes.has_numbers |= is_number(id);
+            shapes.code_lengths.extend(is_code(id).then_some(id.len()));
+        }
+        shapes
+    }
+
+    pub(crate) fn from_column(table: &Table, column: Column) -> Self {
+        Self::new(
+            table
+                .rows()
+                .filter_map(|row| row.find_cell(column)?.as_text()),
+        )
+    }
+
+    /// Returns whether `id` is neither plain words nor a number.
+    pub(crate) fn is_distinctive(id: &str) -> bool {
+        id.contains(char::is_alphabetic)
+            && id.contains(|character: char| !character.is_alphabetic() && character != ' ')
+    }
+
+    /// Replaces each run of capitals, of other letters and of digits by one character.
+    fn get_shape(id: &str) -> Vec<char> {
+        let mut shape = Vec::from_iter(id.chars().map(|character| match character {
+            _ if character.is_uppercase() => 'A',
+            _ if character.is_alphabetic() => 'a',
+            '0'..='9' => '0',
+            _ => character,
+        }));
+        shape.dedup();
+        shape
+    }
+
+    pub(crate) fn has_match(&self, text: &str) -> bool {
+        self.distinctive.contains(&Self::get_shape(text))
+    }
+
+    /// Returns whether `text` is a number or a code such as `ALDR` like one of the ids. A title can be too.
+    pub(crate) fn has_plain_match(&self, text: &str) -> bool {
+        (self.has_numbers && is_number(text))
+            || (is_code(text) && self.code_lengths.contains(&text.len()))
     }
 }
 

@@ -25,6 +25,7 @@ mod exclusion;
 mod grid;
 mod header;
 mod identifiers;
+mod ignored;
 mod lane_columns;
 mod lanes;
 mod money;
@@ -33,6 +34,8 @@ mod receipts;
 mod results;
 mod roster;
 mod row;
+mod sections;
+mod stated_currency;
 mod table;
 mod words;
 mod write;
@@ -45,11 +48,14 @@ pub use identifiers::SimilarIds;
 pub use lanes::{LaneOptions, LaneSheet, read_lanes};
 pub use money::{DecimalSeparator, MoneyError, parse_money};
 pub use prices::{
-    DECOY, Offer, OfferError, OtherRound, parse_offer, read_offers, write_lane_sheet, write_lanes,
+    DECOY, Offer, OfferError, OtherRound, is_lane_id, parse_offer, read_offers, write_lane_sheet,
+    write_lanes,
 };
 pub use receipts::{read_receipts, write_receipts};
 pub use results::{write_awards, write_curves, write_results};
-pub use roster::{CarrierStatus, RosterEntry, read_roster, write_roster};
+pub use roster::{
+    CarrierStatus, RosterEntry, RosterSheet, read_roster, read_roster_sheet, write_roster,
+};
 pub use row::Row;
 pub use table::Table;
 pub use write::{Format, Value, WriteError, write_table};

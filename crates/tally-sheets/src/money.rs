@@ -4,6 +4,7 @@ use tally_protocol::{Price, PriceError};
 
 use crate::Currency;
 use crate::grid::NumberFormat;
+use crate::words::has_digit;
 
 /// The characters other than `.` and `,` that group thousands.
 const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
@@ -71,7 +72,7 @@ pub(crate) struct Amount {
     pub price: Price,
     /// Whether the value has more decimal places than `price`, as the result of a division has.
     pub is_rounded: bool,
-    /// The value that the cell's number format shows, if `is_rounded` is set.
+    /// The value that the cell's number format shows, if it hides digits.
     pub displayed_price: Option<Price>,
     pub currency: Option<Currency>,
 }
@@ -99,9 +100,20 @@ impl Amount {
             return Err(MoneyError::Negative(value.to_string()));
         }
         let mut amount = Self::from_plain(&value.abs().to_string(), format.currency.clone())?;
-        if amount.is_rounded && format.decimal_places.is_some() {
-            amount.displayed_price = format.round_value(value).to_string().parse().ok();
-        }
+        let displayed: Option<Price> = match format.decimal_places {
+            Some(_) => format.round_value(value).to_string().parse().ok(),
+            // `General` shows 10 digits, so 1850.0000001 looks like a whole amount.
+            None => {
+                let rounded: f64 = format!("{value:.9e}").parse().unwrap_or(value);
+                rounded
+                    .to_string()
+                    .parse()
+                    .ok()
+                    .filter(|price: &Price| price.0.is_multiple_of(100))
+            }
+        };
+        amount.displayed_price =
+            displayed.filter(|price| amount.is_rounded || *price != amount.price);
         Ok(amount)
     }
 
@@ -122,6 +134,18 @@ impl Amount {
 pub fn parse_money(text: &str, separator: Option<DecimalSeparator>) -> Result<Price, MoneyError> {
     let price = parse_amount(text, separator)?.get_exact_price();
     Ok(price.ok_or_else(|| PriceError::Precision(text.trim().to_owned()))?)
+}
+
+/// Returns the amounts that `text` is in either notation.
+pub(crate) fn list_readings(text: &str) -> impl Iterator<Item = Price> {
+    let separators = DecimalSeparator::ALL
+        .into_iter()
+        .filter(|_| has_digit(text));
+    separators.filter_map(|separator| Some(parse_amount(text, Some(separator)).ok()?.price))
+}
+
+pub(crate) fn is_amount(text: &str) -> bool {
+    list_readings(text).next().is_some()
 }
 
 /// Returns the only separator with which `text` is an amount.

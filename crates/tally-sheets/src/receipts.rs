@@ -7,6 +7,7 @@ use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{Manifest, Reason, Receipt, RoundId};
 
 use crate::identifiers::check_row_count;
+use crate::ignored::check_ignored_keys;
 use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError, write_table};
 
 const HEADER: [&str; 7] = [
@@ -43,7 +44,7 @@ pub fn read_receipts(bytes: &[u8]) -> Result<Vec<ReceiptRow>, Errors> {
         let receipt: Receipt = decode_base64(&row.get_text(receipt).ok()?).ok()?;
         Some(receipt.certificate.statement.round)
     });
-    let mut errors = Errors::default();
+    let mut errors = check_ignored_keys(&table, "a bid_id");
     let rows = table
         .rows()
         .filter_map(|row| errors.record(read_row(row, columns, default_round)));

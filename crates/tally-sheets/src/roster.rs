@@ -5,16 +5,21 @@ use std::collections::HashMap;
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
-use crate::exclusion::CARRIER_EXCLUSION;
+use crate::exclusion::{CARRIER_EXCLUSION, ExclusionChecker};
+use crate::grid::Cell;
 use crate::header::{Header, filter_headers};
 use crate::identifiers::{
-    SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
+    IdShapes, SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
+    split_tokens,
 };
+use crate::ignored::check_ignored_keys;
+use crate::sections::Sections;
+use crate::words::has_key;
 use crate::write::write_rows;
 use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError};
 
 const ID: Column = Column::required("carrier_id", &["carrier", "id"]);
-const KEY: Column = Column::required("public_key", &["key"]);
+const KEY: Column = Column::required("public_key", &["key"]).to_unique();
 const STATUS: Column = Column::optional(
     "status",
     &[
@@ -25,7 +30,11 @@ const STATUS: Column = Column::optional(
         "enrollment status",
     ],
 )
-.with_selector(|column, headers| filter_headers(headers, |header| column.is_named_by(header)));
+.with_selector(|column, headers| {
+    filter_headers(headers, |header| {
+        column.is_named_by(header) || column.is_revised_by(header)
+    })
+});
 const REVOKED_KEYS: Column = Column::optional("revoked_keys", &[]);
 /// A title with one of these parts, as `IsSuspended` or `Deactivated on`, may exclude carriers.
 const STATUS_STEMS: &str = "statu standing active activat suspen blocked banned blacklist enabled disabled revoked terminat eligib approved";
@@ -62,12 +71,32 @@ pub struct RosterEntry {
     pub revoked_keys: Vec<PublicKey>,
 }
 
-/// Reads a roster in the order of its rows. Without a `status` column, every carrier is active.
+/// The content of a roster.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RosterSheet {
+    /// The carriers, in the order of the rows.
+    pub entries: Vec<RosterEntry>,
+    /// What was left out, or taken although it is hidden.
+    pub warnings: Vec<String>,
+}
+
+/// As [`read_roster_sheet`], without the warnings.
 pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
+    read_roster_sheet(bytes).map(|sheet| sheet.entries)
+}
+
+/// Reads a roster in the order of its rows. Without a `status` column, every carrier is active.
+pub fn read_roster_sheet(bytes: &[u8]) -> Result<RosterSheet, Errors> {
     let table = Table::read(bytes, &[ID, KEY, STATUS, REVOKED_KEYS])?;
     check_row_count(&table, Manifest::MAX_CARRIERS)?;
-    let (mut entries, mut errors) = (Vec::new(), Errors::default());
+    let (mut entries, mut errors) = (Vec::new(), check_ignored_keys(&table, "a key"));
     check_other_status_columns(&table)?;
+    let shapes = IdShapes::from_column(&table, ID);
+    check_notes(&table, &shapes, &mut errors);
+    let sections = Sections::new(&CARRIER_EXCLUSION, &table, table.note_rows(), |token| {
+        shapes.has_match(token)
+    });
+    let exclusions = ExclusionChecker::new(&CARRIER_EXCLUSION, &table, table.other_headers());
     let (mut ids, mut keys) = (SimilarIds::default(), UniqueColumn::new(KEY));
     let list_revocations = |row: Row| {
         let (keys, number) = (get_revoked_keys(row).unwrap_or_default(), row.number());
@@ -94,7 +123,13 @@ pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
             );
             errors.add(row.create_error(KEY, message));
         }
-        let status = errors.record(get_status(row));
+        let status = errors.record(get_status(row, &exclusions));
+        if let Some(id) = id
+            .as_ref()
+            .filter(|_| status == Some(CarrierStatus::Active))
+        {
+            errors.record(sections.check_row(row, id, ID));
+        }
         let revoked_keys = errors.record(get_revoked_keys(row)).unwrap_or_default();
         if let (Some(id), Some(public_key), Some(status)) = (id, key, status) {
             entries.push(RosterEntry {
@@ -104,7 +139,66 @@ pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
             });
         }
     }
-    errors.into_result(entries)
+    errors.into_result(RosterSheet {
+        entries,
+        warnings: table.list_warnings("carriers"),
+    })
+}
+
+/// Refuses each ignored row that can be a carrier without a key, or a subtitle that gives the
+/// carriers below it a status.
+fn check_notes(table: &Table, shapes: &IdShapes, errors: &mut Errors) {
+    let mut ids = table.rows().filter_map(|row| row.find_cell(ID)?.as_text());
+    let are_ids_names = ids.any(|id| id.contains(' '));
+    let last_number = table
+        .rows()
+        .last()
+        .map_or(table.header_number(), |row| row.number());
+    let last_unstated = table.rows().filter(|row| row.is_blank(STATUS)).last();
+    for row in table.title_rows().chain(table.note_rows()) {
+        let is_below_header = row.number() > table.header_number();
+        let is_id = |text: &str| {
+            let is_adjacent = row.number() == last_number + 1;
+            let is_name = text
+                .split(' ')
+                .all(|word| word.len() <= 3 || !word.starts_with(char::is_lowercase));
+            let is_marked = text.starts_with(['*', '†']) || text.contains(": ");
+            let sign_count = [is_adjacent, is_name, are_ids_names]
+                .into_iter()
+                .filter(|sign| *sign)
+                .count();
+            shapes.has_match(text)
+                || (shapes.has_plain_match(text) && row.number() + 1 == table.header_number())
+                || (is_adjacent
+                    && !text.starts_with(['*', '†'])
+                    && split_tokens(text)
+                        .next()
+                        .is_some_and(|token| shapes.has_match(token)))
+                || (is_below_header && !is_marked && sign_count >= 2)
+        };
+        let is_subtitle = |cell: &&Cell| {
+            is_below_header
+                && Some(cell.column_index) < table.get_id_index()
+                && last_unstated.is_some_and(|other| other.number() > row.number())
+                && cell
+                    .as_text()
+                    .is_none_or(|text| CARRIER_EXCLUSION.classify_phrase(text).is_none())
+        };
+        if row.list_texts().any(has_key) {
+            continue;
+        }
+        if row.find_cell(ID).and_then(Cell::as_text).is_some_and(is_id) {
+            let message = "this may be a carrier without a public_key; complete the row, delete it, or start it with \"Note: \"";
+            errors.add(row.create_error(ID, message));
+        } else if let Some(cell) = row.list_cells().next().filter(is_subtitle) {
+            let message = "the row has no carrier_id, and may be a subtitle about the carriers below it; complete the row, delete it, or give each of them a status";
+            errors.add(SheetError::at_cell(
+                row.number(),
+                cell.column_index,
+                message,
+            ));
+        }
+    }
 }
 
 /// Refuses a roster without a status column if another column seems to say who may bid.
@@ -151,12 +245,15 @@ fn get_revoked_keys(row: Row) -> Result<Vec<PublicKey>, SheetError> {
         .collect()
 }
 
-fn get_status(row: Row) -> Result<CarrierStatus, SheetError> {
+fn get_status(row: Row, exclusions: &ExclusionChecker) -> Result<CarrierStatus, SheetError> {
     if row.is_blank(STATUS) {
-        CARRIER_EXCLUSION.check_cells(row, row.list_other_cells())?;
+        exclusions.check_cells(row, row.list_other_cells())?;
         return Ok(CarrierStatus::Active);
     }
     let text = row.get_text(STATUS)?;
+    if text.eq_ignore_ascii_case(CarrierStatus::Active.code()) {
+        exclusions.check_flags(row)?;
+    }
     [CarrierStatus::Active, CarrierStatus::Suspended]
         .into_iter()
         .find(|status| text.eq_ignore_ascii_case(status.code()))

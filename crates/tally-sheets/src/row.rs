@@ -4,9 +4,10 @@ use std::fmt::Display;
 
 use tally_protocol::Price;
 
+use crate::currency::OTHER_CHARGE_WORDS;
 use crate::grid::{Cell, Content, GridRow};
 use crate::header::Header;
-use crate::money::{Amount, parse_amount};
+use crate::money::{Amount, is_amount, parse_amount, split_currency};
 use crate::{Column, Currency, DecimalSeparator, SheetError, Table};
 
 /// A column with one of these words may give the currency of its row.
@@ -20,8 +21,9 @@ pub struct Row<'a> {
 }
 
 /// Returns the text that a person reads in a cell.
-fn format_content(content: &Content) -> Result<String, String> {
-    match content {
+fn format_content(cell: &Cell) -> Result<String, String> {
+    let unusable = cell.describe_fault().map(Content::Unusable);
+    match unusable.as_ref().unwrap_or(&cell.content) {
         Content::Text(text) if text.contains(char::REPLACEMENT_CHARACTER) => Err(format!(
             "{text:?} is not UTF-8; save the file as \"CSV UTF-8\" or xlsx"
         )),
@@ -59,6 +61,15 @@ impl<'a> Row<'a> {
             .find_cell(self.table.get_header(column)?.column_index)
     }
 
+    pub(crate) fn find_cell_at(&self, column_index: u32) -> Option<&'a Cell> {
+        self.row.find_cell(column_index)
+    }
+
+    /// Returns the cells that are not blank, and of a merged range only the first.
+    pub(crate) fn list_cells(&self) -> impl Iterator<Item = &'a Cell> + use<'a> {
+        self.row.cells.iter().filter(|cell| !cell.is_merged_left)
+    }
+
     /// Returns whether the cell of `column` is empty or has only whitespace.
     pub fn is_blank(&self, column: Column) -> bool {
         self.find_cell(column).is_none()
@@ -79,24 +90,28 @@ impl<'a> Row<'a> {
         &self,
     ) -> impl Iterator<Item = (Option<&'a Header>, &'a Cell)> + use<'a> {
         let table = self.table;
-        let cells = self
-            .row
-            .cells
-            .iter()
-            .filter(|cell| !cell.is_merged_left && !table.is_requested(cell.column_index));
-        cells
+        self.list_cells()
+            .filter(|cell| !table.is_requested(cell.column_index))
             .map(|cell| (table.find_other_header(cell.column_index), cell))
             .filter(|(header, _)| !header.is_some_and(Header::is_reference))
     }
 
-    /// Returns whether an unquoted comma may have split the value of `column` from the next cell.
-    pub(crate) fn is_split_after(&self, column: Column) -> bool {
-        let next_index = self
-            .table
-            .get_header(column)
-            .map(|header| header.column_index + 1);
-        next_index.is_some()
-            && self.row.split_index == next_index
+    /// Returns whether an unquoted comma may have split any value.
+    pub(crate) fn has_split_value(&self) -> bool {
+        self.row.split_index.is_some()
+    }
+
+    /// Returns whether an unquoted comma may have split a whole amount in `left` from the cell of `right`.
+    pub(crate) fn is_split_between(&self, left: Column, right: Column) -> bool {
+        let Some((left, right)) = self.find_cell(left).zip(self.find_cell(right)) else {
+            return false;
+        };
+        left.column_index + 1 == right.column_index
+            && self.row.split_index == Some(right.column_index)
+            && left.as_text().is_some_and(|text| {
+                text.rsplit_once('.')
+                    .is_none_or(|(_, digits)| digits.len() == 3)
+            })
             && self.list_other_cells().next().is_some()
     }
 
@@ -125,6 +140,35 @@ impl<'a> Row<'a> {
             && !table.is_requested(index)
             && table.find_other_header(index).is_none_or(Header::is_remark);
         is_shifted.then_some(last)
+    }
+
+    /// Returns whether two fields can be an amount such as `2,45`, in a record whose last column can
+    /// be blank.
+    fn has_split_fraction(&self) -> bool {
+        let table = self.table;
+        let get_digits = |cell: &'a Cell| {
+            let (_, number) = split_currency(cell.as_text()?);
+            number
+                .bytes()
+                .all(|byte| byte.is_ascii_digit())
+                .then_some(number)
+        };
+        let is_split = |(left, right): (&'a Cell, &'a Cell)| {
+            left.column_index + 1 == right.column_index
+                && Some(left.column_index) != table.get_id_index()
+                && left.column_index <= table.last_required_index
+                && get_digits(left)
+                    .zip(get_digits(right))
+                    .is_some_and(|(whole, fraction)| whole.len() == 1 || fraction.len() <= 2)
+        };
+        table.is_comma_delimited
+            && table.last_required_index + 1 < table.header_field_count
+            && self
+                .row
+                .cells
+                .iter()
+                .zip(self.row.cells.iter().skip(1))
+                .any(is_split)
     }
 
     /// Returns an error about the cell of `column`.
@@ -157,7 +201,8 @@ impl<'a> Row<'a> {
             // Some writers end every record but the header with a delimiter.
             None if count == table.usual_field_count
                 && last_index < table.header_field_count
-                && table.rows().len() > 1 =>
+                && table.rows().len() > 1
+                && !(count > table.header_field_count && self.has_split_fraction()) =>
             {
                 return Ok(());
             }
@@ -200,9 +245,7 @@ impl<'a> Row<'a> {
                 "is a date or time; format the cell as text or as a number, and type it again"
                     .to_owned(),
             ),
-            Some(Cell { content, .. }) => {
-                format_content(content).and_then(|text| convert(content, text))
-            }
+            Some(cell) => format_content(cell).and_then(|text| convert(&cell.content, text)),
         };
         result.map_err(|message| self.create_error(column, format!("{} {message}", column.name)))
     }
@@ -217,7 +260,7 @@ impl<'a> Row<'a> {
         let Some(cell) = self.row.find_cell(header.column_index) else {
             return Ok(String::new());
         };
-        match format_content(&cell.content) {
+        match format_content(cell) {
             Ok(text) => Ok(Vec::from_iter(text.split_whitespace()).join(" ")),
             Err(message) => Err(SheetError::at_cell(
                 self.number(),
@@ -244,34 +287,59 @@ impl<'a> Row<'a> {
     }
 
     /// Returns an amount of money. `separator` applies to text, as in [`parse_money`](crate::parse_money).
-    /// A computed number with more decimal places than a price has gives its displayed value.
+    /// A computed number gives its displayed value. Another number must show all of its digits.
     pub fn get_price(
         &self,
         column: Column,
         separator: Option<DecimalSeparator>,
     ) -> Result<Price, SheetError> {
-        let price = self.get_amount(column, separator)?.get_exact_price();
+        let amount = self.get_amount(column, separator)?;
+        let is_computed =
+            amount.is_rounded || self.find_cell(column).is_some_and(|cell| cell.is_formula);
+        if let Some(displayed) = amount.displayed_price.filter(|_| !is_computed) {
+            let message = format!(
+                "{} is shown as {displayed}, but is {}; round it, or show all of its decimal places",
+                column.name, amount.price
+            );
+            return Err(self.create_error(column, message));
+        }
+        let price = amount.displayed_price.or(amount.get_exact_price());
         let message = "has more than 6 decimal places; round it";
         price.ok_or_else(|| self.create_error(column, format!("{} {message}", column.name)))
     }
 
-    /// Returns the currency of the amounts with these columns and `marks`. The columns' titles and
-    /// the row's `currency_column` must agree with it. If none names one, `default` applies.
+    /// Returns the currency of the amounts with these columns and `marks`. The columns' titles, the
+    /// row's `currency_column` and each of its `remarks` that names a currency must agree with it.
     pub(crate) fn get_currency(
         &self,
         marks: impl IntoIterator<Item = (Column, Option<Currency>)>,
         currency_column: Column,
-        default: Option<&Currency>,
+        remarks: impl Iterator<Item = (Option<&'a Header>, &'a Cell)>,
     ) -> Result<Option<Currency>, SheetError> {
         let stated = (!self.is_blank(currency_column))
             .then(|| self.convert_cell(currency_column, |_, text| text.parse()));
-        let find_remark = || {
-            self.list_other_cells().find_map(|(header, cell)| {
-                let is_for_units = header.is_none_or(|header| header.has_word(UNIT_WORDS));
-                Currency::find_in_remark(cell.as_text()?, is_for_units)
-            })
-        };
-        let mut currency: Option<Currency> = stated.transpose()?.or_else(find_remark);
+        let mut currency: Option<Currency> = stated.transpose()?;
+        for (header, cell) in remarks {
+            let is_for_units = header.is_none_or(|header| header.has_word(UNIT_WORDS));
+            let text = cell.as_text().unwrap_or_default();
+            // A note that is only an amount, such as `1900 CAD`, restates the price.
+            let restated = header
+                .filter(|header| header.is_remark() && is_amount(text))
+                .and_then(|_| split_currency(text).0);
+            for mark in Currency::find_in_remark(text, is_for_units)
+                .into_iter()
+                .chain(restated)
+            {
+                if header.is_some_and(|header| header.has_word(OTHER_CHARGE_WORDS)) {
+                    break;
+                }
+                let expected = currency.get_or_insert_with(|| mark.clone());
+                *expected = expected.unify(&mark).ok_or_else(|| {
+                    let message = format!("this cell says that the price is in {mark}, but the row's currency is {expected}; nothing is converted, so use one currency");
+                    SheetError::at_cell(self.number(), cell.column_index, message)
+                })?;
+            }
+        }
         for (column, own) in marks {
             let in_title = self.table.get_header(column).and_then(Header::get_currency);
             for mark in in_title.into_iter().chain(&own) {
@@ -286,11 +354,7 @@ impl<'a> Row<'a> {
                 })?;
             }
         }
-        let Some(currency) = currency else {
-            return Ok(default.cloned());
-        };
-        let specific = default.and_then(|stated| stated.unify(&currency));
-        Ok(Some(specific.unwrap_or(currency)))
+        Ok(currency)
     }
 
     /// Returns a whole number, which may be written as `12`, `12.0`, `1 200` or `1,200`.

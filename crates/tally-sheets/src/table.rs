@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::format_cell_name;
-use crate::grid::{Cell, Grid, GridRow, MAX_FILE_SIZE, decode_text, read_delimited, read_workbook};
+use crate::grid::{
+    Cell, Grid, GridRow, MAX_FILE_SIZE, RecordShape, decode_text, read_delimited, read_workbook,
+};
 use crate::header::{HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header, is_past_period};
 use crate::money::detect_separator;
 use crate::words::{is_listed, split_words};
-use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError};
+use crate::{Column, DecimalSeparator, Errors, Row, SheetError};
 
 /// The rows below the header of a CSV file or worksheet.
 #[derive(Debug)]
@@ -16,16 +18,35 @@ pub struct Table {
     columns: Vec<(&'static str, Header)>,
     other_headers: Vec<Header>,
     rows: Vec<GridRow>,
-    /// The currency that the titles above the table, the footnotes and the worksheet's name state.
-    stated_currency: Option<Currency>,
-    /// The last title above the table that is one cell, such as `Week 12`.
-    pub(crate) title: Option<String>,
+    /// The name of the worksheet.
+    pub(crate) name: String,
+    /// The titles, and then the header.
+    leading_rows: Vec<GridRow>,
+    title_count: usize,
+    /// The footnotes, and the other rows below the header that have no requested column.
+    note_rows: Vec<GridRow>,
     footnote_numbers: Vec<u32>,
     pub(crate) is_comma_delimited: bool,
     /// The number of fields in the header of a CSV file.
     pub(crate) header_field_count: u32,
+    pub(crate) last_required_index: u32,
     /// The most frequent number of fields in the other records, or the lowest such number.
     pub(crate) usual_field_count: u32,
+}
+
+fn count_fields(rows: &[GridRow]) -> u32 {
+    rows.iter().map(|row| row.field_count).max().unwrap_or(0)
+}
+
+fn get_record_shape(grid: &Grid, header: &HeaderMatch, columns: &[Column]) -> RecordShape {
+    let required = columns.iter().filter(|column| column.is_required);
+    RecordShape {
+        field_count: count_fields(&grid.rows[header.row_indices.clone()]) as usize,
+        required_indices: required
+            .flat_map(|column| column.select_headers(&header.headers))
+            .map(|index| header.headers[index].column_index as usize)
+            .collect(),
+    }
 }
 
 /// Returns each worksheet, or the text split at each delimiter up to the first that gives a header.
@@ -53,10 +74,16 @@ fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch
     }
     let (text, mut grids) = (decode_text(bytes), Vec::new());
     for delimiter in *b",;\t|" {
-        let (grid, header) = match_grid(read_delimited(&text, delimiter, HEADER_SEARCH_ROW_COUNT)?);
+        let (grid, header) = match_grid(read_delimited(
+            &text,
+            delimiter,
+            HEADER_SEARCH_ROW_COUNT,
+            None,
+        )?);
         if header.is_complete() {
+            let shape = get_record_shape(&grid, &header, columns);
             return Ok(vec![(
-                read_delimited(&text, delimiter, usize::MAX)?,
+                read_delimited(&text, delimiter, usize::MAX, Some(&shape))?,
                 header,
             )]);
         }
@@ -181,11 +208,8 @@ impl Table {
             );
             return Err(SheetError::new(message).into());
         }
-        if let Some(number) = grid.unclosed_quote_row {
-            return Err(SheetError::new(format!(
-                "a quotation mark in row {number} is never closed"
-            ))
-            .into());
+        if !grid.quote_errors.0.is_empty() {
+            return Err(grid.quote_errors);
         }
         Self::from_grid(grid, header, columns)
     }
@@ -207,7 +231,7 @@ impl Table {
                 .any(|range| range.contains(&header.column_index));
         }
         let mut rows = grid.rows.split_off(row_indices.end);
-        let (title_rows, header_rows) = grid.rows.split_at(row_indices.start);
+        let header_rows = &grid.rows[row_indices.start..];
         // A title that is merged over several columns names only those with values of their own.
         headers.retain(|header| {
             let is_merged_left =
@@ -246,17 +270,17 @@ impl Table {
                 .map(|(_, header)| header.column_index),
         );
         let footnotes = rows.split_off(find_footnotes(&rows, &required_indices));
-        let note_cells = title_rows
-            .iter()
-            .chain(&footnotes)
-            .flat_map(|row| &row.cells);
-        // A row that only continues the merged cells of the one above is part of that row.
-        rows.retain(|row| {
-            let mut cells = columns
+        let has_cell = |row: &GridRow, predicate: fn(&Cell) -> bool| {
+            columns
                 .iter()
-                .filter_map(|(_, header)| row.find_cell(header.column_index));
-            cells.any(|cell| !cell.is_merged_up)
-        });
+                .filter_map(|(_, header)| row.find_cell(header.column_index))
+                .any(predicate)
+        };
+        let mut note_rows = Vec::from_iter(rows.extract_if(.., |row| !has_cell(row, |_| true)));
+        // A row that only continues the merged cells of the one above is part of that row.
+        rows.retain(|row| has_cell(row, |cell| !cell.is_merged_up));
+        let footnote_numbers = footnotes.iter().map(|row| row.number).collect();
+        note_rows.extend(footnotes);
         let mut frequencies = BTreeMap::<_, usize>::new();
         for row in &rows {
             *frequencies.entry(row.field_count).or_default() += 1;
@@ -266,23 +290,14 @@ impl Table {
             .rev()
             .max_by_key(|(_, frequency)| *frequency);
         errors.into_result(Self {
-            stated_currency: Currency::find_in_texts(
-                note_cells
-                    .filter_map(Cell::as_text)
-                    .chain([grid.name.as_str()]),
-            ),
-            title: title_rows
-                .iter()
-                .rev()
-                .find_map(|row| row.find_single_cell()?.as_text())
-                .map(str::to_owned),
             is_comma_delimited: grid.is_comma_delimited,
-            footnote_numbers: footnotes.iter().map(|row| row.number).collect(),
-            header_field_count: header_rows
-                .iter()
-                .map(|row| row.field_count)
-                .max()
-                .unwrap_or(0),
+            footnote_numbers,
+            header_field_count: count_fields(header_rows),
+            last_required_index: required_indices.into_iter().max().unwrap_or(0),
+            name: grid.name,
+            leading_rows: grid.rows,
+            title_count: row_indices.start,
+            note_rows,
             usual_field_count: usual.map_or(0, |(field_count, _)| field_count),
             columns,
             other_headers: headers,
@@ -293,6 +308,43 @@ impl Table {
     /// Iterates over the rows in which any of the requested columns is not blank.
     pub fn rows(&self) -> impl ExactSizeIterator<Item = Row<'_>> {
         self.rows.iter().map(|row| Row::new(self, row))
+    }
+
+    /// Iterates over the titles and the header.
+    pub(crate) fn leading_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.leading_rows.iter().map(|row| Row::new(self, row))
+    }
+
+    pub(crate) fn title_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.leading_rows().take(self.title_count)
+    }
+
+    /// Iterates over the rows below the header that are not among [`Self::rows`].
+    pub(crate) fn note_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.note_rows.iter().map(|row| Row::new(self, row))
+    }
+
+    /// Iterates over the rows in which a reader must not overlook data.
+    pub(crate) fn ignored_rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.leading_rows().chain(self.note_rows())
+    }
+
+    /// Returns the rows below the header in order, each with whether it is among [`Self::note_rows`].
+    pub(crate) fn list_body_rows(&self) -> Vec<(Row<'_>, bool)> {
+        let notes = self.note_rows().map(|row| (row, true));
+        let mut rows = Vec::from_iter(self.rows().map(|row| (row, false)).chain(notes));
+        rows.sort_by_key(|(row, _)| row.number());
+        rows
+    }
+
+    /// The number of the header's last row.
+    pub(crate) fn header_number(&self) -> u32 {
+        self.leading_rows.last().map_or(0, |row| row.number)
+    }
+
+    /// Returns the index of the first requested column, which identifies a row.
+    pub(crate) fn get_id_index(&self) -> Option<u32> {
+        self.columns.first().map(|(_, header)| header.column_index)
     }
 
     pub(crate) fn get_header(&self, column: Column) -> Option<&Header> {
@@ -331,13 +383,36 @@ impl Table {
         indices
     }
 
-    /// The numbers of the rows below the table that were ignored.
-    pub(crate) fn footnote_numbers(&self) -> &[u32] {
-        &self.footnote_numbers
-    }
-
-    pub(crate) fn stated_currency(&self) -> Option<&Currency> {
-        self.stated_currency.as_ref()
+    /// Describes what is used although it is hidden, and which rows below the header are ignored.
+    /// `items` says what the rows are, such as `lanes`.
+    pub(crate) fn list_warnings(&self, items: &str) -> Vec<String> {
+        let hidden_rows = self.rows.iter().filter(|row| row.is_hidden);
+        let inner_notes = &self.note_rows[..self.note_rows.len() - self.footnote_numbers.len()];
+        let describe_rows = |(numbers, kind): (Vec<u32>, &str)| {
+            Some(format!(
+                "{kind}: {}, from row {} on",
+                numbers.len(),
+                numbers.first()?
+            ))
+        };
+        let hidden_columns = self.columns.iter().filter(|(_, header)| header.is_hidden);
+        [
+            (
+                hidden_rows.map(|row| row.number).collect(),
+                &*format!("hidden rows taken as {items}"),
+            ),
+            (
+                inner_notes.iter().map(|row| row.number).collect(),
+                "rows ignored as notes",
+            ),
+            (self.footnote_numbers.clone(), "rows ignored as footnotes"),
+        ]
+        .into_iter()
+        .filter_map(describe_rows)
+        .chain(hidden_columns.map(|(name, header)| {
+            format!("column {:?} is hidden, but is used as {name}", header.title)
+        }))
+        .collect()
     }
 
     /// Returns whether the records of a CSV file usually end before a requested column.

@@ -19,3 +19,19 @@ pub(crate) fn normalize_name(text: &str) -> impl Iterator<Item = char> {
         .filter(|character| character.is_alphanumeric())
         .flat_map(char::to_lowercase)
 }
+
+/// Returns whether `text` has one of the space-separated `words`, in any case.
+pub(crate) fn has_word(text: &str, words: &str) -> bool {
+    split_words(text).any(|word| is_listed(word, words))
+}
+
+pub(crate) fn has_digit(text: &str) -> bool {
+    text.contains(|character: char| character.is_ascii_digit())
+}
+
+/// Returns whether `text` has a key or a digest in hexadecimal, or most of one.
+pub(crate) fn has_key(text: &str) -> bool {
+    const MIN_DIGIT_COUNT: usize = 48;
+    text.split(|character: char| !character.is_ascii_hexdigit())
+        .any(|digits| digits.len() >= MIN_DIGIT_COUNT)
+}

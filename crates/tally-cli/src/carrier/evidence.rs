@@ -11,7 +11,7 @@ use tally_protocol::api::decode_base64;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
-use tally_sheets::read_receipts;
+use tally_sheets::{is_lane_id, read_receipts};
 
 use super::progress::fetch_ending;
 use super::verify::audit_round;
@@ -118,7 +118,6 @@ impl<'a> ReceiptChecker<'a> {
             "its status does not fit its reason and receipt"
         );
         verdict.verify(self.round.committee(), &subject)?;
-        let lanes = &self.round.manifest().lanes;
         let Some(outcome) = verdict.receipt().map(|receipt| receipt.outcome) else {
             let is_own_check = matches!(
                 verdict,
@@ -132,9 +131,8 @@ impl<'a> ReceiptChecker<'a> {
                 is_own_check,
             });
         };
-        let lane = lanes.get(outcome.lane.0 as usize);
         ensure!(
-            lane.is_some_and(|lane| lane.id == row.lane_id),
+            is_lane_id(self.round.manifest(), outcome.lane, &row.lane_id),
             "the receipt is for another lane"
         );
         if let Some(archive) = self.archive.filter(|archive| archive.result.is_some()) {

@@ -13,7 +13,7 @@ use tally_protocol::{
     get_wall_time,
 };
 use tally_sheets::{
-    CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster,
+    CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster_sheet,
 };
 
 use super::proposal::{Decision, ProposalArguments, Proposer};
@@ -22,7 +22,7 @@ use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_lane_table};
 use crate::round::describe_phase;
-use crate::sheets::InputErrors;
+use crate::sheets::{InputErrors, print_warnings};
 use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.
@@ -124,14 +124,11 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
     let sheet = errors.read_sheet(&arguments.lanes, |bytes| {
         read_lanes(bytes, step_count, &options)
     });
-    let roster = errors.read_sheet(&arguments.roster.roster_path, read_roster);
+    let roster = errors.read_sheet(&arguments.roster.roster_path, read_roster_sheet);
     errors.into_result()?;
-    for warning in &sheet.warnings {
-        output.print_message(&format!(
-            "Warning: {}: {warning}.",
-            arguments.lanes.display()
-        ));
-    }
+    print_warnings(&arguments.lanes, &sheet.warnings, output);
+    print_warnings(&arguments.roster.roster_path, &roster.warnings, output);
+    let roster = roster.entries;
     ensure!(
         close > get_wall_time(),
         "--close is {}",

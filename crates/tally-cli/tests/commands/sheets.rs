@@ -87,6 +87,19 @@ fn download_has_only_known_details_and_is_checked_against_its_round() {
         json!([report["round"], report["accepted_count"]]),
         json!([2, 1])
     );
+    workspace.run_command("carrier status --output receipts.csv", 0);
+    let receipts = workspace.read_text("receipts.csv");
+    for (id, exit_code, expected) in [("001", 0, "certified for"), ("2", 1, "for another lane")] {
+        workspace.write_file(
+            "receipts.csv",
+            receipts.replace("\n1,", &format!("\n{id},")),
+        );
+        workspace.assert_output(
+            "carrier verify --receipts receipts.csv",
+            exit_code,
+            expected,
+        );
+    }
 
     for (id, code, exit_code, expected) in [
         (44, "_-&quot;R$&quot; * #,##0.00_-", 2, "price is in BRL"),
@@ -157,4 +170,20 @@ fn replaced_key_stays_revoked() {
     assert_eq!(workspace.read_text("roster.csv"), roster);
     workspace.write_file("roster.csv", roster.replace(&new_key, &old_key));
     workspace.assert_output("exchange roster list", 2, "among the revoked_keys of row 2");
+}
+
+#[test]
+fn hidden_roster_row_causes_a_warning() -> anyhow::Result<()> {
+    let workspace = Workspace::new();
+    let report = workspace.run_json("carrier init A --directory first", 0);
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    let rows = [["id", "key"], ["A", report["public_key"].as_str().unwrap()]];
+    workbook
+        .add_worksheet()
+        .write_row_matrix(0, 0, rows)?
+        .set_row_hidden(1)?;
+    workspace.write_file("roster.xlsx", workbook.save_to_buffer()?);
+    let expected = "hidden rows taken as carriers: 1, from row 2 on";
+    workspace.assert_output("exchange roster list --roster roster.xlsx", 0, expected);
+    Ok(())
 }

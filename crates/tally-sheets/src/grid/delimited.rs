@@ -2,7 +2,7 @@
 
 use std::io::Read;
 
-use super::{Budget, Cell, Content, Grid, GridRow, check_limit};
+use super::{Budget, Cell, Content, Grid, GridRow, RecordShape, check_limit};
 use crate::SheetError;
 use crate::escape::unescape_formulas;
 
@@ -30,10 +30,12 @@ fn is_split_value(left: &str, right: &str) -> bool {
 }
 
 /// Splits the output of [`decode_text`], and stops after `row_limit` rows that are not blank.
+/// Stray quotation marks are found only with the `shape` of the records.
 pub(crate) fn read_delimited(
     text: &str,
     delimiter: u8,
     row_limit: usize,
+    shape: Option<&RecordShape>,
 ) -> Result<Grid, SheetError> {
     // The parser accepts an unclosed quote, which hides every later row. It then also hides this one.
     const END: &str = "\n\u{0}end";
@@ -57,6 +59,15 @@ pub(crate) fn read_delimited(
         if record.len() == 1 && record[0] == END[1..] && rest.iter().all(|byte| *byte == b'\n') {
             return Ok(grid);
         }
+        let source = text.get(offset..text.len().min(reader.position().byte() as usize));
+        let stray_index = shape.zip(source).and_then(|(shape, source)| {
+            shape.find_stray_quote(source, record.len(), delimiter.into())
+        });
+        if let Some(index) = stray_index {
+            let message = "a quotation mark joins this cell with the cells or rows after it; delete the mark, or close it at the end of this cell";
+            grid.quote_errors
+                .add(SheetError::at_cell(number, index as u32, message));
+        }
         let mut row = GridRow {
             number,
             field_count: record.len() as u32,
@@ -79,6 +90,11 @@ pub(crate) fn read_delimited(
             grid.rows.push(row);
         }
     }
-    grid.unclosed_quote_row = (grid.rows.len() < row_limit).then_some(number);
+    if grid.rows.len() < row_limit {
+        let message = format!(
+            "a quotation mark in row {number} is never closed; delete the mark, or close it"
+        );
+        grid.quote_errors.add(SheetError::new(message));
+    }
     Ok(grid)
 }

@@ -2,8 +2,11 @@
 //! known. Every allocation is charged to a [`Budget`], since a small workbook can expand greatly.
 
 mod delimited;
+mod formula;
+mod layout;
 mod number_format;
 mod package;
+mod quotes;
 mod workbook;
 
 use std::sync::Arc;
@@ -11,8 +14,10 @@ use std::sync::Arc;
 pub(crate) use self::delimited::{decode_text, read_delimited};
 use self::number_format::FormatCode;
 pub(crate) use self::number_format::NumberFormat;
+use self::package::{CellRange, Position};
+pub(crate) use self::quotes::RecordShape;
 pub(crate) use self::workbook::read_workbook;
-use crate::SheetError;
+use crate::{Errors, SheetError};
 
 /// The largest file that is read. A roster of 500,000 carriers takes about 45 MB.
 pub const MAX_FILE_SIZE: usize = 128 << 20;
@@ -57,11 +62,20 @@ impl Content {
     }
 }
 
+/// Why a person may see something else in a cell than its content. It is an error if the cell is used.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum CellFault {
+    StaleResult,
+    PartialStrikethrough,
+    ConditionalFormat,
+}
+
 /// A cell that is not blank. Each cell of a merged range has the content of its top left cell.
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Cell {
     pub column_index: u32,
     pub content: Content,
+    pub fault: Option<CellFault>,
     pub is_formula: bool,
     pub is_merged_up: bool,
     pub is_merged_left: bool,
@@ -72,10 +86,29 @@ impl Cell {
         Self {
             column_index,
             content,
+            fault: None,
             is_formula: false,
             is_merged_up: false,
             is_merged_left: false,
         }
+    }
+
+    /// Returns why the cell has no usable value.
+    pub fn describe_fault(&self) -> Option<&'static str> {
+        if let Content::Unusable(cause) = self.content {
+            return Some(cause);
+        }
+        Some(match self.fault? {
+            CellFault::StaleResult => {
+                "a formula whose stored result may be outdated; open the file in a spreadsheet, recalculate it and save it"
+            }
+            CellFault::PartialStrikethrough => {
+                "partly struck through; delete that part, or remove the strikethrough"
+            }
+            CellFault::ConditionalFormat => {
+                "under a conditional formatting rule that can strike it through, hide it or give it a unit; remove the rule"
+            }
+        })
     }
 
     pub fn as_text(&self) -> Option<&str> {
@@ -108,11 +141,39 @@ impl GridRow {
         self.cells.get(index.ok()?)
     }
 
+    /// Returns the indices in `cells` of the columns from `first_index` to `last_index`.
+    fn find_cell_indices(&self, first_index: u32, last_index: u32) -> std::ops::Range<usize> {
+        let [start, end] = [first_index, last_index + 1]
+            .map(|bound| self.cells.partition_point(|cell| cell.column_index < bound));
+        start..end
+    }
+
     /// Returns the row's only value, as that of a subtitle.
     pub fn find_single_cell(&self) -> Option<&Cell> {
         let mut cells = self.cells.iter().filter(|cell| !cell.is_merged_left);
         cells.next().filter(|_| cells.next().is_none())
     }
+}
+
+fn find_cell(rows: &[GridRow], (number, column_index): Position) -> Option<&Cell> {
+    let index = rows.binary_search_by_key(&number, |row| row.number).ok()?;
+    rows[index].find_cell(column_index)
+}
+
+/// Gives each cell in a range the `fault`, and returns the number of rows and cells visited.
+fn set_fault(rows: &mut [GridRow], (start, end): CellRange, fault: CellFault) -> usize {
+    let (first_index, mut visit_count) = (rows.partition_point(|row| row.number < start.0), 0);
+    for row in rows[first_index..]
+        .iter_mut()
+        .take_while(|row| row.number <= end.0)
+    {
+        let indices = row.find_cell_indices(start.1, end.1);
+        visit_count += indices.len().max(1);
+        for cell in &mut row.cells[indices] {
+            cell.fault = Some(fault);
+        }
+    }
+    visit_count
 }
 
 /// One worksheet, or a CSV file split at one delimiter.
@@ -123,8 +184,8 @@ pub(crate) struct Grid {
     pub rows: Vec<GridRow>,
     pub hidden_columns: Vec<std::ops::RangeInclusive<u32>>,
     pub is_comma_delimited: bool,
-    /// The row of a CSV file in which a quotation mark opens and is never closed.
-    pub unclosed_quote_row: Option<u32>,
+    /// The quotation marks of a CSV file that are never closed, or that join fields or rows.
+    pub quote_errors: Errors,
 }
 
 fn check_limit(count: usize, limit: usize, unit: &str) -> Result<(), SheetError> {

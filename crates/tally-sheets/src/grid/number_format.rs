@@ -38,8 +38,10 @@ pub(crate) struct NumberFormat {
     pub is_percent: bool,
     /// Whether 0 is shown as a dash or as nothing, as in the accounting formats.
     pub hides_zero: bool,
-    /// Whether no digit is shown.
+    /// Whether no digit is shown, or only the thousands without a unit.
     pub hides_value: bool,
+    /// Whether the section is for negative values, and its literals are their sign.
+    has_sign: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,6 +95,8 @@ struct Section {
     tokens: Vec<Token>,
     condition: Option<Condition>,
     locale: String,
+    /// The number of tokens before the last comma.
+    comma_index: Option<usize>,
 }
 
 impl Section {
@@ -134,7 +138,7 @@ fn split_sections(code: &str) -> Vec<Section> {
             '\\' => tokens.extend(characters.next().map(Token::Literal)),
             // Padding.
             '_' | '*' => _ = characters.next(),
-            ',' => {}
+            ',' => section.comma_index = Some(tokens.len()),
             '0' => tokens.push(Token::Zero),
             '#' | '?' => tokens.push(Token::OptionalDigit),
             '.' => tokens.push(Token::Point),
@@ -181,6 +185,11 @@ impl FormatCode {
                 format.currency.take_if(is_plain_dollar);
             }
             let default = defaults.get(index).and_then(|text| Condition::parse(text));
+            // The first section also shows positive values, so a dash in it is only text.
+            format.has_sign &= index > 0
+                || section
+                    .condition
+                    .is_some_and(|condition| !condition.is_met_by(f64::MIN_POSITIVE));
             (section.condition.or(default), Arc::new(format))
         };
         Self {
@@ -188,6 +197,13 @@ impl FormatCode {
             general: Arc::default(),
             text_format,
         }
+    }
+
+    /// Returns whether a positive value can be hidden, or be shown with a unit other than `$`.
+    pub fn can_change_meaning(&self) -> bool {
+        let format = self.select_section(1.0);
+        let is_unit = |currency: &Currency| *currency != Currency::from_mark("$");
+        format.hides_value || format.is_percent || format.currency.as_ref().is_some_and(is_unit)
     }
 
     /// Returns the section that shows `value`.
@@ -224,8 +240,16 @@ impl NumberFormat {
         });
         let shows_zero =
             |token: &Token| matches!(token, Token::Zero | Token::General | Token::Text);
+        let currency = Currency::from_format([&prefix, &suffix], &section.locale);
+        // A comma after the last digit divides by 1,000. A unit such as `k` is refused by its name.
+        let is_scaled = section.comma_index == Some(end)
+            && !suffix.starts_with(['-', '–'])
+            && currency.as_ref().is_none_or(Currency::is_recognized);
         Self {
-            currency: Currency::from_format([&prefix, &suffix], &section.locale),
+            currency,
+            has_sign: prefix.contains(['-', '−', '('])
+                || suffix.trim().starts_with('-')
+                || suffix.trim().ends_with('-'),
             prefix,
             suffix,
             min_decimal_places: match is_general {
@@ -243,7 +267,7 @@ impl NumberFormat {
             decimal_places: (!is_general).then_some(fraction_pattern.len()),
             is_percent: tokens.contains(&Token::Percent),
             hides_zero: !tokens.iter().any(shows_zero),
-            hides_value: end == 0,
+            hides_value: end == 0 || is_scaled,
         }
     }
 
@@ -289,8 +313,11 @@ impl NumberFormat {
             });
         }
         let whole: String = reversed.into_iter().chain(digits).rev().collect();
-        let has_sign = self.prefix.contains(['-', '(']) || self.suffix.contains('-');
-        let sign = if value < 0.0 && !has_sign { "-" } else { "" };
+        let sign = if value < 0.0 && !self.has_sign {
+            "-"
+        } else {
+            ""
+        };
         format!(
             "{sign}{}{whole}{point}{fraction}{}",
             self.prefix.trim_start(),

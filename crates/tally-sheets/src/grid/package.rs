@@ -1,22 +1,28 @@
-//! What the cell reader does not report about an xlsx file: its expanded size, hidden rows and
-//! columns, merged ranges and formulas.
+//! The parts of an xlsx file: limits on what they expand to, and what the cell reader does not
+//! report about the whole workbook.
 
 use std::collections::{HashMap, HashSet};
 use std::fmt::Display;
 use std::io::{BufRead, BufReader, Cursor};
-use std::ops::RangeInclusive;
 
 use quick_xml::XmlVersion;
 use quick_xml::events::{BytesStart, Event};
 use zip::ZipArchive;
 
-use super::{MAX_CELL_COUNT, MAX_COLUMN_COUNT, check_limit};
+use super::layout::{Layout, LayoutReader};
+use super::{FormatCode, MAX_COLUMN_COUNT, check_limit};
 use crate::SheetError;
 
 /// A roster of 500,000 carriers expands to about 140 MB.
 const MAX_EXPANDED_SIZE: usize = 256 << 20;
 /// A cell holds at most 32,767 characters.
 const MAX_XML_TEXT_SIZE: usize = 1 << 20;
+const MAX_SHEET_COUNT: usize = 1_000;
+/// The cell reader copies the target of a relationship for each worksheet that refers to it.
+const MAX_RELATIONSHIP_SIZE: usize = 64 << 10;
+/// It also copies a format code and a font name for each style. This limits the number of styles
+/// times the longest such element. Excel's own limits give less than 40 MB.
+const MAX_STYLE_SIZE: usize = 64 << 20;
 /// The most XML tags in the parts that the cell reader keeps in memory, by the end of their name.
 const MAX_TAG_COUNTS: [(&str, usize); 4] = [
     ("sharedstrings.xml", 10_000_000),
@@ -34,15 +40,24 @@ pub(super) fn create_unreadable_error(cause: impl Display) -> SheetError {
 /// A row number, from 1, and a column index, from 0.
 pub(super) type Position = (u32, u32);
 
-/// The layout of one worksheet.
+/// The top left and the bottom right cell.
+pub(super) type CellRange = (Position, Position);
+
+/// A start tag with its local name, or a piece of text.
+pub(super) enum XmlNode<'a> {
+    Element(&'a str, &'a BytesStart<'a>),
+    Text(&'a str),
+}
+
+/// The properties of a workbook that its worksheets refer to.
 #[derive(Default)]
-pub(super) struct Layout {
-    pub hidden_rows: HashSet<u32>,
-    pub hidden_columns: Vec<RangeInclusive<u32>>,
-    /// The top left and the bottom right cell of each range.
-    pub merges: Vec<(Position, Position)>,
-    /// In ascending order.
-    pub formulas: Vec<Position>,
+pub(super) struct WorkbookProperties {
+    /// Whether the writer says that it has not computed the formulas.
+    pub needs_calculation: bool,
+    /// The indices of the shared strings with a part that is struck through.
+    pub struck_string_indices: HashSet<u32>,
+    /// The indices of the conditional formats that change what a cell means.
+    pub significant_format_indices: HashSet<u32>,
 }
 
 pub(super) struct Package<'a> {
@@ -52,11 +67,10 @@ pub(super) struct Package<'a> {
     /// The end of the part name of each worksheet.
     sheet_paths: HashMap<String, String>,
     read_parts: HashSet<usize>,
-    /// Whether the writer says that it has not computed the formulas.
-    pub needs_calculation: bool,
+    pub properties: WorkbookProperties,
 }
 
-fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
+pub(super) fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     let mut attributes = element.attributes();
     let mut attributes = attributes.with_checks(false).map_while(Result::ok);
     let attribute = attributes.find(|attribute| attribute.key.local_name().as_ref() == name)?;
@@ -68,16 +82,24 @@ fn get_attribute(element: &BytesStart, name: &str) -> Option<String> {
     )
 }
 
-fn get_number(element: &BytesStart, name: &str) -> Option<u32> {
+pub(super) fn get_number(element: &BytesStart, name: &str) -> Option<u32> {
     get_attribute(element, name)?.parse().ok()
 }
 
-fn has_flag(element: &BytesStart, name: &str) -> bool {
+pub(super) fn has_flag(element: &BytesStart, name: &str) -> bool {
     matches!(get_attribute(element, name).as_deref(), Some("1" | "true"))
 }
 
+pub(super) fn is_strikethrough(name: &str, element: &BytesStart) -> bool {
+    name == "strike"
+        && !matches!(
+            get_attribute(element, "val").as_deref(),
+            Some("0" | "false")
+        )
+}
+
 /// Parses a cell name such as `C7`.
-fn parse_position(name: &str) -> Option<Position> {
+pub(super) fn parse_position(name: &str) -> Option<Position> {
     let digits = name.trim_start_matches(|character: char| character.is_ascii_alphabetic());
     let mut letters = name[..name.len() - digits.len()].bytes();
     let column_number = letters.try_fold(0, |number, letter| {
@@ -85,12 +107,6 @@ fn parse_position(name: &str) -> Option<Position> {
             .filter(|number| *number <= MAX_COLUMN_COUNT)
     })?;
     Some((digits.parse().ok()?, column_number.checked_sub(1)?))
-}
-
-fn parse_range(name: &str) -> Option<(Position, Position)> {
-    let (start, end) = name.split_once(':')?;
-    let (start, end) = (parse_position(start)?, parse_position(end)?);
-    (start.0 <= end.0 && start.1 <= end.1).then_some((start, end))
 }
 
 impl<'a> Package<'a> {
@@ -101,16 +117,28 @@ impl<'a> Package<'a> {
             part_names: Vec::new(),
             sheet_paths: HashMap::new(),
             read_parts: HashSet::new(),
-            needs_calculation: false,
+            properties: WorkbookProperties::default(),
         };
         package.check_sizes()?;
-        let mut targets = HashMap::new();
-        package.visit_elements("/workbook.xml.rels", |_, element| {
+        // Any part with such a name can be the one that the cell reader takes.
+        for index in 0..package.part_names.len() {
+            match &package.part_names[index] {
+                name if name.ends_with("styles.xml") => package.read_styles(index)?,
+                name if name.ends_with("sharedstrings.xml") => package.read_strings(index)?,
+                name if name.ends_with("workbook.xml") || name.ends_with(".rels") => {
+                    package.check_references(index)?;
+                }
+                _ => {}
+            }
+        }
+        let (mut targets, index) = (HashMap::new(), package.take_part("/workbook.xml.rels")?);
+        package.visit_elements(index, |_, element| {
             targets.extend(get_attribute(element, "Id").zip(get_attribute(element, "Target")));
             Ok(())
         })?;
         let (mut sheet_paths, mut needs_calculation) = (HashMap::new(), false);
-        package.visit_elements("/workbook.xml", |name, element| {
+        let index = package.take_part("/workbook.xml")?;
+        package.visit_elements(index, |name, element| {
             needs_calculation |= name == "calcPr" && has_flag(element, "fullCalcOnLoad");
             if name == "sheet" {
                 let target = get_attribute(element, "id").and_then(|id| targets.remove(&id));
@@ -120,11 +148,73 @@ impl<'a> Package<'a> {
             }
             Ok(())
         })?;
+        package.properties.needs_calculation = needs_calculation;
         Ok(Self {
             sheet_paths,
-            needs_calculation,
             ..package
         })
+    }
+
+    fn check_references(&mut self, index: usize) -> Result<(), SheetError> {
+        let mut sheet_count = 0;
+        self.visit_elements(index, |name, element| {
+            sheet_count += usize::from(name == "sheet");
+            check_limit(sheet_count, MAX_SHEET_COUNT, "worksheets")?;
+            if name != "Relationship" {
+                return Ok(());
+            }
+            let has_suffix = |name, suffix| {
+                get_attribute(element, name)
+                    .is_some_and(|value| value.to_lowercase().ends_with(suffix))
+            };
+            if has_suffix("Type", "/officedocument") && !has_suffix("Target", "workbook.xml") {
+                return Err(create_unreadable_error("its main part is not workbook.xml"));
+            }
+            check_limit(element.len(), MAX_RELATIONSHIP_SIZE, "bytes in one link")
+        })
+    }
+
+    fn read_styles(&mut self, index: usize) -> Result<(), SheetError> {
+        let (mut style_count, mut max_size) = (0usize, 0);
+        let (mut format_count, mut format_indices) = (0u32, HashSet::new());
+        self.visit_elements(index, |name, element| {
+            match name {
+                "xf" => style_count += 1,
+                "dxf" => format_count += 1,
+                "styleSheet" => {}
+                _ => max_size = element.len().max(max_size),
+            }
+            let is_significant =
+                |code: String| FormatCode::parse(&code, false).can_change_meaning();
+            if format_count > 0
+                && (is_strikethrough(name, element)
+                    || get_attribute(element, "formatCode").is_some_and(is_significant))
+            {
+                format_indices.insert(format_count - 1);
+            }
+            check_limit(
+                style_count.saturating_mul(max_size),
+                MAX_STYLE_SIZE,
+                "bytes of cell styles",
+            )
+        })?;
+        self.properties
+            .significant_format_indices
+            .extend(format_indices);
+        Ok(())
+    }
+
+    fn read_strings(&mut self, index: usize) -> Result<(), SheetError> {
+        let (mut string_count, mut string_indices) = (0u32, HashSet::new());
+        self.visit_elements(index, |name, element| {
+            string_count += u32::from(name == "si");
+            if is_strikethrough(name, element) {
+                string_indices.extend(string_count.checked_sub(1));
+            }
+            Ok(())
+        })?;
+        self.properties.struck_string_indices.extend(string_indices);
+        Ok(())
     }
 
     /// The declared sizes can be false, so every part is also expanded through a fixed buffer.
@@ -172,88 +262,62 @@ impl<'a> Package<'a> {
         Ok(())
     }
 
-    /// Calls `visit` with each start tag of the part whose name ends with `path`. Each part is read
-    /// only once, so that worksheets cannot multiply the work by sharing one.
-    fn visit_elements(
-        &mut self,
-        path: &str,
-        mut visit: impl FnMut(&str, &BytesStart) -> Result<(), SheetError>,
-    ) -> Result<(), SheetError> {
+    /// Returns the index of the part whose name ends with `path`. Each part is returned only once,
+    /// so that worksheets cannot multiply the work by sharing one.
+    fn take_part(&mut self, path: &str) -> Result<usize, SheetError> {
         let index = self.part_names.iter().position(|name| name.ends_with(path));
         let index = index.filter(|index| self.read_parts.insert(*index));
-        let index = index.ok_or_else(|| create_unreadable_error(format!("no part {path:?}")))?;
-        let part = self
-            .archive
-            .by_index(index)
-            .map_err(create_unreadable_error)?;
-        let (mut reader, mut buffer) = (
-            quick_xml::Reader::from_reader(BufReader::new(part)),
-            Vec::new(),
-        );
-        loop {
-            match reader
-                .read_event_into(&mut buffer)
-                .map_err(create_unreadable_error)?
-            {
-                Event::Start(element) | Event::Empty(element) => {
-                    visit(element.local_name().as_ref(), &element)?
-                }
-                Event::Eof => return Ok(()),
-                _ => {}
-            }
-            buffer.clear();
-        }
+        index.ok_or_else(|| create_unreadable_error(format!("no part {path:?}")))
+    }
+
+    /// Calls `visit` with each start tag of the part at `index`.
+    fn visit_elements(
+        &mut self,
+        index: usize,
+        mut visit: impl FnMut(&str, &BytesStart) -> Result<(), SheetError>,
+    ) -> Result<(), SheetError> {
+        visit_nodes(&mut self.archive, index, |node| match node {
+            XmlNode::Element(name, element) => visit(name, element),
+            XmlNode::Text(_) => Ok(()),
+        })
     }
 
     pub fn read_layout(&mut self, sheet_name: &str) -> Result<Layout, SheetError> {
         let path = self.sheet_paths.remove(sheet_name);
         let path =
             path.ok_or_else(|| create_unreadable_error(format!("no worksheet {sheet_name:?}")))?;
-        // Rows and cells without a name follow the previous one.
-        let (mut layout, mut row_number, mut column_number) = (Layout::default(), 0u32, 0u32);
-        let mut value_count = 0;
-        self.visit_elements(&path, |name, element| {
-            match name {
-                "c" => {
-                    let position =
-                        get_attribute(element, "r").and_then(|name| parse_position(&name));
-                    column_number = position.map_or(column_number, |position| position.1) + 1;
-                }
-                "v" | "is" => value_count += 1,
-                "f" => layout
-                    .formulas
-                    .push((row_number, column_number.saturating_sub(1))),
-                // Data validations in an extension also have `f` elements.
-                "extLst" => row_number = 0,
-                "row" => {
-                    row_number = get_number(element, "r").unwrap_or(row_number.saturating_add(1));
-                    column_number = 0;
-                    if has_flag(element, "hidden") || get_number(element, "ht") == Some(0) {
-                        layout.hidden_rows.insert(row_number);
-                    }
-                }
-                "col" if has_flag(element, "hidden") => {
-                    let [first, last] =
-                        ["min", "max"].map(|name| get_number(element, name)?.checked_sub(1));
-                    layout
-                        .hidden_columns
-                        .extend(first.zip(last).map(|(first, last)| first..=last));
-                    check_limit(
-                        layout.hidden_columns.len(),
-                        MAX_COLUMN_COUNT as usize,
-                        "columns",
-                    )?;
-                }
-                "mergeCell" => layout
-                    .merges
-                    .extend(get_attribute(element, "ref").and_then(|name| parse_range(&name))),
-                _ => {}
+        let index = self.take_part(&path)?;
+        let mut reader = LayoutReader::new(&self.properties);
+        visit_nodes(&mut self.archive, index, |node| reader.read_node(node))?;
+        Ok(reader.into_layout())
+    }
+}
+
+fn visit_nodes(
+    archive: &mut ZipArchive<Cursor<&[u8]>>,
+    index: usize,
+    mut visit: impl FnMut(XmlNode) -> Result<(), SheetError>,
+) -> Result<(), SheetError> {
+    let part = archive.by_index(index).map_err(create_unreadable_error)?;
+    let (mut reader, mut buffer) = (
+        quick_xml::Reader::from_reader(BufReader::new(part)),
+        Vec::new(),
+    );
+    loop {
+        match reader
+            .read_event_into(&mut buffer)
+            .map_err(create_unreadable_error)?
+        {
+            Event::Start(element) | Event::Empty(element) => {
+                visit(XmlNode::Element(element.local_name().as_ref(), &element))?
             }
-            let count = layout.formulas.len() + layout.merges.len() + layout.hidden_rows.len();
-            check_limit(count.max(value_count), MAX_CELL_COUNT, "cells")
-        })?;
-        layout.formulas.sort_unstable();
-        Ok(layout)
+            Event::Text(text) => visit(XmlNode::Text(&text))?,
+            // No visitor needs to know which entity it is.
+            Event::GeneralRef(_) => visit(XmlNode::Text("&"))?,
+            Event::Eof => return Ok(()),
+            _ => {}
+        }
+        buffer.clear();
     }
 }
 

@@ -1,46 +1,55 @@
 //! Reads the visible worksheets of an xlsx file.
 
+use std::collections::HashMap;
 use std::io::Cursor;
 use std::sync::Arc;
 
 use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Style, Xlsx};
 
+use super::formula::mark_stale_results;
 use super::package::{Package, Position, create_unreadable_error};
-use super::{Budget, Cell, Content, FormatCode, Grid, GridRow, check_limit};
+use super::{
+    Budget, Cell, Content, FormatCode, Grid, GridRow, MAX_CELL_COUNT, check_limit, set_fault,
+};
 use crate::SheetError;
-
-const MAX_SHEET_COUNT: usize = 1_000;
 
 #[derive(Default)]
 struct CellStyle {
-    format: FormatCode,
+    format: Arc<FormatCode>,
+    /// Whether the format is a built-in one of an Asian locale. Most of those are dates.
+    is_regional: bool,
     is_struck_through: bool,
 }
 
-impl From<&Style> for CellStyle {
-    fn from(style: &Style) -> Self {
-        let format = style.number_format.as_ref().map(|format| {
-            let is_built_in = matches!(format.format_id, Some(5..=8 | 42 | 44));
-            FormatCode::parse(&format.format_code, is_built_in)
+/// Parses each format code once, however many of `styles` share it.
+fn convert_styles(styles: &[Style]) -> Vec<CellStyle> {
+    let (mut formats, mut converted) = (HashMap::new(), Vec::new());
+    for style in styles {
+        let format = style.number_format.as_ref();
+        let (id, code) = format.map_or((None, ""), |format| {
+            (format.format_id, &*format.format_code)
         });
-        Self {
-            format: format.unwrap_or_default(),
+        let is_built_in = matches!(id, Some(5..=8 | 42 | 44));
+        let format = formats
+            .entry((code, is_built_in))
+            .or_insert_with(|| Arc::new(FormatCode::parse(code, is_built_in)));
+        converted.push(CellStyle {
+            format: Arc::clone(format),
+            // The cell reader gives this code to each id that it does not know.
+            is_regional: matches!(id, Some(27..=81)) && code == "General",
             is_struck_through: style.font.as_ref().is_some_and(|font| font.strikethrough),
-        }
+        });
     }
+    converted
 }
 
 /// Streams the cells, since a stray one at the far corner of a sheet would make a dense range take
 /// hundreds of gigabytes.
 pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
     let mut package = Package::open(bytes)?;
+    let needs_calculation = package.properties.needs_calculation;
     let mut workbook = Xlsx::new(Cursor::new(bytes)).map_err(create_unreadable_error)?;
-    check_limit(
-        workbook.sheets_metadata().len(),
-        MAX_SHEET_COUNT,
-        "worksheets",
-    )?;
-    let (mut grids, mut budget) = (Vec::new(), Budget::default());
+    let (mut grids, mut budget, mut formatted_count) = (Vec::new(), Budget::default(), 0);
     let (mut styles, default_style) = (None, CellStyle::default());
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {
@@ -49,8 +58,7 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
         let mut reader = workbook
             .worksheet_cells_reader(&sheet.name)
             .map_err(create_unreadable_error)?;
-        let styles = styles
-            .get_or_insert_with(|| Vec::from_iter(reader.styles().iter().map(CellStyle::from)));
+        let styles = styles.get_or_insert_with(|| convert_styles(reader.styles()));
         let layout = package.read_layout(&sheet.name)?;
         let mut rows = Vec::<GridRow>::new();
         while let Some((record, style_index)) = reader
@@ -61,10 +69,10 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
             let number = row_index.saturating_add(1);
             let is_formula = layout
                 .formulas
-                .binary_search(&(number, column_index))
+                .binary_search_by_key(&(number, column_index), |(position, _)| *position)
                 .is_ok();
             let content = match record.get_value() {
-                value if is_formula && is_placeholder(value, package.needs_calculation) => {
+                value if is_formula && is_placeholder(value, needs_calculation) => {
                     Some(Content::Unusable(
                         "a formula without a stored result; open the file in a spreadsheet, recalculate it and save it",
                     ))
@@ -95,6 +103,17 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
         for row in &mut rows {
             row.cells.sort_by_key(|cell| cell.column_index);
         }
+        if needs_calculation {
+            mark_stale_results(&mut rows, &layout.formulas);
+        }
+        for (range, fault) in layout.faults {
+            formatted_count += set_fault(&mut rows, range, fault);
+            check_limit(
+                formatted_count,
+                MAX_CELL_COUNT,
+                "cells with conditional formatting",
+            )?;
+        }
         for (start, end) in layout.merges {
             apply_merge(&mut rows, start, end, &mut budget)?;
         }
@@ -123,6 +142,9 @@ fn convert_value(value: &DataRef, style: &CellStyle) -> Option<Content> {
     const HIDDEN: Content =
         Content::Unusable("hidden by its number format; change the format, or clear the cell");
     let convert_number = |value: f64| match style.format.select_section(value) {
+        _ if style.is_regional => Content::Unusable(
+            "in a regional number format that may show a date; format the cell as a plain number or as text",
+        ),
         format if value == 0.0 && format.hides_zero => Content::Text("-".into()),
         format if format.hides_value => HIDDEN,
         format => Content::Number(value, Arc::clone(format)),
@@ -181,8 +203,7 @@ fn apply_merge(
     let text_length = anchor.as_ref().and_then(Cell::as_text).map_or(0, str::len);
     for row in rows.iter_mut().take_while(|row| row.number <= end.0) {
         budget.add_cells((end.1 - start.1 + 1) as usize, text_length)?;
-        let [first, last] = [start.1, end.1 + 1]
-            .map(|bound| row.cells.partition_point(|cell| cell.column_index < bound));
+        let indices = row.find_cell_indices(start.1, end.1);
         let is_merged_up = row.number > start.0;
         let copies = (start.1..=end.1).filter_map(|column_index| {
             Some(Cell {
@@ -192,7 +213,7 @@ fn apply_merge(
                 ..anchor.clone()?
             })
         });
-        row.cells.splice(first..last, copies);
+        row.cells.splice(indices, copies);
     }
     Ok(())
 }

@@ -18,7 +18,7 @@ const END_ATTRIBUTES: &str = "city state province country region zip zipcode zip
 const UNIT_WORDS: &str =
     "mi miles km lb lbs kg t ft m f c days hours loads per week month year y n";
 
-fn is_known_detail(header: &Header) -> bool {
+pub(super) fn is_known_detail(header: &Header) -> bool {
     let is_known = |words: &[&str]| {
         is_listed(&words.concat(), KNOWN_DETAILS)
             || matches!(words, [end, rest @ ..] if is_listed(end, LANE_ENDS) && is_listed(&rest.concat(), END_ATTRIBUTES))

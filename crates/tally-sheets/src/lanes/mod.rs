@@ -1,22 +1,29 @@
 //! The exchange's lane sheet, from which a round is created.
 
 mod details;
+mod notes;
 
 use tally_protocol::{Lane, Manifest, Price};
 
-use self::details::select_details;
-use crate::exclusion::LANE_EXCLUSION;
+use self::details::{is_known_detail, select_details};
+use self::notes::{check_ignored_rows, read_stated_currencies};
+use crate::currency::Relevance;
+use crate::exclusion::{ExclusionChecker, LANE_EXCLUSION};
 use crate::header::Header;
 use crate::identifiers::{
-    UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count, get_manifest_text,
+    IdShapes, UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count,
+    get_manifest_text,
 };
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
+use crate::sections::Sections;
+use crate::stated_currency::StatedCurrencies;
 use crate::{Column, Currency, DecimalSeparator, Errors, Row, SheetError, Table};
 
 const MIN_PRICE: Column = Column::required(
     "min_price",
     &["minimum price", "lowest price", "min rate", "minimum rate"],
-);
+)
+.to_unique();
 const PRICE_STEP: Column = Column::required(
     "price_step",
     &[
@@ -26,8 +33,9 @@ const PRICE_STEP: Column = Column::required(
         "step size",
         "price increment",
     ],
-);
-const DEMAND: Column = Column::required("demand", &["carriers needed"]);
+)
+.to_unique();
+const DEMAND: Column = Column::required("demand", &["carriers needed"]).to_unique();
 const MAX_PRICE: Column = Column::optional("max_price", &["maximum price", "highest price"]);
 
 const AMOUNT_COLUMNS: [Column; 3] = [MIN_PRICE, PRICE_STEP, MAX_PRICE];
@@ -79,9 +87,16 @@ pub fn read_lanes(
     let separator = options
         .separator
         .or_else(|| table.detect_separator(&AMOUNT_COLUMNS));
-    let mut warnings = list_row_warnings(&table);
+    let mut warnings = table.list_warnings("lanes");
     let detail_headers = select_details(&table, options, &mut warnings)?;
-    let (mut lanes, mut errors, mut ids) = (Vec::new(), Errors::default(), UniqueColumn::new(LANE));
+    let shapes = IdShapes::from_column(&table, LANE);
+    let mut errors = check_ignored_rows(&table, &shapes);
+    let sections = Sections::new(&LANE_EXCLUSION, &table, table.note_rows(), |token| {
+        shapes.has_match(token)
+    });
+    let exclusions = ExclusionChecker::new(&LANE_EXCLUSION, &table, table.other_headers());
+    let currencies = read_stated_currencies(&table);
+    let (mut lanes, mut ids) = (Vec::new(), UniqueColumn::new(LANE));
     for row in table.rows() {
         if errors.is_full()
             || errors
@@ -103,7 +118,7 @@ pub fn read_lanes(
         let demand = errors.record(row.get_count(DEMAND, options.separator));
         errors.record(require_positive(DEMAND, demand != Some(0)));
         let currency = errors
-            .record(get_currency(&table, row, options, separator))
+            .record(get_currency(&currencies, row, options, separator))
             .flatten();
         let details = detail_headers
             .iter()
@@ -126,7 +141,8 @@ pub fn read_lanes(
         if let Some(lane) = create_lane() {
             errors.record(check_max_price(row, &lane, step_count, separator));
             errors.record(check_not_split(row, &lane));
-            errors.record(LANE_EXCLUSION.check_cells(row, row.list_other_cells()));
+            errors.record(sections.check_row(row, &lane.id, LANE));
+            errors.record(exclusions.check_cells(row, row.list_other_cells()));
             lanes.push(lane);
         }
     }
@@ -144,28 +160,6 @@ pub fn read_lanes(
     })
 }
 
-fn list_row_warnings(table: &Table) -> Vec<String> {
-    let hidden_numbers: Vec<_> = table
-        .rows()
-        .filter(|row| row.is_hidden(LANE))
-        .map(|row| row.number())
-        .collect();
-    let describe_rows = |(numbers, kind): (&[u32], _)| {
-        Some(format!(
-            "{kind}: {}, from row {} on",
-            numbers.len(),
-            numbers.first()?
-        ))
-    };
-    [
-        (&hidden_numbers[..], "hidden rows taken as lanes"),
-        (table.footnote_numbers(), "rows ignored as footnotes"),
-    ]
-    .into_iter()
-    .filter_map(describe_rows)
-    .collect()
-}
-
 fn get_detail(row: Row, header: &Header) -> Result<String, SheetError> {
     check_manifest_text(row.get_line(header)?).map_err(|cause| {
         SheetError::at_cell(
@@ -178,7 +172,7 @@ fn get_detail(row: Row, header: &Header) -> Result<String, SheetError> {
 
 /// Returns the currency on which the options and all of the row's valid amounts agree.
 fn get_currency(
-    table: &Table,
+    currencies: &StatedCurrencies,
     row: Row,
     options: &LaneOptions,
     separator: Option<DecimalSeparator>,
@@ -188,17 +182,23 @@ fn get_currency(
         .into_iter()
         .filter(|column| !row.is_blank(*column))
         .filter_map(list_marks);
-    row.get_currency(
+    let remarks = row.list_other_cells().filter(|(header, _)| {
+        header.is_none_or(|header| header.has_word("rate price") || !is_known_detail(header))
+    });
+    let currency = row.get_currency(
         marks.chain([(MIN_PRICE, options.currency.clone())]),
         CURRENCY,
-        table.stated_currency(),
-    )
+        remarks,
+    )?;
+    currencies
+        .resolve_currency(row.number(), currency, Relevance::Possible)
+        .map_err(|cause| row.create_error(MIN_PRICE, format!("min_price {cause}")))
 }
 
 /// Refuses `1,850.00` that was read as a `min_price` of 1 and a `price_step` of 850, in a record that
 /// omits a blank last field and so has the expected length.
 fn check_not_split(row: Row, lane: &Lane) -> Result<(), SheetError> {
-    if row.is_split_after(MIN_PRICE) && lane.price_step > lane.min_price {
+    if row.is_split_between(MIN_PRICE, PRICE_STEP) && lane.price_step > lane.min_price {
         let message = "price_step may be an extra field, split from min_price by an unquoted comma; put quotes around the amount, or write min_price with decimal places";
         return Err(row.create_error(PRICE_STEP, message));
     }

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use tally_protocol::{LaneIndex, Manifest};
 
-use super::{LANE, create_offer};
+use super::{LANE, create_offer, has_price};
 use crate::grid::{Cell, Content};
 use crate::header::{Header, filter_headers};
 use crate::money::{Amount, parse_amount};
 use crate::table::create_ambiguity_error;
-use crate::words::{is_listed, normalize_name, split_words};
+use crate::words::{has_word, is_listed, normalize_name, split_words};
 use crate::{Column, Currency, DecimalSeparator, Row, SheetError, Table};
 
 pub(crate) const PRICE: Column =
@@ -43,7 +43,7 @@ fn has_only_words(title: &str, lists: &[&str]) -> bool {
 }
 
 fn has_price_word(title: &str) -> bool {
-    split_words(title).any(|word| is_listed(word, PRICE_WORDS))
+    has_word(title, PRICE_WORDS)
 }
 
 fn select_price_headers(column: &Column, headers: &[Header]) -> Vec<usize> {
@@ -67,14 +67,10 @@ fn select_price_headers(column: &Column, headers: &[Header]) -> Vec<usize> {
     }
 }
 
-/// Refuses the header of a second table whose prices are in another column than the first's.
-pub(super) fn check_repeated_header(table: &Table, row: Row) -> Result<(), SheetError> {
-    let is_price_title = |text: &str| !PRICE.select_headers(&[Header::from_title(text)]).is_empty();
-    let is_header = row
-        .list_texts()
-        .any(|text| LANE.is_named_by(&Header::from_title(text)) || is_price_title(text));
+/// Returns whether `row` repeats the title of the price column.
+fn has_price_title(table: &Table, row: Row) -> bool {
     let title = row.find_cell(PRICE).and_then(Cell::as_text);
-    let is_same = title
+    title
         .zip(table.get_header(PRICE))
         .is_some_and(|(title, header)| {
             header
@@ -82,8 +78,42 @@ pub(super) fn check_repeated_header(table: &Table, row: Row) -> Result<(), Sheet
                 .iter()
                 .any(|name| normalize_name(name).eq(normalize_name(title)))
                 || normalize_name(&header.title).eq(normalize_name(title))
-        });
-    if is_header && !is_same && row.find_single_cell().is_none() {
+        })
+}
+
+/// Returns whether a note gives the price column another title, as `Route, Miles` does, or its own.
+/// It is `None` for a unit, a labelled note, a sentence, and a row without text in that column.
+pub(super) fn is_other_header(table: &Table, row: Row) -> Option<bool> {
+    const MAX_TITLE_WORD_COUNT: usize = 4;
+    let cell = row
+        .find_cell(PRICE)
+        .filter(|cell| !cell.is_merged_left && has_price(row))?;
+    let (title, label) = (cell.as_text()?, row.list_texts().next()?);
+    if has_price_title(table, row) {
+        return Some(false);
+    }
+    let header = Header::from_title(title);
+    let is_other_quantity = header.is_reference()
+        || header.has_word(QUANTITY_WORDS)
+        || header.has_word(ATTRIBUTE_WORDS);
+    let is_labelled = label.ends_with(':') || Header::from_title(label).is_remark();
+    let is_sentence = split_words(title).count() > MAX_TITLE_WORD_COUNT
+        || title.ends_with(['.', '!'])
+        || (row.has_split_value() && title.starts_with(char::is_lowercase));
+    let is_note = is_sentence
+        || row.find_single_cell().is_some()
+        || has_only_words(title, &[PRICE_WORDS, QUALIFIER_WORDS])
+        || Currency::find_in_texts([title]).is_some();
+    (!is_labelled && (is_other_quantity || !is_note)).then_some(true)
+}
+
+/// Refuses the header of a second table whose prices are in another column than the first's.
+pub(super) fn check_repeated_header(table: &Table, row: Row) -> Result<(), SheetError> {
+    let is_price_title = |text: &str| !PRICE.select_headers(&[Header::from_title(text)]).is_empty();
+    let is_header = row
+        .list_texts()
+        .any(|text| LANE.is_named_by(&Header::from_title(text)) || is_price_title(text));
+    if is_header && !has_price_title(table, row) && row.find_single_cell().is_none() {
         let message =
             "this header has another price column than the first; use one table, with one header";
         return Err(row.create_error(PRICE, message));

@@ -3,11 +3,11 @@
 use tally_protocol::{Lane, Manifest, Price};
 
 use super::comparison::{is_same_location, is_same_value, parse_date};
-use super::get_max_price;
 use super::route::RouteChecker;
+use super::{PRICE, get_max_price};
 use crate::grid::Cell;
 use crate::header::Header;
-use crate::words::normalize_name;
+use crate::words::{has_word, normalize_name};
 use crate::{Column, DecimalSeparator, Row, SheetError, Table};
 
 const ORIGIN: Column = crate::lane_columns::ORIGIN.to_optional();
@@ -51,6 +51,12 @@ pub(super) fn find_route_difference(row: Row, lane: &Lane) -> Option<Column> {
     .map(|(column, ..)| column)
 }
 
+/// Returns whether `text` names a price per distance and not per load, or `None` for neither.
+fn classify_basis(text: &str) -> Option<bool> {
+    let is_per_distance = has_word(text, "mile mi km kilometre kilometer rpm");
+    (is_per_distance != has_word(text, "flat load trip shipment truck")).then_some(is_per_distance)
+}
+
 pub(super) struct EchoChecker<'a> {
     manifest: &'a Manifest,
     /// The indices of the details that the sheet has a column for.
@@ -58,6 +64,8 @@ pub(super) struct EchoChecker<'a> {
     /// Whether the sheet derives from a download, and not from the carrier's own list.
     is_download: bool,
     route_checker: RouteChecker,
+    /// The index of a detail such as `Rate basis`, and whether the price column's title is per distance.
+    basis: Option<(usize, bool)>,
 }
 
 impl<'a> EchoChecker<'a> {
@@ -69,8 +77,14 @@ impl<'a> EchoChecker<'a> {
                 headers.find(|header| normalize_name(&header.title).eq(normalize_name(name)))?,
             ))
         };
+        let is_basis = |name: &String| has_word(name, "rate price") && has_word(name, "basis type");
         Self {
             manifest,
+            basis: manifest.detail_names.iter().position(is_basis).zip(
+                table
+                    .get_header(PRICE)
+                    .and_then(|header| classify_basis(&header.title)),
+            ),
             details: manifest
                 .detail_names
                 .iter()
@@ -92,18 +106,45 @@ impl<'a> EchoChecker<'a> {
         &self,
         row: Row<'b>,
     ) -> impl Iterator<Item = (Option<&'b Header>, &'b Cell)> {
-        let is_detail = |cell: &Cell| {
-            self.details
-                .iter()
-                .any(|(_, header)| header.column_index == cell.column_index)
-        };
         row.list_other_cells()
-            .filter(move |(_, cell)| !is_detail(cell))
+            .filter(|(_, cell)| !self.is_detail(cell.column_index))
+    }
+
+    /// Returns whether the column repeats a detail of the lanes.
+    pub fn is_detail(&self, column_index: u32) -> bool {
+        self.details
+            .iter()
+            .any(|(_, header)| header.column_index == column_index)
+    }
+
+    /// Refuses a price per distance for a lane whose details ask for another basis, and the reverse.
+    fn check_basis(&self, row: Row, lane: &Lane) -> Result<(), SheetError> {
+        if let Some((index, is_per_distance)) = self.basis
+            && let Some(expected) = lane.details.get(index)
+            && classify_basis(expected) == Some(!is_per_distance)
+        {
+            let message = format!(
+                "the title of the price column names another basis than that of lane {:?}, {expected:?}; enter the price on the lane's basis, and title the column \"price\"",
+                lane.id
+            );
+            return Err(row.create_error(PRICE, message));
+        }
+        Ok(())
     }
 
     /// Returns the first difference between `row` and `lane`.
     pub fn check_row(&self, row: Row, lane: &Lane) -> Result<(), SheetError> {
         let id = &lane.id;
+        for column in [ORIGIN, DESTINATION] {
+            if row
+                .find_cell(column)
+                .and_then(Cell::describe_fault)
+                .is_some()
+            {
+                row.get_text(column)?;
+            }
+        }
+        self.check_basis(row, lane)?;
         if let Some(column) = find_route_difference(row, lane) {
             let [origin, destination] = get_route(row);
             let message = format!(
@@ -134,10 +175,16 @@ impl<'a> EchoChecker<'a> {
             )
         };
         for &(index, header) in &self.details {
-            let (Ok(actual), Some(expected)) = (row.get_line(header), lane.details.get(index))
-            else {
+            let Some(expected) = lane.details.get(index) else {
                 continue;
             };
+            // The comparison allows for text in a legacy encoding.
+            let cell = row
+                .find_cell_at(header.column_index)
+                .filter(|cell| cell.fault.is_none());
+            let actual = row
+                .get_line(header)
+                .or_else(|error| cell.and_then(Cell::as_text).map(str::to_owned).ok_or(error))?;
             // Carriers keep notes of their own, and add to the exchange's.
             let is_own_note =
                 || header.is_remark() && (!self.is_download || actual.contains(expected));
@@ -160,7 +207,10 @@ impl<'a> EchoChecker<'a> {
             (PRICE_STEP, lane.price_step),
         ];
         for (column, expected) in terms {
-            let is_expected = |separator| row.get_price(column, Some(separator)) == Ok(expected);
+            let is_expected = |separator| {
+                row.get_amount(column, Some(separator))
+                    .is_ok_and(|amount| amount.get_exact_price() == Some(expected))
+            };
             if self.is_download
                 && !row.is_blank(column)
                 && !DecimalSeparator::ALL.into_iter().any(is_expected)

@@ -39,6 +39,19 @@ fn normalize_id(id: &str) -> String {
     Vec::from_iter(parts).join("-")
 }
 
+/// Returns whether `text` is the id of `lane`, or what a spreadsheet makes of that id and of no
+/// other, as it makes `7` of `007`.
+pub fn is_lane_id(manifest: &Manifest, lane: LaneIndex, text: &str) -> bool {
+    manifest.get_lane(lane).is_some_and(|lane| {
+        let id = normalize_id(text);
+        let candidates = manifest
+            .lanes
+            .iter()
+            .filter(|other| normalize_id(&other.id) == id);
+        lane.id == text || candidates.eq([lane])
+    })
+}
+
 /// Returns `id` as it is read from a file in an encoding with one byte per character.
 fn replace_non_ascii(id: &str) -> String {
     id.replace(|character: char| !character.is_ascii(), "\u{fffd}")
@@ -57,6 +70,13 @@ impl<'a> LaneFinder<'a> {
             }
         }
         Self { lanes }
+    }
+
+    /// Returns a lane that `text` can name.
+    pub fn find_id(&self, text: &str) -> Option<LaneIndex> {
+        let is_plausible = (1..=2 * Manifest::MAX_TEXT_LENGTH).contains(&text.len());
+        let candidates = is_plausible.then(|| self.lanes.get(&normalize_id(text)))??;
+        candidates.first().map(|(index, _)| *index)
     }
 
     pub fn find_lane(&self, row: Row) -> Result<LaneIndex, SheetError> {

@@ -5,24 +5,26 @@ mod comparison;
 mod download;
 mod echo;
 mod finder;
+mod notes;
 mod route;
 
 use std::collections::HashMap;
 
 use tally_protocol::{Lane, LaneIndex, Manifest, Price, RoundId};
 
+use self::column::AlternativeFinder;
 pub(crate) use self::column::PRICE;
-use self::column::{AlternativeFinder, check_repeated_header};
 pub use self::download::{write_lane_sheet, write_lanes};
 use self::echo::{ECHOED_COLUMNS, EchoChecker};
 use self::finder::LaneFinder;
-use crate::exclusion::PRICE_EXCLUSION;
-use crate::grid::{Cell, Content};
-use crate::header::is_past_period;
+pub use self::finder::is_lane_id;
+use self::notes::{NoteReader, Notes};
+use crate::currency::Relevance;
+use crate::exclusion::{ExclusionChecker, PRICE_EXCLUSION};
+use crate::grid::{Cell, CellFault};
 use crate::lane_columns::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
-use crate::table::is_total_label;
-use crate::words::{is_listed, normalize_name};
+use crate::words::{has_digit, is_listed, normalize_name};
 use crate::{Column, Currency, DecimalSeparator, Errors, MoneyError, Row, SheetError, Table};
 
 /// In place of a price, this word bids no at every step, which hides the lanes that a carrier wants.
@@ -133,10 +135,6 @@ fn create_offer(
     })
 }
 
-fn has_digit(text: &str) -> bool {
-    text.contains(|character: char| character.is_ascii_digit())
-}
-
 fn is_no_bid(text: &str) -> bool {
     let is_dash = |character| matches!(character, '-' | '–' | '—' | '−');
     let (_, rest) = split_currency(text);
@@ -210,34 +208,32 @@ pub fn read_offers(
         LaneFinder::new(manifest),
         EchoChecker::new(manifest, &table),
     );
+    let (mut offers, mut errors, mut row_numbers) = (Vec::new(), Errors::default(), HashMap::new());
+    let note_reader = NoteReader::new(manifest, &table, &finder);
+    let notes = note_reader.read_notes(&mut errors);
+    let own_headers = table
+        .other_headers()
+        .iter()
+        .filter(|header| !echo_checker.is_detail(header.column_index));
+    let exclusions = ExclusionChecker::new(&PRICE_EXCLUSION, &table, own_headers);
     let mut reader = PriceReader {
         manifest,
         separator: separator.or_else(|| table.detect_separator(&[PRICE])),
         assumed_currency: None,
-        stated_currency: table.stated_currency().cloned(),
-        past_title: table.title.as_deref().filter(|title| is_past_period(title)),
+        notes: &notes,
+        echo_checker: &echo_checker,
     };
-    let (mut offers, mut errors, mut row_numbers) = (Vec::new(), Errors::default(), HashMap::new());
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
         if errors.is_full() {
             break;
         }
-        let found = finder.find_lane(row);
-        if found.is_err() && is_note(row) {
-            errors.record(check_repeated_header(&table, row));
-            reader.read_note(row);
+        if notes.has_row(row) || errors.record(row.check_width()).is_none() {
             continue;
         }
-        if errors.record(row.check_width()).is_none() {
-            continue;
-        }
-        let is_subtitle = |cell: &Cell| cell.is_merged_left && row.find_single_cell().is_some();
-        let has_price = row
-            .find_cell(PRICE)
-            .is_some_and(|cell| !is_subtitle(cell) && !cell.as_text().is_some_and(is_no_bid));
+        let has_price = has_price(row);
         // Without a price, a row that names no lane is a subtitle or last week's lane.
-        let lane = match found {
+        let lane = match finder.find_lane(row) {
             Ok(lane) => lane,
             Err(_) if !has_price => continue,
             Err(error) => {
@@ -265,7 +261,7 @@ pub fn read_offers(
         if has_price {
             let mut read_offer = || {
                 echo_checker.check_row(row, terms)?;
-                PRICE_EXCLUSION.check_cells(row, echo_checker.list_own_cells(row))?;
+                exclusions.check_cells(row, echo_checker.list_own_cells(row))?;
                 reader.read_offer(row, lane)
             };
             offers.extend(errors.record(read_offer()));
@@ -273,20 +269,25 @@ pub fn read_offers(
     }
     // If the wrong column was read, the errors in its cells would mislead.
     alternatives.finish()?;
+    note_reader.check_ignored_cells(&notes, &offers, &mut errors);
+    note_reader.check_shifted_prices(&echo_checker, &mut errors);
     errors.into_result(offers)
 }
 
-/// Returns whether `row`, which names no lane, is a total, or has only words where a price would be.
-fn is_note(row: Row) -> bool {
-    let is_total = row.list_texts().next().is_some_and(is_total_label);
-    let is_prose =
-        |cell: &Cell| cell.is_merged_left || cell.as_text().is_some_and(|text| !has_digit(text));
-    let has_extra_field = row.check_width().is_err() && row.list_texts().skip(1).any(has_digit);
-    is_total || (row.find_cell(PRICE).is_none_or(is_prose) && !is_decoy(row) && !has_extra_field)
+/// Returns whether the price column has something other than no bid.
+fn has_price(row: Row) -> bool {
+    row.find_cell(PRICE).is_some_and(|cell| {
+        let is_subtitle = cell.is_merged_left && row.find_single_cell().is_some();
+        let is_stale = cell.fault == Some(CellFault::StaleResult);
+        !is_subtitle && (is_stale || !cell.as_text().is_some_and(is_no_bid))
+    })
 }
 
 fn is_decoy(row: Row) -> bool {
-    let text = row.find_cell(PRICE).and_then(Cell::as_text);
+    let text = row
+        .find_cell(PRICE)
+        .filter(|cell| cell.fault.is_none())
+        .and_then(Cell::as_text);
     text.is_some_and(|text| text.eq_ignore_ascii_case(DECOY))
 }
 
@@ -295,32 +296,14 @@ struct PriceReader<'a> {
     separator: Option<DecimalSeparator>,
     /// The currency of the earlier prices on lanes for which the exchange named none.
     assumed_currency: Option<Currency>,
-    /// The currency that the sheet's title or footnotes, or the last note above the row, names.
-    stated_currency: Option<Currency>,
-    /// The last title above the row, if it is one such as `Last week`.
-    past_title: Option<&'a str>,
+    notes: &'a Notes<'a>,
+    echo_checker: &'a EchoChecker<'a>,
 }
 
-impl<'a> PriceReader<'a> {
-    /// Applies a subtitle or a row of units to the rows below it.
-    fn read_note(&mut self, row: Row<'a>) {
-        let subtitle = row.find_single_cell().and_then(Cell::as_text);
-        if let Some(subtitle) = subtitle {
-            self.past_title = is_past_period(subtitle).then_some(subtitle);
-        }
-        let unit = row.find_cell(PRICE).and_then(Cell::as_text);
-        if let Some(currency) = Currency::find_in_texts(subtitle.or(unit)) {
-            self.stated_currency = Some(currency);
-        }
-    }
-
+impl PriceReader<'_> {
     fn read_offer(&mut self, row: Row, lane: LaneIndex) -> Result<Offer, SheetError> {
-        if let Some(title) = self.past_title {
-            let message = format!(
-                "price is below the title {title:?}, so it may not be for this round; delete the row, or change the title"
-            );
-            return Err(row.create_error(PRICE, message));
-        }
+        let id = &self.manifest.lanes[lane.0 as usize].id;
+        self.notes.sections.check_row(row, id, PRICE)?;
         let cell = row.find_cell(PRICE);
         if cell.is_some_and(|cell| cell.is_merged_up) {
             let message = "price is merged with the cell above, so it may be for each lane or for all together; unmerge the cells, and enter one price per lane";
@@ -367,21 +350,24 @@ impl<'a> PriceReader<'a> {
             );
             return Err(row.create_error(PRICE, message));
         }
-        if let Some(currency) = row.get_currency(
-            [(PRICE, amount.currency)],
-            CURRENCY,
-            self.stated_currency.as_ref(),
-        )? {
+        let remarks = self.echo_checker.list_own_cells(row);
+        let currency = row.get_currency([(PRICE, amount.currency)], CURRENCY, remarks)?;
+        let currency =
+            self.notes
+                .currencies
+                .resolve_currency(row.number(), currency, Relevance::OtherCharge);
+        if let Some(currency) =
+            currency.map_err(|cause| row.create_error(PRICE, format!("price {cause}")))?
+        {
             self.check_currency(row, terms, currency)?;
         }
+        let get_step = |price| create_offer(manifest, lane, Some(price)).ok()?.step;
         // A carrier that sees 1850.00 does not expect 1850.004 to bid a whole step more.
         if let Some(displayed) = amount.displayed_price
-            && let Some(step) = terms.round_up(displayed, manifest.step_count)
-            && terms.get_price(step) < amount.price
-            && terms.price_step > cell.map_or(Price(0), get_display_resolution)
+            && get_step(displayed) != get_step(amount.price)
         {
             let message = format!(
-                "price is shown as {displayed}, but is {}, which rounds up to a higher step; type the price, or use ROUND in its formula",
+                "price is shown as {displayed}, but is {}, which bids another step; type the price, use ROUND in its formula, or show all of its decimal places",
                 amount.price
             );
             return Err(row.create_error(PRICE, message));
@@ -399,6 +385,10 @@ impl<'a> PriceReader<'a> {
             return check_currency(lane, Some(&currency))
                 .map_err(|error| row.create_error(PRICE, error));
         }
+        if currency == Currency::from_mark("cents") {
+            let message = "price is in cents; nothing is converted, so enter it in the unit of the lane's grid";
+            return Err(row.create_error(PRICE, message));
+        }
         let assumed = self
             .assumed_currency
             .get_or_insert_with(|| currency.clone());
@@ -408,13 +398,4 @@ impl<'a> PriceReader<'a> {
         })?;
         Ok(())
     }
-}
-
-/// Returns the value of the last digit that `cell` shows.
-fn get_display_resolution(cell: &Cell) -> Price {
-    let shown_count = match &cell.content {
-        Content::Number(_, format) => format.decimal_places.unwrap_or(Price::DECIMAL_PLACES),
-        _ => Price::DECIMAL_PLACES,
-    };
-    Price(10u64.pow(Price::DECIMAL_PLACES.saturating_sub(shown_count) as u32))
 }

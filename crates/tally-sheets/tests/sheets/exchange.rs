@@ -4,9 +4,7 @@ use rust_xlsxwriter::{ExcelDateTime, Format};
 use tally_protocol::SigningKey;
 use tally_sheets::{CarrierStatus, Errors, LaneOptions, LaneSheet, read_lanes, read_roster};
 
-use crate::fixture::*;
-
-const HEADER: &str = "lane_id,origin,destination,min_price,price_step,demand";
+use crate::fixture::{LANE_HEADER as HEADER, *};
 
 fn read_sheet(bytes: impl AsRef<[u8]>) -> Result<LaneSheet, Errors> {
     read_lanes(bytes.as_ref(), 256, &LaneOptions::default())

@@ -1,10 +1,11 @@
 //! A round to read sheets against, and assertions on errors.
 
 use std::fmt::{Debug, Display};
+use std::io::{Cursor, Write};
 
 use rust_xlsxwriter::{Workbook, Worksheet, XlsxError};
-use tally_protocol::{Lane, Manifest, Price};
-use tally_sheets::read_offers;
+use tally_protocol::{Lane, Manifest, Price, SigningKey};
+use tally_sheets::{Errors, LaneOptions, read_lanes, read_offers, read_roster};
 
 pub type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
@@ -68,4 +69,53 @@ pub fn create_workbook(
     let mut workbook = Workbook::new();
     fill(workbook.add_worksheet())?;
     Ok(workbook.save_to_buffer()?)
+}
+
+pub const LANE_HEADER: &str = "lane_id,origin,destination,min_price,price_step,demand";
+
+/// Returns the number of offers in a round whose lanes are in USD.
+pub fn count_bids(bytes: impl AsRef<[u8]>) -> Result<usize, Errors> {
+    let mut manifest = create_manifest(&["CHI-DAL", "ATL-MIA", "DEN-SEA", "12"]);
+    for lane in &mut manifest.lanes {
+        lane.currency = "USD".to_owned();
+    }
+    read_offers(&manifest, bytes.as_ref(), None).map(|offers| offers.len())
+}
+
+/// Returns the number of lanes in `template`, where `HEADER` stands for the required titles.
+pub fn count_lanes(template: &str) -> Result<usize, Errors> {
+    let text = template.replace("HEADER", LANE_HEADER);
+    read_lanes(text.as_bytes(), 256, &LaneOptions::default()).map(|sheet| sheet.lanes.len())
+}
+
+pub fn derive_key(seed: u8) -> String {
+    SigningKey::from_seed(&[seed; 32]).public_key().to_string()
+}
+
+/// Returns the number of carriers in `template`, where each `KEY` stands for another public key.
+pub fn count_carriers(template: &str) -> Result<usize, Errors> {
+    let text = (1..10).fold(template.to_owned(), |text, seed| {
+        text.replacen("KEY", &derive_key(seed), 1)
+    });
+    read_roster(text.as_bytes()).map(|entries| entries.len())
+}
+
+/// Returns `workbook` with each pair's first text replaced by its second in every part.
+pub fn replace_xml(workbook: &[u8], replacements: &[(&str, &str)]) -> TestResult<Vec<u8>> {
+    let mut archive = zip::ZipArchive::new(Cursor::new(workbook))?;
+    let mut writer = zip::ZipWriter::new(Cursor::new(Vec::new()));
+    for index in 0..archive.len() {
+        let part = archive.by_index(index)?;
+        writer.start_file(
+            str::from_utf8(part.name_raw())?,
+            zip::write::SimpleFileOptions::default(),
+        )?;
+        let xml = replacements
+            .iter()
+            .fold(std::io::read_to_string(part)?, |xml, (old, new)| {
+                xml.replace(old, new)
+            });
+        writer.write_all(xml.as_bytes())?;
+    }
+    Ok(writer.finish()?.into_inner())
 }

@@ -70,3 +70,22 @@ fn receipts_of_a_large_committee_fit_a_cell() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn text_that_is_copied_for_each_style_or_worksheet_is_limited() -> TestResult {
+    let workbook = create_workbook(|sheet| sheet.write_row(0, 0, ["lane", "price"]))?;
+    let styles = "<xf fontId=\"0\"/>".repeat(1_000) + "</cellXfs>";
+    let long_text = "x".repeat(100_000);
+    let bytes = replace_xml(
+        &workbook,
+        &[("Calibri", &long_text), ("</cellXfs>", &styles)],
+    )?;
+    assert_error_contains(count_bids(bytes), "bytes of cell styles");
+    let bytes = replace_xml(&workbook, &[("theme/theme1", &long_text)])?;
+    assert_error_contains(count_bids(bytes), "bytes in one link");
+    assert_eq!(
+        count_bids(replace_xml(&workbook, &[("</cellXfs>", &styles)])?),
+        Ok(0)
+    );
+    Ok(())
+}

@@ -270,3 +270,36 @@ fn round_without_a_currency_takes_one_currency_per_sheet() {
         &["cell B4: price is in the currency CAD"],
     );
 }
+
+#[test]
+fn detail_with_another_sign_or_order_differs() {
+    let mut manifest = create_detailed_manifest();
+    for (detail, same, other) in [
+        ("-10 F", "−10 f", "10 F"),
+        ("10 F", "+10 F", "-10 F"),
+        ("34-38 F", "34 - 38 F", "34.38 F"),
+        ("<40 t", "< 40 t", ">40 t"),
+        ("2027-03-04", "04.03.2027", "2027-04-03"),
+        ("2027-03-26", "3/26/27", "3/27/26"),
+        ("3/4/2027", "2027-03-04", "4/3/2027"),
+        ("Kühler", "K\u{fffd}hler", "B\u{fffd}che"),
+    ] {
+        manifest.lanes[0].details[3] = detail.to_owned();
+        let read_detail =
+            |text| count_offers(&manifest, &format!("lane,start,price\nA,{text},1850"));
+        assert_eq!(read_detail(same), Ok(1));
+        assert_error_contains(read_detail(other), "differs from that of lane");
+    }
+}
+
+#[test]
+fn price_on_another_basis_than_the_lane_has_is_refused() {
+    let manifest = create_detailed_manifest();
+    let read_title = |title| count_offers(&manifest, &format!("lane,{title}\nA,1850"));
+    assert_eq!(read_title("Rate per load"), Ok(1));
+    assert_error_contains(read_title("Price (per mile)"), "another basis");
+    assert_errors(
+        "lane,Price (cents)\nL3,1850",
+        &["cell B2: price is in cents"],
+    );
+}

@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use tally_protocol::{Carrier, EnrolmentRequest};
-use tally_sheets::{CarrierStatus, Format, RosterEntry, read_roster, write_roster};
+use tally_sheets::{CarrierStatus, Format, RosterEntry, read_roster_sheet, write_roster};
 
 use self::changes::Roster;
 use self::file::RosterFile;
 use crate::exit::ExitStatus;
 use crate::files::{read_file, write_file};
 use crate::output::{Output, format_table};
-use crate::sheets::InputErrors;
+use crate::sheets::{InputErrors, print_warnings};
 
 /// Far above the 500 bytes of the longest request.
 const MAX_REQUEST_SIZE: u64 = 16 << 10;
@@ -289,8 +289,10 @@ fn describe_totals(path: &Path, entries: &[RosterEntry]) -> String {
 
 fn list_carriers(path: &Path, export_path: Option<&Path>, output: &Output) -> anyhow::Result<()> {
     let mut errors = InputErrors::default();
-    let entries = errors.read_sheet(path, read_roster);
+    let sheet = errors.read_sheet(path, read_roster_sheet);
     errors.into_result()?;
+    print_warnings(path, &sheet.warnings, output);
+    let entries = sheet.entries;
     if let Some(export_path) = export_path {
         let bytes = write_roster(Format::from_path(export_path)?, &entries)?;
         write_file(export_path, |file| file.write_all(&bytes))?;

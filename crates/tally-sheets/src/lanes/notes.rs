@@ -1,0 +1,88 @@
+//! Accounts for the rows of a lane sheet that are no lanes.
+
+use super::{AMOUNT_COLUMNS, DEMAND, MIN_PRICE, PRICE_STEP};
+use crate::grid::{Cell, Content};
+use crate::identifiers::IdShapes;
+use crate::ignored::{create_ignored_error, list_fields};
+use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
+use crate::money::is_amount;
+use crate::stated_currency::StatedCurrencies;
+use crate::table::is_total_label;
+use crate::{Currency, Errors, Row, Table};
+
+/// Returns whether `row` has most of a lane in the table's columns.
+fn has_aligned_lane(row: Row) -> bool {
+    let find_cell = |column| row.find_cell(column).filter(|cell| !cell.is_merged_left);
+    let is_number = |cell: &&Cell| {
+        matches!(cell.content, Content::Number(..)) || cell.as_text().is_some_and(is_amount)
+    };
+    let texts = [LANE, ORIGIN, DESTINATION]
+        .into_iter()
+        .filter_map(find_cell);
+    let numbers = [MIN_PRICE, PRICE_STEP, DEMAND]
+        .into_iter()
+        .filter_map(find_cell);
+    // In a title, labels alternate with their values.
+    let is_title = matches!([ORIGIN, DESTINATION].map(find_cell), [Some(first), Some(second)] if is_number(&first) != is_number(&second));
+    !is_title && texts.count() >= 2 && numbers.filter(is_number).count() >= 2
+}
+
+/// Returns whether `row` has the values of a lane in any columns, or with another delimiter.
+fn has_lane_values(row: Row, shapes: &IdShapes) -> bool {
+    let mut fields = list_fields(row.list_cells());
+    fields.retain(|field| !field.text.is_empty());
+    let are_amounts = Vec::from_iter(fields.iter().map(|field| is_amount(&field.text)));
+    let amount_count = are_amounts.iter().filter(|is_amount| **is_amount).count();
+    // Labels alternate with their values.
+    let is_record = amount_count >= 3
+        && fields.len() >= amount_count + 2
+        && are_amounts.windows(2).any(|pair| pair == [true; 2]);
+    let has_id = fields
+        .iter()
+        .take_while(|field| field.offset == 0 && field.column_index == fields[0].column_index)
+        .any(|field| shapes.has_match(&field.text));
+    is_record || (has_id && fields.len() > 1)
+}
+
+/// Returns an error for each ignored row that seems to be a lane. `shapes` are those of the table's ids.
+pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
+    let mut errors = Errors::default();
+    for row in table.ignored_rows() {
+        let is_total = row
+            .list_texts()
+            .next()
+            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text));
+        if row.number() != table.header_number()
+            && !is_total
+            && (has_aligned_lane(row) || has_lane_values(row, shapes))
+            && let Some(cell) = row.list_cells().next()
+        {
+            errors.add(create_ignored_error(
+                table,
+                row,
+                cell.column_index,
+                "the values of a lane",
+            ));
+        }
+    }
+    errors
+}
+
+pub(super) fn read_stated_currencies(table: &Table) -> StatedCurrencies {
+    let get_currency = |row: Row| {
+        Currency::from_mark(
+            row.find_cell(CURRENCY)
+                .and_then(Cell::as_text)
+                .unwrap_or_default(),
+        )
+    };
+    let mut currencies =
+        StatedCurrencies::new(table, &AMOUNT_COLUMNS, table.rows().map(get_currency));
+    for (row, is_note) in table.list_body_rows() {
+        match is_note {
+            true => currencies.add_note(row.number(), row.list_cells()),
+            false => currencies.add_row(row.number()),
+        }
+    }
+    currencies
+}

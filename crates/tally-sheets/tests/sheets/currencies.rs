@@ -1,0 +1,79 @@
+//! Every statement of a currency counts, and two that differ are an error.
+
+use tally_sheets::read_offers;
+
+use crate::fixture::*;
+
+/// Checks that `template` is read if `XXX` is the lanes' currency, and is refused for another.
+#[track_caller]
+fn assert_currency_counts(template: &str) {
+    assert_eq!(
+        count_bids(template.replace("XXX", "USD")),
+        Ok(1),
+        "{template}"
+    );
+    let result = count_bids(template.replace("XXX", "CAD")).map(|_| template);
+    assert_error_contains(result, "CAD");
+}
+
+#[test]
+fn note_applies_wherever_it_is() {
+    for note in [
+        "All prices are in XXX\nThank you",
+        "Note:,All prices are in XXX",
+        "XXX",
+        ",,,,Rates in XXX",
+        "Prices in XXX\nATL-MIA,",
+        "Total (XXX),1850",
+    ] {
+        assert_currency_counts(&format!("lane,price\nCHI-DAL,1850\n\n{note}"));
+    }
+    assert_currency_counts("Item,lane,price\nPrices in XXX\n1,CHI-DAL,1850");
+    assert_currency_counts("lane,price,All prices in XXX\nCHI-DAL,1850");
+}
+
+#[test]
+fn second_currency_does_not_disable_the_check() {
+    for template in [
+        "lane,currency,price,note\nCHI-DAL,USD,1850,quoted in XXX",
+        "lane,currency,price,note\nCHI-DAL,USD,1850,team only; rate is XXX",
+        "lane,price,note\nCHI-DAL,1850,1850 XXX",
+        "lane,price,note\nCHI-DAL,1850,this one is XXX",
+        "All prices in XXX\nlane,currency,price\nCHI-DAL,USD,1850",
+        "Rates (XXX)\n1 USD = 1.35 CAD\nlane,price\nCHI-DAL,1850",
+        "All prices in XXX\nlane,price\nCHI-DAL,1850\n\nTolls are billed in EUR",
+        "All prices in USD\nlane,price\nCHI-DAL,1850\n\nNorthern lanes are in XXX",
+        "lane,Price (USD/XXX)\nCHI-DAL,1850",
+        "CDN Logistics\nlane,currency,price\nCHI-DAL,XXX,1850",
+    ] {
+        assert_currency_counts(template);
+    }
+    assert_error_contains(
+        count_lanes("Rates in GBP\nHEADER\nL1,x,y,900,5,1\n\nAll prices in EUR"),
+        "according to cell A5",
+    );
+}
+
+#[test]
+fn round_with_two_currencies_can_have_notes_for_both() {
+    let mut manifest = create_manifest(&["L1", "L2"]);
+    manifest.lanes[0].currency = "USD".to_owned();
+    manifest.lanes[1].currency = "CAD".to_owned();
+    for (text, expected) in [
+        ("lane,price\nSouth (USD)\nL1,1850\nNorth (CAD)\nL2,1850", 2),
+        ("lane,price\nSouth (USD)\nL1,1850\nNorth (CAD)\nL2,", 1),
+        (
+            "Prices in USD or CAD\nlane,price,currency\nL1,1850,USD\nL2,1850,CAD",
+            2,
+        ),
+        (
+            "Prices in USD unless noted\nlane,price\nL1,1850\nL2,C$1850",
+            2,
+        ),
+    ] {
+        assert_eq!(
+            read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len()),
+            Ok(expected)
+        );
+    }
+}

@@ -1,0 +1,184 @@
+//! Cells whose digits, formatting or stored result differ from what a person sees.
+
+use rust_xlsxwriter::{ConditionalFormatFormula, Format, Formula, Worksheet, XlsxError};
+use tally_protocol::Price;
+use tally_sheets::{LaneOptions, LaneSheet, read_lanes, read_offers};
+
+use crate::fixture::*;
+
+type SheetResult<'a> = Result<&'a mut Worksheet, XlsxError>;
+
+/// Returns a workbook that bids 1850 in B2 and has a cost of 2000 in C2, after `edit` has changed it.
+fn edit_prices(edit: impl FnOnce(&mut Worksheet) -> SheetResult) -> TestResult<Vec<u8>> {
+    create_workbook(|sheet| {
+        sheet.write_row(0, 0, ["lane", "price", "cost", "origin"])?;
+        edit(
+            sheet
+                .write(1, 0, "CHI-DAL")?
+                .write_row(1, 1, [1850, 2000])?,
+        )
+    })
+}
+
+/// Reads a workbook with one lane, after `edit` has changed it.
+fn read_edited_lanes(edit: impl FnOnce(&mut Worksheet) -> SheetResult) -> TestResult<LaneSheet> {
+    let bytes = create_workbook(|sheet| {
+        sheet.write_row(0, 0, LANE_HEADER.split(',').chain(["Temperature"]))?;
+        edit(
+            sheet
+                .write_row(1, 0, ["L1", "x", "y"])?
+                .write_row(1, 3, [1500, 5, 1])?,
+        )
+    })?;
+    Ok(read_lanes(&bytes, 256, &LaneOptions::default())?)
+}
+
+fn create_format(code: &str) -> Format {
+    Format::new().set_num_format(code)
+}
+
+#[test]
+fn hidden_digits_never_change_the_step() -> TestResult {
+    let mut manifest = create_manifest(&["CHI-DAL"]);
+    manifest.lanes[0].min_price = Price(1_849_000_000);
+    for (value, code, step_size, expected) in [
+        (1850.1, "$#,##0", "1", None),
+        (1850.002, "0.00", "1", None),
+        (1850.004, "0.00", "0.01", None),
+        (1849.6, "0", "0.1", None),
+        (1_850.000_000_01, "General", "1", None),
+        (1850.1, "$#,##0", "5", Some(1)),
+        (1849.996, "0.00", "1", Some(1)),
+    ] {
+        manifest.lanes[0].price_step = step_size.parse()?;
+        let bytes =
+            edit_prices(|sheet| sheet.write_with_format(1, 1, value, &create_format(code)))?;
+        let result = read_offers(&manifest, &bytes, None);
+        match expected {
+            Some(_) => assert_eq!(result?[0].step, expected),
+            None => assert_error_contains(result, "cell B2: price is shown as 1850.00"),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn grid_is_never_built_from_hidden_digits() -> TestResult {
+    let (formula, format) = (
+        Formula::new("=1764.71*0.85").set_result("1500.0035"),
+        create_format("0.00"),
+    );
+    let sheet = read_edited_lanes(|sheet| sheet.write_with_format(1, 3, formula, &format))?;
+    assert_eq!(sheet.lanes[0].min_price, Price(1_500_000_000));
+    assert_error_contains(
+        read_edited_lanes(|sheet| sheet.write_with_format(1, 4, 0.005, &format)),
+        "price_step is shown as 0.01, but is 0.005",
+    );
+    Ok(())
+}
+
+#[test]
+fn dash_in_a_unit_is_not_the_sign() -> TestResult {
+    for (code, expected) in [
+        ("0\" deg-F\"", "-10 deg-F"),
+        ("0\" deg-F\";-0\" deg-F\"", "-10 deg-F"),
+        ("0;0-", "10-"),
+        ("\"(F) \"0", "-(F) 10"),
+    ] {
+        let sheet =
+            read_edited_lanes(|sheet| sheet.write_with_format(1, 6, -10, &create_format(code)))?;
+        assert_eq!(sheet.lanes[0].details, [expected]);
+    }
+    Ok(())
+}
+
+#[test]
+fn hidden_column_is_ambiguous_or_causes_a_warning() -> TestResult {
+    let sheet = read_edited_lanes(|sheet| sheet.set_column_hidden(3))?;
+    assert_eq!(
+        sheet.warnings,
+        ["column \"min_price\" is hidden, but is used as min_price"]
+    );
+    let result = read_edited_lanes(|sheet| sheet.set_column_hidden(3)?.write(0, 6, "Minimum rate"));
+    assert_error_contains(result, "can be the min_price column");
+    Ok(())
+}
+
+#[test]
+fn result_that_no_spreadsheet_computed_must_follow_from_its_formula() -> TestResult {
+    let read_formula = |text: &str, result: &str| {
+        let stale_input = Formula::new("=C2").set_result("1500");
+        let bytes = edit_prices(|sheet| {
+            sheet
+                .write(1, 1, Formula::new(text).set_result(result))?
+                .write(1, 5, stale_input)
+        });
+        bytes.map(count_bids)
+    };
+    for text in [
+        "=C2*1.1",
+        "=ROUND($C$2*(1+10%),0)",
+        "=SUM(C2:D2, 200)",
+        "=CEILING(C2 - -151,50)",
+    ] {
+        assert_eq!(read_formula(text, "2200")?, Ok(1), "{text}");
+        assert_error_contains(read_formula(text, "1650")?, "may be outdated");
+    }
+    for (text, result) in [
+        ("=F2*1.1", "1650"),
+        ("=Rates!A1", "1650"),
+        ("=IF(C2>0,C2,\"no bid\")", "no bid"),
+    ] {
+        assert_error_contains(read_formula(text, result)?, "may be outdated");
+    }
+    Ok(())
+}
+
+#[test]
+fn number_that_is_shown_as_a_date_or_in_thousands_is_refused() -> TestResult {
+    let bytes = edit_prices(|sheet| sheet.write_with_format(1, 1, 1850, &create_format("0.00,")))?;
+    assert_error_contains(count_bids(&bytes), "hidden by its number format");
+    let bytes = replace_xml(&bytes, &[("<xf numFmtId=\"164\"", "<xf numFmtId=\"71\"")])?;
+    assert_error_contains(count_bids(bytes), "may show a date");
+    Ok(())
+}
+
+#[test]
+fn strikethrough_of_a_route_of_a_part_or_by_a_rule_is_refused() -> TestResult {
+    let (plain, struck) = (Format::new(), Format::new().set_font_strikethrough());
+    let bytes = edit_prices(|sheet| sheet.write_with_format(1, 3, "Boston", &struck))?;
+    assert_error_contains(count_bids(bytes), "cell D2: origin is struck through");
+    let bytes =
+        edit_prices(|sheet| sheet.write_rich_string(1, 1, &[(&plain, "$"), (&struck, "1850")]))?;
+    assert_error_contains(count_bids(bytes), "cell B2: price is partly struck through");
+    for (format, is_harmless) in [
+        (struck, false),
+        (create_format(";;;"), false),
+        (plain.set_bold(), true),
+    ] {
+        let rule = ConditionalFormatFormula::new()
+            .set_rule("=$C2>$B2")
+            .set_format(format);
+        let result = count_bids(edit_prices(|sheet| {
+            sheet.add_conditional_format(0, 1, 99, 1, &rule)
+        })?);
+        match is_harmless {
+            true => assert_eq!(result, Ok(1)),
+            false => assert_error_contains(
+                result,
+                "cell B2: price is under a conditional formatting rule",
+            ),
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "known issue: the result of a formula whose inputs were cleared is bid")]
+fn known_issue_stale_result_of_blank_inputs_is_refused() {
+    let bytes = edit_prices(|sheet| sheet.write(1, 1, Formula::new("=F2*1.1").set_result("1650")));
+    assert!(
+        count_bids(bytes.unwrap()).is_err(),
+        "known issue: the result of a formula whose inputs were cleared is bid"
+    );
+}

@@ -1,0 +1,290 @@
+//! No row is dropped or joined with another, while titles, totals and notes stay harmless.
+
+use rust_xlsxwriter::Format;
+use tally_protocol::Price;
+use tally_sheets::{LaneOptions, read_lanes, read_receipts, read_roster, write_lanes};
+
+use crate::fixture::*;
+
+#[test]
+fn stray_quotation_marks_are_refused() {
+    const EXPECTED: &str = "a quotation mark joins";
+    for text in [
+        "lane,trailer,price\nCHI-DAL,van,1850\nATL-MIA,\",1900\nDEN-SEA,\",2400\n",
+        "lane\tprice\ttrailer\nATL-MIA\t1900\t\"\nDEN-SEA\t2400\t\"\n",
+        "trailer;lane;price\n\";ATL-MIA;1900\n\";DEN-SEA;2400",
+        "lane,trailer,price\nATL-MIA,\"van,1900\nDEN-SEA,102\",2400",
+        "lane,price,notes,contact\nATL-MIA,1900,\"urgent\nDEN-SEA,2400,no tarps\"",
+        "lane,price,\"notes\nATL-MIA,1900,\"x\"",
+        "lane,trailer,team,price\nATL-MIA,\",\",1900",
+        "lane,trailer,price,notes\nATL-MIA,\"van,1900,\"urgent\"",
+        "lane,trailer,price,width\nATL-MIA,\"van,1900,102\"",
+    ] {
+        assert_error_contains(count_bids(text), EXPECTED);
+    }
+    assert_error_contains(
+        count_lanes("HEADER,notes\nL1,x,y,900,5,1,\"urgent\nL2,x,y,900,5,1,\"no tarps\""),
+        EXPECTED,
+    );
+    assert_error_contains(
+        count_carriers("id,name,key\nMC-1,\"Alder,KEY\nMC-2,\"Birch\",KEY"),
+        "cell B2: a quotation mark",
+    );
+    for note in [
+        "\"No tarps,\nno hazmat, please\"",
+        "\"Minimum\n$1,500\"",
+        "\"48\" wide",
+        "102\"",
+        "\"a \"\"b\"\"\n\"",
+    ] {
+        let text = format!(
+            "lane,price,notes\nATL-MIA,1900,{note}\nDEN-SEA,2400,{note}\n\"Best regards,\""
+        );
+        assert_eq!(count_bids(text), Ok(2), "{note}");
+    }
+}
+
+#[test]
+fn data_above_the_header_is_refused() {
+    const EXPECTED: &str = "is above the header in row 2";
+    for row in [
+        "ATL-MIA,1900",
+        "atl-mia,19",
+        "ATL-MAI,1900",
+        "ATL-MIA,decoy",
+        "ATL-MIA,#N/A",
+        "12,1900",
+        "13,1900",
+        "ATL-MAI;1900",
+        "ATL-MIA;1900",
+    ] {
+        assert_error_contains(
+            count_bids(format!("{row}\nlane,price\nDEN-SEA,1700")),
+            EXPECTED,
+        );
+    }
+    for row in ["1,x,y,900,5,1", "A,x,y,,5,1", "A;x;y;900;5;1", "L1,x"] {
+        assert_error_contains(
+            count_lanes(&format!("{row}\nHEADER\nL2,x,y,900,5,1")),
+            EXPECTED,
+        );
+    }
+    assert_error_contains(
+        count_carriers("ALDR,KEY\ncarrier_id,key\nMC-2,KEY"),
+        EXPECTED,
+    );
+    let receipts = format!(
+        "A,unknown,,{},,1\nlane_id,status,reason,bid_id,receipt,round",
+        "ab".repeat(32)
+    );
+    assert_error_contains(read_receipts(receipts.as_bytes()), EXPECTED);
+}
+
+#[test]
+fn ordinary_titles_and_footnotes_are_ignored() {
+    for row in [
+        "Rates for week 12, 2027",
+        "Week,12,2027",
+        "MC number,123456",
+        "Quote no,1850",
+        "Round,12,Week,3,Lanes,40",
+        "E-mail,dispatch@example.com",
+        "Leave the price blank (no bid)",
+        "Fuel is not included",
+        "Tolls: excluded",
+        "* CHI-DAL is valid until March 2027",
+        "Same as last week",
+        "Old Dominion Freight",
+        "Total,1850",
+    ] {
+        assert_eq!(
+            count_bids(format!("{row}\nlane,price\nCHI-DAL,1850")),
+            Ok(1),
+            "{row}"
+        );
+        assert_eq!(
+            count_lanes(&format!("{row}\nHEADER\nL1,x,y,900,5,1")),
+            Ok(1),
+            "{row}"
+        );
+        assert_eq!(
+            count_carriers(&format!("{row}\nid,key\nMC-1,KEY")),
+            Ok(1),
+            "{row}"
+        );
+        let text = format!("lane,price\nCHI-DAL,1850\n\"{row}\"\nATL-MIA,1900\n\n\"{row}\"");
+        assert_eq!(count_bids(text), Ok(2), "{row}");
+    }
+}
+
+#[test]
+fn priced_row_is_never_taken_for_a_note() {
+    for row in [
+        "DEN-SEA;1700",
+        "12|1700",
+        "\"DEN-SEA,1700\"",
+        "DEN-SEA 1700",
+        "12 1700",
+        "\"Also DEN-SEA at $1,700\"",
+        "Lane 12: 1700",
+        ",,,DEN-SEA,1700",
+        ",,,12,1700",
+    ] {
+        assert_error_contains(
+            count_bids(format!("lane,price\nCHI-DAL,1850\n{row}")),
+            "the row has an amount for lane",
+        );
+    }
+    assert_error_contains(
+        count_bids("lane,price,,,\nCHI-DAL,1850,,lane,price\nATL-MIA,,,DEN-SEA,1700"),
+        "cell D3",
+    );
+    for (name, id) in [
+        ("Total Haulage", "DEN-SAE"),
+        ("Total Haulage", "13"),
+        ("Total Haulage", ""),
+        ("", "SUM-DAL"),
+    ] {
+        assert_error_contains(
+            count_bids(format!(
+                "Carrier,lane,price\n{name},CHI-DAL,1850\n{name},{id},1700"
+            )),
+            "cell B3",
+        );
+    }
+    for row in [
+        "L2;Los Angeles;San Diego;900;5;1",
+        "\nL2,Reno",
+        ",,,,,,,L2,x,y,900,5,1",
+    ] {
+        assert_error_contains(
+            count_lanes(&format!("HEADER\nL1,x,y,900,5,1\n{row}")),
+            "the values of a lane",
+        );
+    }
+    assert_error_contains(
+        count_carriers("id,key\nMC-1,KEY\nMC-2;Birch Freight Lines;KEY"),
+        "the row has a key",
+    );
+}
+
+#[test]
+fn price_in_a_column_for_text_is_refused() {
+    for text in [
+        "lane,origin,price\nCHI-DAL,,1850\nATL-MIA,1900",
+        "lane,price,notes\nCHI-DAL,1850,\nATL-MIA,,1900",
+    ] {
+        assert_error_contains(count_bids(text), "this amount may be the row's price");
+    }
+    assert_eq!(
+        count_bids("lane,price,\nCHI-DAL,1850,1700\nATL-MIA,,1900"),
+        Ok(1)
+    );
+}
+
+#[test]
+fn carrier_without_a_key_is_no_footnote() {
+    for rows in [
+        "MC-1,KEY\nBirch Freight Lines,",
+        "MC-1,KEY\nMC-2 (key to follow),",
+        "Alder Road Haulage,KEY\n\nBirch Freight Lines,",
+    ] {
+        assert_error_contains(
+            count_carriers(&format!("id,key\n{rows}")),
+            "a carrier without a public_key",
+        );
+    }
+    for note in [
+        "Exported from our system",
+        "\nAlder Freight Exchange",
+        "Note: Two More Follow",
+    ] {
+        assert_eq!(count_carriers(&format!("id,key\nMC-1,KEY\n{note}")), Ok(1));
+    }
+}
+
+#[test]
+fn second_table_with_unknown_titles_is_refused() {
+    for header in [
+        "Route,Miles",
+        "\nLost lanes,Winning price",
+        "Strecke,Entfernung",
+        ",Miles",
+        "Route, miles",
+    ] {
+        let text = format!("lane,price\nCHI-DAL,1850\n{header}\nDEN-SEA,1550");
+        assert_error_contains(count_bids(text), "the header of another table");
+    }
+}
+
+#[test]
+fn decimal_comma_is_not_excused_as_a_trailing_delimiter() {
+    let mut manifest = create_manifest(&["A", "B"]);
+    manifest
+        .lanes
+        .iter_mut()
+        .for_each(|lane| lane.min_price = Price(0));
+    let read_prices = |price| {
+        let text = format!("lane,price,trucks,contact\nA,{price},3,\nB,{price},1,");
+        tally_sheets::read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
+    };
+    for price in ["2,45", "42,5 €", "0,125"] {
+        assert_error_contains(read_prices(price), "extra field");
+    }
+    assert_eq!(read_prices("2.45,x"), Ok(2));
+    let header = "lane,origin,destination,demand,step,min_price,Miles";
+    assert_error_contains(
+        count_lanes(&format!("{header}\nA,x,y,3,1,42,50,\nB,x,y,2,1,55,75,")),
+        "extra field",
+    );
+    assert_eq!(
+        count_lanes("HEADER\nA,x,y,9.00,5,1,\nB,x,y,9.00,5,1,"),
+        Ok(2)
+    );
+}
+
+#[test]
+fn first_row_is_not_joined_with_a_header_that_has_notes() -> TestResult {
+    let bytes = create_workbook(|sheet| {
+        sheet
+            .write_row(0, 0, ["Carrier ID (MC number)", "Public key (hex)"])?
+            .merge_range(0, 2, 0, 3, "Contact", &Format::new())?
+            .write_row(1, 0, ["MC-1", &derive_key(1), "Dispatch", "day"])
+    })?;
+    assert_eq!(read_roster(&bytes)?.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn two_versions_of_a_column_are_ambiguous() {
+    for title in ["Public key (new)", "Public key (2027)", "New key"] {
+        assert_error_contains(
+            count_carriers(&format!("id,Public key,{title}\nMC-1,KEY,KEY")),
+            "can be the public_key column",
+        );
+    }
+    assert_eq!(
+        count_carriers("id,Public key,Public key (old)\nMC-1,KEY,KEY"),
+        Ok(1)
+    );
+    let read_title = |title| count_lanes(&format!("HEADER,{title}\nL1,x,y,900.00,5.00,1,1200"));
+    for title in ["Min price (USD)", "Revised demand", "Origin (corrected)"] {
+        assert_error_contains(read_title(title), "cell G1: both");
+    }
+    assert_eq!(read_title("Origin (ZIP)"), Ok(1));
+}
+
+#[test]
+fn written_lanes_are_read_back_although_their_numbers_look_split() -> TestResult {
+    let mut manifest = create_manifest(&["A"]);
+    manifest.detail_names = vec!["Pallets".to_owned()];
+    let lane = &mut manifest.lanes[0];
+    (lane.min_price, lane.price_step) = (Price(500_000), Price(1_000_000));
+    (lane.details, lane.currency) = (vec!["EUR".to_owned()], "GBP".to_owned());
+    let bytes = write_lanes(&manifest, &manifest.lanes, tally_sheets::Format::Csv)?;
+    assert_eq!(
+        read_lanes(&bytes, 256, &LaneOptions::default())?.lanes,
+        manifest.lanes
+    );
+    Ok(())
+}
