@@ -41,6 +41,16 @@ export async function readRecord<Value>(name: string): Promise<Stored<Value> | u
     Stored<Value> | undefined;
 }
 
+/** A separate entry lets a comparison skip reading a value of many megabytes. */
+function getRevisionName(name: string): string {
+  return `${name}/revision`;
+}
+
+export async function readRevision(name: string): Promise<number> {
+  const request = (await openStore("readonly")).get(getRevisionName(name));
+  return ((await waitForRequest(request)) as number | undefined) ?? 0;
+}
+
 export async function listRecordNames(prefix: string): Promise<string[]> {
   const range = IDBKeyRange.bound(prefix, `${prefix}\uffff`);
   return (await waitForRequest((await openStore("readonly")).getAllKeys(range))) as string[];
@@ -54,8 +64,7 @@ export async function putRecord(name: string, value: unknown): Promise<void> {
 /** Replaces `revision` of a record, which is 0 if there is none, and returns the new revision. */
 export async function writeRecord(name: string, revision: number, value: unknown): Promise<number> {
   const store = await openStore("readwrite");
-  // A separate entry lets the comparison skip reading a value of many megabytes.
-  const revisionName = `${name}/revision`;
+  const revisionName = getRevisionName(name);
   return new Promise((resolve, reject) => {
     const request = store.get(revisionName);
     request.onsuccess = () => {

@@ -49,7 +49,7 @@ async function sendRequest(
   const restartTimer = (timeoutMs: number) => {
     clearTimeout(timer);
     timer = window.setTimeout(
-      () => controller.abort(new Error(`no data for ${timeoutMs} ms`)),
+      () => controller.abort(new Error(`timeout after ${timeoutMs} ms`)),
       timeoutMs,
     );
   };
@@ -66,8 +66,10 @@ async function sendRequest(
     });
     const retryAfter = response.headers.get("retry-after");
     if (retryAfter) network.handleRetryAfter(performance.now(), request, retryAfter);
+    const bodyTimeoutMs = request.getBodyTimeoutMs(response.ok);
     const handleChunk = (size: number) => {
-      restartTimer(request.idleTimeoutMs);
+      if (size === 0 || bodyTimeoutMs === undefined)
+        restartTimer(bodyTimeoutMs ?? request.idleTimeoutMs);
       if (response.ok) onProgress(size);
     };
     handleChunk(0);

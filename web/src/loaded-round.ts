@@ -40,20 +40,13 @@ export class UnpublishedDocumentError extends Error {}
 /** A weak quorum also says that the document will never exist. */
 class AbsentDocumentError extends UnpublishedDocumentError {}
 
-/**
- * Yields what `decode` makes of each node's copy of `resource` for which it does not throw.
- * A carrier's own documents need its `signer`.
- */
-async function* downloadCopies<T>(
+/** Runs `download` until a node sends a copy for which `decode` does not throw, and returns that value. */
+export async function readCopy<T>(
+  download: Download,
   network: Network,
   round: number,
-  resource: string,
   decode: (bytes: Uint8Array) => T,
-  signer?: Identity,
-): AsyncGenerator<T, void> {
-  using download = signer
-    ? Download.createSigned(network, round, resource, signer, performance.now(), Date.now())
-    : new Download(network, round, resource, performance.now());
+): Promise<T> {
   for (;;) {
     await runOperation(download, network);
     const { body } = download;
@@ -63,20 +56,25 @@ async function* downloadCopies<T>(
       throw new (download.isUnpublished(network) ? UnpublishedDocumentError : Error)(message);
     }
     try {
-      yield decode(body);
-      download.requestNextCopy(performance.now());
+      return decode(body);
     } catch (error) {
       download.rejectBody(performance.now(), network, formatError(error));
     }
   }
 }
 
-/** Returns the first value of `downloadCopies`. */
+/** See `readCopy`. A carrier's own documents need its `signer`. */
 async function downloadDocument<T>(
-  ...parameters: Parameters<typeof downloadCopies<T>>
+  network: Network,
+  round: number,
+  resource: string,
+  decode: (bytes: Uint8Array) => T,
+  signer?: Identity,
 ): Promise<T> {
-  for await (const value of downloadCopies(...parameters)) return value;
-  throw new Error("downloadCopies ends only by throwing");
+  using download = signer
+    ? Download.createSigned(network, round, resource, signer, performance.now(), Date.now())
+    : new Download(network, round, resource, performance.now());
+  return await readCopy(download, network, round, decode);
 }
 
 /** Returns what `decode` makes of the stored copy of `resource`, if there is a valid one. */
@@ -192,15 +190,6 @@ export class LoadedRound {
     await this.loadDocument("openings").catch((error: unknown) => {
       if (!(error instanceof UnpublishedDocumentError)) throw error;
     });
-  }
-
-  /** Yields what `decode` makes of the copies of `resource`, each from another node. */
-  downloadCopies<T>(
-    resource: string,
-    decode: (bytes: Uint8Array) => T,
-    signer?: Identity,
-  ): AsyncGenerator<T, void> {
-    return downloadCopies(this.network, this.terms.id, resource, decode, signer);
   }
 
   /** Loads the curve of `lane`, unless the whole result is loaded. */

@@ -108,7 +108,10 @@ async function startPage(): Promise<void> {
       link.ariaCurrent = name === route.name ? "page" : null;
       element.hidden = name !== route.name;
     }
-    monitor.requestRound(route.round === undefined ? undefined : Number(route.round));
+    monitor.requestRound(
+      route.round === undefined ? undefined : Number(route.round),
+      route.name === "round",
+    );
   };
 
   const { fingerprint, threshold, nodes } = monitor.committee;

@@ -25,28 +25,36 @@ export type { LoadedRound };
 
 /** Nodes delete old rounds, so a missing ending is requested again only rarely. */
 const ENDING_RETRY_INTERVAL_MS = 60_000;
+/** One node can report awards that no node serves, and each attempt asks all of them. */
+const AWARDS_RETRY_INTERVAL_MS = 300_000;
 
 /** The phase of the selected round, which may also be an earlier or a future one. */
-export type RoundPhase = Phase | "ended" | "completed";
+export type RoundPhase = Phase | "absent" | "ended" | "completed";
+
+/** The phases in which a round has a result, or may have one. */
+const PHASES_WITH_RESULT: RoundPhase[] = ["claiming", "concluding", "ended", "completed"];
 
 export class Monitor extends Observable {
   readonly committee: CommitteeView;
   overview: Overview;
   /** The round in the URL, if there is one. */
   requestedRound: number | undefined;
-  /** Why a document that should exist is not loaded. */
-  loadError: string | undefined;
+  /** Whether the view that has the counts of awards is shown. */
+  #showsAwardCounts = false;
+  #loadFailure: { round: number | undefined; message: string | undefined } | undefined;
   readonly #rounds = new Map<number | undefined, LoadedRound>();
   readonly #endings = new Map<number | undefined, EndingView>();
   readonly #requestedEndings = new Set<number>();
   /** The cancelled rounds that have no terms, because their keys were never generated. */
   readonly #roundsWithoutTerms = new Set<number>();
-  /** The round that is shown if no node has ever answered. */
+  /** The round that is shown while no node has reported a status. */
   #offlineRound: number | undefined;
   /** The ended rounds whose ending no node has served. */
   readonly #missingEndings = new Set<number>();
-  /** The rounds whose awards were requested after a node had reported them. */
-  readonly #requestedAwards = new Set<number>();
+  /** When the awards of each round were last requested after a node had reported them. */
+  readonly #awardRequestTimes = new Map<number, number>();
+  /** The rounds that the page has shown before their awards were posted. */
+  readonly #followedRounds = new Set<number>();
   /** The last close that the nodes reported for each round. */
   readonly #closeTimes = new Map<number | undefined, number | undefined>();
   #closeTimer: number | undefined;
@@ -84,6 +92,12 @@ export class Monitor extends Observable {
     return this.#endings.get(this.selectedRound);
   }
 
+  /** Why a document that the selected round should have is not loaded. */
+  get loadError(): string | undefined {
+    const failure = this.#loadFailure;
+    return failure?.round === this.selectedRound ? failure?.message : undefined;
+  }
+
   /** The close of the selected round, including extensions. */
   get closeTime(): number | undefined {
     return this.ending?.closeTime ?? this.#closeTimes.get(this.selectedRound);
@@ -93,11 +107,13 @@ export class Monitor extends Observable {
     const { progress, cancelledRounds } = this.overview;
     const round = this.selectedRound;
     if (this.ending) return this.ending.cancellationText ? "cancelled" : "completed";
+    if (round !== undefined && round < this.committee.firstRound) return "absent";
     if (!progress || round === undefined) return undefined;
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";
     if (cancelledRounds.includes(round)) return "cancelled";
-    return this.#missingEndings.has(round) ? "completed" : "ended";
+    // Only a round that was not cancelled has a certified result.
+    return this.#missingEndings.has(round) && this.round?.results ? "completed" : "ended";
   }
 
   /** Whether a node says that the exchange has posted the awards of the selected round. */
@@ -137,7 +153,8 @@ export class Monitor extends Observable {
     return Array.from({ length }, (_, index) => latest - index);
   }
 
-  requestRound(round: number | undefined): void {
+  requestRound(round: number | undefined, showsAwardCounts: boolean): void {
+    this.#showsAwardCounts = showsAwardCounts;
     this.requestedRound = round;
     this.#update();
   }
@@ -153,12 +170,13 @@ export class Monitor extends Observable {
     await Promise.all([
       runOperation(this.#watch, this.network, () => this.#update(), this.#watchWakeup),
       this.#loadDocuments(),
+      this.#readStoredEndings(),
     ]);
   }
 
   #update(): void {
     this.overview = this.#watch.getOverview(performance.now());
-    if (this.overview.availability === "unreachable") this.#offlineRound = this.store.rounds[0];
+    if (this.overview.availability !== "connecting") this.#offlineRound = this.store.rounds[0];
     const { progress } = this.overview;
     if (progress?.closeTime) this.#closeTimes.set(progress.round, progress.closeTime);
     // Bidding ends by the clock, also if no node says so.
@@ -166,14 +184,24 @@ export class Monitor extends Observable {
     const deadline = this.getDeadline();
     if (deadline && deadline.remainingMs > 0 && deadline.remainingMs < 3_600_000)
       this.#closeTimer = window.setTimeout(() => this.#update(), deadline.remainingMs + 10);
-    void this.#loadEnding();
+    const { selectedRound = 0 } = this;
+    void this.#loadEnding(selectedRound);
+    if (this.overview.possiblyCancelledRounds.includes(selectedRound - 1))
+      void this.#loadEnding(selectedRound - 1);
     this.#loadWakeup.set();
     this.notify();
   }
 
-  async #loadEnding(): Promise<void> {
-    const id = this.selectedRound;
-    if (id === undefined || id >= (this.overview.progress?.round ?? id)) return;
+  async #readStoredEndings(): Promise<void> {
+    for (const id of this.store.rounds) {
+      const ending = await readEnding(this.network, this.store, id);
+      if (ending) this.#endings.set(id, ending);
+    }
+    this.notify();
+  }
+
+  async #loadEnding(id: number): Promise<void> {
+    if (id < this.committee.firstRound || id >= (this.overview.progress?.round ?? id)) return;
     if (this.#requestedEndings.has(id) || this.#endings.has(id)) return;
     this.#requestedEndings.add(id);
     try {
@@ -204,11 +232,9 @@ export class Monitor extends Observable {
         this.#watch.confirmStatus(performance.now());
         this.#watchWakeup.set();
       }
-      const loadError = id === this.selectedRound ? message : undefined;
-      if (loadError !== this.loadError) {
-        this.loadError = loadError;
-        this.notify();
-      }
+      const shownError = this.loadError;
+      this.#loadFailure = { round: id, message };
+      if (this.loadError !== shownError) this.notify();
       // Each attempt asks every node, so the statuses that arrive meanwhile start no further one.
       const retryAt = performance.now() + RETRY_INTERVAL_MS;
       do await this.#loadWakeup.wait(retryAt - performance.now());
@@ -222,7 +248,9 @@ export class Monitor extends Observable {
     if (ending) this.#endings.set(id, ending);
     if (id !== this.selectedRound) return;
     const { phase } = this;
-    if (phase === "awaiting_manifest" || phase === "key_generation" || phase === "ended") return;
+    if (phase === "awaiting_manifest" || phase === "key_generation" || phase === "absent") return;
+    if (phase === "ended" && !this.#missingEndings.has(id)) return;
+    if (this.overview.progress && !this.hasAwards) this.#followedRounds.add(id);
     if (phase ? this.#roundsWithoutTerms.has(id) : !this.store.rounds.includes(id)) return;
     let round = this.#rounds.get(id);
     if (!round) {
@@ -238,14 +266,21 @@ export class Monitor extends Observable {
       this.#watchWakeup.set();
       this.notify();
     }
-    const isPublished = phase === "claiming" || phase === "concluding" || phase === "completed";
-    if (phase ? !isPublished : !(await round.hasStoredResult())) return;
+    if (phase ? !PHASES_WITH_RESULT.includes(phase) : !(await round.hasStoredResult())) return;
     await round.loadResult();
-    // In a large round, the user asks for the first counts.
-    if (round.isLoadedOnDemand && !round.documents.totals) return;
-    const isPosted = this.hasAwards && id === this.selectedRound && !this.#requestedAwards.has(id);
-    if (phase !== "completed" || (round.documents.totals && !isPosted)) return;
+    if (phase === "completed" && id === this.selectedRound) await this.#loadAwardCounts(round);
+  }
+
+  async #loadAwardCounts(round: LoadedRound): Promise<void> {
+    const { id, hasPublicClaims } = round.terms;
+    // In a large round, the user asks for counts that were posted before the page showed the round.
+    const isAwaited = this.#showsAwardCounts && this.#followedRounds.has(id) && this.hasAwards;
+    if (round.isLoadedOnDemand && !round.documents.totals && !isAwaited) return;
+    const { hasAwards } = this;
+    const retryAt = (this.#awardRequestTimes.get(id) ?? -Infinity) + AWARDS_RETRY_INTERVAL_MS;
+    const isDue = hasAwards && performance.now() >= retryAt;
+    if (!hasPublicClaims && round.documents.totals && !isDue) return;
     await round.loadAwardCounts();
-    if (isPosted) this.#requestedAwards.add(id);
+    if (hasAwards) this.#awardRequestTimes.set(id, performance.now());
   }
 }

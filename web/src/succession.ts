@@ -61,10 +61,8 @@ export class Succession {
     let intervalMs = MIN_RETRY_INTERVAL_MS;
     while (!chain.fork && chain.fingerprint === committee.fingerprint) {
       await wakeup.wait(MIN_RETRY_INTERVAL_MS);
-      // So a faulty node's status causes no request while the committee answers.
-      const { availability } = monitor.overview;
-      if (availability === "available" || availability === "delayed") continue;
-      if (!network.takeOtherCommitteeReport()) continue;
+      // So a faulty node's status causes no request while a round runs.
+      if (!monitor.overview.mayBeReplaced || !network.takeOtherCommitteeReport()) continue;
       await this.#downloadChains(network, committee.weakQuorum);
       if (chain.fork || chain.fingerprint !== committee.fingerprint) break;
       await new Wakeup().wait(intervalMs * (0.5 + Math.random()));

@@ -38,6 +38,10 @@ export async function openPage(
   return page;
 }
 
+export async function disconnect(page: Page): Promise<void> {
+  await page.route("**/v1/**", (route) => route.abort("internetdisconnected"));
+}
+
 export function getCard(page: Page, name: string): Locator {
   return page.getByRole("region", { name, exact: true });
 }

@@ -167,7 +167,7 @@ test("a healthy round ends without an outage", async () => {
   await waitForFigure(visitor, "Live nodes (5 needed)", "7 of 7");
   const recorders = await Promise.all([carrier, visitor].map(recordTexts));
   await waitForText(carrier, "The exchange has not sent its notices yet.");
-  await waitForText(getRow(getCard(visitor, "Results"), "WON"), "Undisclosed");
+  await waitForText(getRow(getCard(visitor, "Results"), "WON"), "Not posted");
   await committee.run("exchange award");
   await waitForText(carrier, "You were awarded 1 lane.");
   for (const listTexts of recorders) {

@@ -41,11 +41,8 @@ async function waitForOutput(command: string, text: string): Promise<void> {
 }
 
 async function restartNodes(indices: number[]): Promise<void> {
-  await committee.stopNodes(
-    committee.nodes.filter(({ process }) => !process?.killed),
-    "SIGTERM",
-  );
   const nodes = committee.nodes.filter((_, index) => indices.includes(index));
+  await committee.stopNodes(nodes, "SIGTERM");
   await Promise.all(nodes.map((node) => committee.startNode(node)));
 }
 
@@ -110,8 +107,31 @@ after(async () => {
   await browser.close();
 });
 
-test("an open page follows the certified successor, and bids through the surviving nodes", async () => {
+test("a page follows the successor although its own node still runs the old committee", async () => {
+  const replacedNodes = committee.nodes.slice(0, 1);
+  let visitor = await openPage(browser, "about:blank");
+  await waitUntil(
+    "a page polls the node of the leaving firm",
+    async () => {
+      await visitor.context().close();
+      visitor = await openPage(browser, "about:blank");
+      const [poll] = await Promise.all([
+        visitor.waitForRequest(/certified_since/),
+        visitor.goto(committee.pageUrl),
+      ]);
+      return replacedNodes.some(({ apiUrl }) => poll.url().startsWith(apiUrl));
+    },
+    600_000,
+  );
   await replaceCommittee(2, "exchange.key");
+  try {
+    await waitForText(visitor, "The committee has certified a successor");
+  } finally {
+    await committee.stopNodes(replacedNodes, "SIGTERM");
+  }
+});
+
+test("an open page follows the certified successor, and bids through the surviving nodes", async () => {
   await committee.run(CREATE_ROUND);
   await clickButton(page, "Continue");
   await waitForText(page, "this page reaches 3 of its 4 nodes. A new page exists");

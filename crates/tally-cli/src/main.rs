@@ -112,7 +112,15 @@ fn run_with_current_committee(matches: &ArgMatches, output: &Output) -> anyhow::
 }
 
 fn main() -> ExitCode {
-    let matches = Cli::command().get_matches();
+    let matches = Cli::command().try_get_matches().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+            let text = error.to_string();
+            let cause = text.split("\n\n").next().unwrap_or_default();
+            Output::new(true)
+                .print_error(&anyhow::anyhow!("{}", cause.trim_start_matches("error: ")));
+        }
+        error.exit()
+    });
     let output = Output::new(matches.get_flag("json"));
     let status = run_with_current_committee(&matches, &output).unwrap_or_else(|error| {
         output.print_error(&error);

@@ -1,15 +1,12 @@
 //! Checks what nodes serve about a round.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tally_protocol::api::NodeStatus;
 use tally_protocol::encoding::{DecodeError, decode_versioned};
 use tally_protocol::{
     Committee, Digest, EndingError, LaneCurve, LaneIndex, NodeId, PublicKey, PublishedClaims,
     PublishedEnding, PublishedResult, ReadRequest, ReadToken, ResultError, ResultOverview, Roster,
-    RosterEntry, RoundEnding, RoundError, RoundId, RoundStatus, SigningKey, Timestamp,
-    VerifiedRound,
+    RosterEntry, RoundEnding, RoundError, RoundId, SigningKey, Timestamp, VerifiedRound,
 };
 
 /// The largest document that a driver has to read, unless [`Document::with_source_size`] allows more.
@@ -230,64 +227,4 @@ pub fn decode_ending(
     bytes: &[u8],
 ) -> Result<RoundEnding, DocumentError> {
     Ok(decode_versioned::<PublishedEnding>(bytes)?.verify(committee, round)?)
-}
-
-/// Returns whether the node takes submissions and reports the present round and phase.
-pub fn is_status_usable(status: &NodeStatus) -> bool {
-    !status.is_recovering || status.is_admitting
-}
-
-/// Returns the lanes of `round` that enough of `statuses`, at most one per node, report as
-/// withdrawn to include an honest node's.
-pub fn list_withdrawn_lanes<'a>(
-    committee: &Committee,
-    round: RoundId,
-    statuses: impl IntoIterator<Item = &'a NodeStatus>,
-) -> Vec<LaneIndex> {
-    let mut counts = BTreeMap::<u32, usize>::new();
-    for status in statuses.into_iter().filter(|status| status.round == round) {
-        for lane in BTreeSet::from_iter(&status.withdrawn_lanes) {
-            *counts.entry(*lane).or_default() += 1;
-        }
-    }
-    counts.retain(|_, count| *count >= committee.weak_quorum());
-    counts.into_keys().map(LaneIndex).collect()
-}
-
-/// Combines `statuses`, at most one per node, or returns `None` if there are too few.
-///
-/// Every field only grows. Taking its `weak_quorum`-th highest value gives one that an honest
-/// node has reached.
-pub fn summarize_statuses(committee: &Committee, statuses: &[NodeStatus]) -> Option<RoundStatus> {
-    fn select<T: Ord>(
-        committee: &Committee,
-        statuses: &[NodeStatus],
-        get_field: impl Fn(&NodeStatus) -> T,
-    ) -> Option<(RoundId, T)> {
-        let current = statuses
-            .iter()
-            .filter(|status| status.committee == *committee.id());
-        let mut values: Vec<_> = current
-            .map(|status| (status.round, get_field(status)))
-            .collect();
-        values.sort_unstable();
-        values.into_iter().rev().nth(committee.weak_quorum() - 1)
-    }
-    let (round, phase) = select(committee, statuses, |status| status.phase)?;
-    let (_, close_time) = select(committee, statuses, |status| status.close_time)?;
-    let (_, claim_deadline) = select(committee, statuses, |status| status.claim_deadline)?;
-    let (_, is_held) = select(committee, statuses, |status| status.hold.is_some())?;
-    let (_, withdrawn_lane_count) =
-        select(committee, statuses, |status| status.withdrawn_lanes.len())?;
-    let lanes = list_withdrawn_lanes(committee, round, statuses);
-    let lanes = Vec::from_iter(lanes.into_iter().map(|lane| lane.0));
-    Some(RoundStatus {
-        withdrawn_lanes_digest: RoundStatus::hash_lanes(&lanes),
-        withdrawn_lane_count,
-        round,
-        phase,
-        close_time,
-        is_held,
-        claim_deadline,
-    })
 }

@@ -1,7 +1,7 @@
 //! Gets a document from any one node.
 //!
-//! A download is never abandoned for being slow, since the client's own link may be the cause. It is
-//! compared with a second one for a moment instead, and the faster continues.
+//! The client's own link may be why a download is slow. So it is compared with a second one for a
+//! moment, and the faster continues. It is abandoned only if it could not end in any useful time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,6 +26,13 @@ const TRIAL_DURATION: Duration = Duration::from_secs(3);
 const FIRST_TRIAL_AGE: Duration = Duration::from_secs(10);
 /// The second download has to start over, so it must be this many times faster.
 const TRIAL_FACTOR: usize = 4;
+/// The first comparison starts at this age if less has arrived than half of what 128 kbit/s deliver.
+const EARLY_TRIAL_AGE: Duration = Duration::from_secs(1);
+const EARLY_TRIAL_SIZE: usize = 8_000;
+/// From [`FIRST_TRIAL_AGE`] on, a response below this rate in bytes per second has failed.
+const MIN_RATE: u64 = 500;
+/// How long one node may take to send a document that a weak quorum does not have.
+const DENIED_DOCUMENT_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Debug)]
 struct Attempt {
@@ -105,6 +112,11 @@ impl Download {
         }
     }
 
+    /// Asks the remaining nodes for `document` instead.
+    pub fn replace_document(&mut self, document: Document) {
+        self.document = document;
+    }
+
     /// The node whose body was rejected last.
     pub fn last_invalid_source(&self) -> Option<NodeId> {
         self.last_invalid_source
@@ -156,8 +168,49 @@ impl Download {
         true
     }
 
+    /// Makes the nodes that were asked before the attempt `id` the last choice, and its `node` the first.
+    fn demote_overtaken_nodes(
+        &self,
+        now: Duration,
+        health: &mut HealthTable,
+        id: RequestId,
+        node: NodeId,
+    ) {
+        for (_, attempt) in self.requests.pending.range(..id) {
+            health.demote_node(attempt.node, now);
+            health.prefer_node(node);
+        }
+    }
+
+    fn record_failure(&mut self, now: Duration, node: NodeId, failure: Failure) {
+        self.source.take_if(|source| source.node == node);
+        self.failures.insert(node, failure);
+        if self.retry_until.is_some() {
+            self.next_request_at = self.next_request_at.min(now + RETRY_INTERVAL);
+        } else {
+            self.excluded.insert(node);
+            self.next_request_at = now;
+        }
+    }
+
+    /// Returns whether a response of this `age` and `received_size` is given up without a faster one.
+    fn is_too_slow(&self, committee: &Committee, age: Duration, received_size: usize) -> bool {
+        let is_denial = |failure: &&Failure| matches!(failure, Failure::Api(error) if matches!(error.code, ErrorCode::NotFound | ErrorCode::NotAvailable));
+        let is_denied = self.failures.len() + 1 >= committee.threshold()
+            && self.failures.values().filter(is_denial).count() >= committee.weak_quorum();
+        (age >= FIRST_TRIAL_AGE && (received_size as u64) < MIN_RATE * age.as_secs())
+            || (age >= DENIED_DOCUMENT_TIMEOUT && is_denied)
+    }
+
     /// Makes the attempt `id` the source, and cancels the others.
-    fn select_source(&mut self, now: Duration, id: RequestId, node: NodeId) {
+    fn select_source(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        id: RequestId,
+        node: NodeId,
+    ) {
+        self.demote_overtaken_nodes(now, health, id, node);
         self.requests
             .cancel_requests(|attempt| attempt.node != node);
         let kept = self.source.filter(|source| source.id == id);
@@ -177,12 +230,26 @@ impl Download {
         let received_size = self.requests.pending[&source.id].received_size;
         let due_at = match source.trial {
             Some((end, _)) => end,
+            None if received_size < EARLY_TRIAL_SIZE
+                && source.next_trial_at == source.opened_at + FIRST_TRIAL_AGE =>
+            {
+                source.opened_at + EARLY_TRIAL_AGE
+            }
             None => source
                 .next_trial_at
                 .min(source.progress_at + TRIAL_DURATION),
         };
         if now < due_at {
-            return due_at;
+            // The next node takes the place of one that has failed or has not started its response.
+            let has_rival = (self.requests.pending.iter())
+                .any(|(id, attempt)| *id != source.id && attempt.received_size > 0);
+            if source.trial.is_none()
+                || has_rival
+                || (now >= self.next_request_at && !self.start_attempt(now, health))
+            {
+                return due_at;
+            }
+            return due_at.min(self.next_request_at);
         }
         if let Some((_, initial_size)) = source.trial {
             let required_size = TRIAL_FACTOR * received_size.saturating_sub(initial_size);
@@ -195,13 +262,23 @@ impl Download {
             let (id, node) = faster.map_or((source.id, source.node), |(id, attempt)| {
                 (*id, attempt.node)
             });
-            self.select_source(now, id, node);
+            self.select_source(now, health, id, node);
+            let age = now.saturating_sub(source.opened_at);
+            if id == source.id && self.is_too_slow(&health.committee, age, received_size) {
+                let message = format!(
+                    "the response is too slow: {received_size} bytes in {} s",
+                    age.as_secs()
+                );
+                self.requests.cancel_request(id);
+                health.penalize_node(now, node);
+                self.record_failure(now, node, Failure::Other(message));
+            }
         } else {
             self.start_attempt(now, health);
             let trial = Some((now + TRIAL_DURATION, received_size));
             self.source = Some(Source { trial, ..source });
         }
-        now + TRIAL_DURATION
+        now + RETRY_INTERVAL
     }
 }
 
@@ -234,7 +311,7 @@ impl Operation for Download {
     fn handle_progress(
         &mut self,
         now: Duration,
-        _: &NodeHealth,
+        health: &NodeHealth,
         id: RequestId,
         received_size: usize,
     ) {
@@ -244,7 +321,7 @@ impl Operation for Download {
         attempt.received_size = received_size;
         let node = attempt.node;
         match &mut self.source {
-            None => self.select_source(now, id, node),
+            None => self.select_source(now, &mut health.lock(), id, node),
             Some(source) if source.id == id => source.progress_at = now,
             Some(_) => {}
         }
@@ -253,7 +330,7 @@ impl Operation for Download {
     fn handle_response(
         &mut self,
         now: Duration,
-        _: &NodeHealth,
+        health: &NodeHealth,
         id: RequestId,
         response: Response,
     ) {
@@ -261,17 +338,11 @@ impl Operation for Download {
             return;
         };
         if let Response::Body(body) = response {
+            self.demote_overtaken_nodes(now, &mut health.lock(), id, node);
             (self.body, self.source) = (Some((node, body)), None);
             return self.requests.cancel_requests(|_| true);
         }
-        self.source.take_if(|source| source.id == id);
-        self.failures.insert(node, response.into_failure());
-        if self.retry_until.is_some() {
-            self.next_request_at = self.next_request_at.min(now + RETRY_INTERVAL);
-        } else {
-            self.excluded.insert(node);
-            self.next_request_at = now;
-        }
+        self.record_failure(now, node, response.into_failure());
     }
 
     fn next_wakeup(&self) -> Option<Duration> {

@@ -25,6 +25,7 @@ mod http;
 mod operation;
 mod prepare;
 mod request;
+mod statuses;
 mod verdict;
 mod watch;
 
@@ -42,7 +43,6 @@ pub use delivery::{DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
     Document, DocumentError, MAX_DOCUMENT_SIZE, decode_claims, decode_curve, decode_ending,
     decode_overview, decode_result, decode_roster_entry, decode_round, decode_whole_round,
-    is_status_usable, list_withdrawn_lanes, summarize_statuses,
 };
 pub use download::Download;
 pub use health::{NodeHealth, Profile};
@@ -57,6 +57,9 @@ pub use prepare::{
     prepare_bid_from_answers, sign_submissions, sign_submissions_of_size,
 };
 pub use request::{Call, Failure, Request, Response};
+pub use statuses::{
+    has_quorum, is_cut_off_minority, is_status_usable, list_withdrawn_lanes, summarize_statuses,
+};
 pub use tally_protocol::RoundStatus;
 pub use verdict::{Evidence, EvidenceError, Subject, Verdict};
 pub use watch::{Activity, Availability, Outlook, WARM_NODE_COUNT, WARM_UP_LEAD, Watch};

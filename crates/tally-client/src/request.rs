@@ -148,6 +148,13 @@ impl Request {
         }
     }
 
+    /// Returns the time after the headers by which the body must have ended. The operations bound the
+    /// other responses, by asking further nodes.
+    pub fn get_body_timeout(&self, is_success: bool) -> Option<Duration> {
+        let is_status = matches!(self.call, Call::Status | Call::StatusChange { .. });
+        (is_status || !is_success).then_some(Duration::from_secs(10))
+    }
+
     /// Returns the path and query, to be appended to the node's `api_url`.
     pub fn get_path(&self) -> String {
         match &self.call {

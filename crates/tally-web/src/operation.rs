@@ -12,7 +12,7 @@ use crate::network::Network;
 use crate::request::{Command, HttpRequest, HttpResponse};
 use crate::round::Round;
 
-/// A page is left open, and a bid can be delayed by a partition that lasts until after the close.
+/// While the round runs, the page starts another transfer after this time.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 /// Exports the methods of [`Operation`] for the field `machine` of each type.
@@ -100,7 +100,7 @@ impl Transfer {
 /// See [`tally_client::Download`].
 #[wasm_bindgen]
 pub struct Download {
-    machine: tally_client::Download,
+    pub(crate) machine: tally_client::Download,
 }
 
 #[wasm_bindgen]

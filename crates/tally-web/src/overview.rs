@@ -45,7 +45,10 @@ define_views! {
         ready_nodes: Vec<u8>,
         recovering_nodes: Vec<u8>,
         cancelled_rounds: Vec<f64>,
+        possibly_cancelled_rounds: Vec<f64>,
         awarded_rounds: Vec<f64>,
+        /// See [`tally_client::Watch::may_be_replaced`].
+        may_be_replaced: bool,
     }
 }
 
@@ -77,6 +80,8 @@ impl Watch {
             ready_nodes: list_ids(outlook.ready_nodes),
             recovering_nodes: list_ids(outlook.recovering_nodes),
             cancelled_rounds: list_rounds(&activity.cancelled_rounds),
+            possibly_cancelled_rounds: list_rounds(&activity.possibly_cancelled_rounds),
+            may_be_replaced: self.machine.may_be_replaced(),
             awarded_rounds: list_rounds(&activity.awarded_rounds),
         };
         Ok(overview.into_ts()?)

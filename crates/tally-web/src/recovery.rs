@@ -1,12 +1,14 @@
 //! The recovery of the carrier's bids from its key.
 
 use tally_client::{RecordedItems, RecoveryScope, RecoveryStep};
-use tally_protocol::ItemKind;
+use tally_protocol::{ItemKind, Timestamp};
 use wasm_bindgen::prelude::*;
 
 use crate::book::{Book, split_jobs};
 use crate::identity::Identity;
 use crate::job::Job;
+use crate::network::Network;
+use crate::operation::Download;
 use crate::round::Round;
 
 #[wasm_bindgen(typescript_custom_section)]
@@ -31,10 +33,36 @@ impl Recovery {
         Self(tally_client::Recovery::new(&round.verified, scope))
     }
 
-    /// See [`tally_client::Recovery::get_resource`].
-    #[wasm_bindgen(js_name = getResource)]
-    pub fn get_resource(&self, book: &Book) -> String {
-        self.0.get_resource(&book.book)
+    /// Returns the download of the next node's list, which continues the `previous` one.
+    #[wasm_bindgen(js_name = requestCopy)]
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "the bindings cannot borrow through a struct"
+    )]
+    pub fn request_copy(
+        &self,
+        previous: Option<Download>,
+        network: &Network,
+        round: &Round,
+        identity: &Identity,
+        book: &Book,
+        now_ms: f64,
+        wall_time_ms: f64,
+    ) -> Download {
+        let wall_time = Timestamp(wall_time_ms as u64);
+        let document = self.0.get_document(
+            &network.committee,
+            &round.verified,
+            &identity.0,
+            &book.book,
+            wall_time,
+        );
+        let Some(mut download) = previous else {
+            return Download::from_document(document, now_ms);
+        };
+        download.machine.replace_document(document);
+        download.request_next_copy(now_ms);
+        download
     }
 
     /// Verifies and adds the list of a node that has not answered before.

@@ -83,6 +83,12 @@ impl HttpRequest {
         Request::IDLE_TIMEOUT.as_millis() as f64
     }
 
+    /// See [`Request::get_body_timeout`].
+    #[wasm_bindgen(js_name = getBodyTimeoutMs)]
+    pub fn get_body_timeout_ms(&self, is_success: bool) -> Option<f64> {
+        Some(self.request.get_body_timeout(is_success)?.as_millis() as f64)
+    }
+
     /// The time without headers after which the request has failed.
     #[wasm_bindgen(getter, js_name = timeoutMs)]
     pub fn timeout_ms(&self) -> f64 {

@@ -68,6 +68,12 @@ function renderClaimStep(session: Session, actions: Actions): Child[] {
     session.deliveryCount === 0 && session.lanes.some(({ claim }) => isUndecided(claim));
   const receivedCount = session.lanes.filter(({ claim }) => claim?.status === "accepted").length;
   return [
+    !session.hasAllBids &&
+      createNotice(
+        "warning",
+        createElement("strong", {}, "Keep this page open. "),
+        "It is still looking for bids that you sent from another device, which need a claim too.",
+      ),
     count > 0 &&
       createNotice(
         "warning",
@@ -160,19 +166,23 @@ export function createAwardsCard(session: Session, monitor: Monitor): HTMLElemen
   const card = createCard("Your awards", summary, actions.errors, table.element);
   const guard = createChangeGuard();
   const render = () => {
-    const { lanes, outcomes, task, deliveryCount, recoveryError } = session;
+    const { lanes, outcomes, task, deliveryCount, recoveryError, hasAllBids } = session;
     const isClaiming = monitor.phase === "claiming";
-    guard([lanes, isClaiming, task === undefined, deliveryCount === 0, recoveryError], () => {
-      table.element.hidden = outcomes.length === 0;
-      card.hidden = !session.round.results || (outcomes.length === 0 && !recoveryError);
-      if (card.hidden) return;
-      setChildren(
-        summary,
-        recoveryError && createNotice("warning", recoveryError),
-        ...(isClaiming ? renderClaimStep : renderEnding)(session, actions),
-      );
-      table.setRows(listRows(session));
-    });
+    guard(
+      [lanes, isClaiming, task === undefined, deliveryCount === 0, recoveryError, hasAllBids],
+      () => {
+        table.element.hidden = outcomes.length === 0;
+        const hasMessage = recoveryError !== undefined || (isClaiming && !hasAllBids);
+        card.hidden = !session.round.results || (outcomes.length === 0 && !hasMessage);
+        if (card.hidden) return;
+        setChildren(
+          summary,
+          recoveryError && createNotice("warning", recoveryError),
+          ...(isClaiming ? renderClaimStep : renderEnding)(session, actions),
+        );
+        table.setRows(listRows(session));
+      },
+    );
   };
   session.subscribe(render);
   monitor.subscribe(render);

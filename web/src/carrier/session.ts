@@ -3,6 +3,7 @@
 import {
   Awards,
   Book,
+  type Download,
   type Identity,
   type ItemView,
   type Kind,
@@ -16,7 +17,7 @@ import {
 
 import { runOperation } from "../http";
 import type { JobRunner } from "../jobs";
-import { UnpublishedDocumentError } from "../loaded-round";
+import { UnpublishedDocumentError, readCopy } from "../loaded-round";
 import type { LoadedRound, Monitor } from "../monitor";
 import { Observable, Wakeup } from "../signal";
 import { formatError } from "../ui/dom";
@@ -28,6 +29,8 @@ const REFRESH_INTERVAL_MS = 200;
 /** A failed attempt has asked every node, so the interval between attempts doubles up to a limit. */
 const MIN_RETRY_INTERVAL_MS = 4_000;
 const MAX_RETRY_INTERVAL_MS = 900_000;
+/** The longest pause between two deliveries of the same items. */
+const MAX_RESUME_INTERVAL_MS = 30_000;
 
 /** How long a recovery waits for verdicts. It then continues, and is repeated later. */
 const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
@@ -54,6 +57,8 @@ export class Session extends Observable {
   readonly awards = new Awards();
   /** Why the book could not be compared with the committee's record. */
   recoveryError: string | undefined;
+  /** Whether the book has been compared with the closed set of bids. */
+  hasAllBids = false;
   /** Why it is not known whether the exchange has posted the awards. */
   awardsError: string | undefined;
   readonly #startedSteps = new Set<string>();
@@ -67,6 +72,7 @@ export class Session extends Observable {
   /** The outcome of loading saved bids, until the next task. */
   mergeReport: MergeView | undefined;
   #isAwardReported = false;
+  #resumeIntervalMs = MIN_RETRY_INTERVAL_MS;
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
   #book: Book;
@@ -94,8 +100,7 @@ export class Session extends Observable {
     const { id } = round.terms;
     const vault = await BookVault.open(identity, monitor.network.getRoundFingerprint(id), id);
     const session = new Session(round, identity, monitor, jobs, vault);
-    session.#savedBytes = await vault.load();
-    session.#revertBook();
+    await session.#loadBook();
     session.refresh();
     void session.#runTask(() => session.#resumeDeliveries());
     return session;
@@ -118,6 +123,13 @@ export class Session extends Observable {
     this.notify();
   }
 
+  /** Takes over what another tab has saved since this one last did. */
+  async adoptSavedBook(): Promise<void> {
+    await this.#runExclusively(async () => {
+      if (await this.#loadBook()) await this.#resumeDeliveries();
+    }).catch((error: unknown) => this.#showError(error));
+  }
+
   /** Starts what the round's progress calls for: recovering bids from the key, and loading awards. */
   followRound(): void {
     const { monitor, round } = this;
@@ -136,8 +148,10 @@ export class Session extends Observable {
     return this.monitor.round === this.round && this.monitor.phase === "cancelled";
   }
 
-  /** The lanes that the nodes report as withdrawn while the round runs. */
+  /** The withdrawn lanes by the result, and before that by the nodes' reports. */
   get withdrawnLanes(): number[] {
+    const { results } = this.round;
+    if (results) return results.flatMap(({ status }, lane) => (status === "withdrawn" ? lane : []));
     const { progress } = this.monitor.overview;
     return progress?.round === this.round.terms.id ? progress.withdrawnLanes : [];
   }
@@ -190,9 +204,10 @@ export class Session extends Observable {
     });
   }
 
-  /** Makes `offers` the only unsent bids, and sends them if `shouldSend` is set. */
-  submitOffers(offers: OfferView[], shouldSend: boolean): Promise<boolean> {
+  /** Makes the `reviewed` offers the only unsent bids, and sends them if `shouldSend` is set. */
+  submitOffers(reviewed: OfferView[], shouldSend: boolean): Promise<boolean> {
     return this.#runTask(async () => {
+      const offers = this.#removeDisplacedOffers(reviewed);
       const outputs = await this.#runJobs(
         "Encrypting",
         this.#book.createBidJobs(this.identity, offers),
@@ -216,6 +231,16 @@ export class Session extends Observable {
   /** Resends the sent items that have no verdict, with the same bytes. */
   resendUndecided(kind: Kind): Promise<boolean> {
     return this.#runTask(() => this.#startDeliveries(kind, false));
+  }
+
+  /** Returns those of `offers` on whose lane no bid of another device has been found since the review. */
+  #removeDisplacedOffers(offers: OfferView[]): OfferView[] {
+    const finalLanes = this.lanes.filter((saved) => saved.isFinal);
+    const finalPrices = new Map(finalLanes.map(({ lane, price }) => [lane, price]));
+    for (const { lane, roundedPrice } of offers)
+      if (finalPrices.has(lane) && finalPrices.get(lane) !== roundedPrice)
+        this.displacedPrices.set(lane, roundedPrice);
+    return offers.filter(({ lane }) => !finalPrices.has(lane));
   }
 
   /** Repeats `step` until it succeeds, unless a step of this `name` was started before. */
@@ -285,28 +310,41 @@ export class Session extends Observable {
 
   async #runRecovery(isThorough: boolean): Promise<void> {
     const { identity, round } = this;
+    await this.adoptSavedBook();
     using recovery = new Recovery(round.core, isThorough);
-    const copies = round.downloadCopies(
-      recovery.getResource(this.#book),
-      (bytes) => recovery.addCopy(round.core, identity, bytes),
-      identity,
-    );
+    const { network } = this.monitor;
+    let download: Download | undefined;
+    const fetchCopy = () => {
+      download = recovery.requestCopy(
+        download,
+        network,
+        round.core,
+        identity,
+        this.#book,
+        performance.now(),
+        Date.now(),
+      );
+      return readCopy(download, network, round.terms.id, (bytes) =>
+        recovery.addCopy(round.core, identity, bytes),
+      );
+    };
     try {
       let hasAllVerdicts = true;
       for (;;) {
         const step = await this.#runExclusively(() => recovery.takeStep(identity, this.#book));
         if (step === "done") break;
-        else if (step === "copy") await copies.next();
+        else if (step === "copy") await fetchCopy();
         else if (typeof step !== "string") await this.#openRecordedBids(step);
         else if (!(await this.#fetchVerdicts(step))) hasAllVerdicts = false;
       }
       if (isThorough && !hasAllVerdicts) throw new Error("Some answers are not yet known.");
+      this.hasAllBids ||= isThorough;
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {
       this.recoveryError = `Bids from another device may be missing. ${formatError(error)}`;
       throw error;
     } finally {
-      await copies.return();
+      download?.free();
       this.notify();
     }
   }
@@ -355,6 +393,11 @@ export class Session extends Observable {
     });
   }
 
+  #showError(error: unknown): void {
+    this.error = formatError(error);
+    this.notify();
+  }
+
   #showTask(label: string, fraction?: number): void {
     this.task = { label, fraction };
     this.notify();
@@ -363,6 +406,16 @@ export class Session extends Observable {
   #runJobs(label: string, jobs: Uint8Array[]): Promise<Uint8Array[]> {
     this.#showTask(label, 0);
     return this.jobs.runJobs(this.round, jobs, (fraction) => this.#showTask(label, fraction));
+  }
+
+  /** Replaces the book by the saved one if that is newer, and returns whether it was. */
+  async #loadBook(): Promise<boolean> {
+    const previous = this.#savedBytes;
+    await this.vault.load((bytes) => {
+      this.#savedBytes = bytes;
+      this.#revertBook();
+    });
+    return this.#savedBytes !== previous;
   }
 
   #revertBook(): void {
@@ -393,6 +446,14 @@ export class Session extends Observable {
     for (const kind of ["bid", "claim"] as const) {
       if (lanes.some((lane) => isUndecided(lane[kind]))) await this.#startDeliveries(kind, false);
     }
+  }
+
+  /** An outage of any length can end in an extension, so no delivery is given up while the round runs. */
+  async #resumeAfterTimeout(): Promise<void> {
+    const intervalMs = this.#resumeIntervalMs;
+    this.#resumeIntervalMs = Math.min(2 * intervalMs, MAX_RESUME_INTERVAL_MS);
+    await new Wakeup().wait(intervalMs * (0.5 + Math.random()));
+    await this.#runTask(() => this.#resumeDeliveries());
   }
 
   /** Resolves once the book is saved. `onEnd` follows the last verdict. */
@@ -434,6 +495,11 @@ export class Session extends Observable {
     }
     this.deliveryCount--;
     this.notify();
+    const hasEnded = (this.monitor.overview.progress?.round ?? 0) > this.round.terms.id;
+    const hasUndecided = this.lanes.some(
+      ({ bid, claim }) => isUndecided(bid) || isUndecided(claim),
+    );
+    if (hasUndecided && !hasEnded && this.deliveryCount === 0) void this.#resumeAfterTimeout();
     // The name has the lanes, so that a recovery whose verdicts leave them unchanged starts no other.
     const duplicates = this.lanes.filter(({ bid }) => bid.refusal?.code === "duplicate");
     if (duplicates.length > 0 && !this.round.terms.hasPublicClaims)

@@ -5,7 +5,7 @@
 
 import { Identity } from "tally-web";
 
-import { readRecord, writeRecord } from "../database";
+import { readRecord, readRevision, writeRecord } from "../database";
 import {
   type Ciphertext,
   decrypt,
@@ -81,6 +81,7 @@ export class KeyVault {
 /** The saved bids of one key in one round. */
 export class BookVault {
   #revision = 0;
+  #loadCount = 0;
   #lastSave: Promise<unknown> = Promise.resolve();
 
   private constructor(
@@ -93,19 +94,31 @@ export class BookVault {
     return new BookVault(name, await deriveRecordKey(identity, name));
   }
 
-  async load(): Promise<Uint8Array | undefined> {
-    const stored = await readRecord<Ciphertext>(this.name);
-    this.#revision = stored?.revision ?? 0;
-    return stored && decrypt(this.key, stored.value, "The bids saved in this browser are damaged.");
+  /** Passes the saved bids to `onLoad`, unless this tab has loaded or saved that revision. */
+  load(onLoad: (bytes: Uint8Array) => void): Promise<void> {
+    return this.#runInOrder(async () => {
+      if (this.#revision > 0 && (await readRevision(this.name)) === this.#revision) return;
+      const stored = await readRecord<Ciphertext>(this.name);
+      if (!stored) return;
+      onLoad(await decrypt(this.key, stored.value, "The bids saved in this browser are damaged."));
+      this.#revision = stored.revision;
+      this.#loadCount++;
+    });
   }
 
   /** Resolves when `bytes` are synced. Saves take effect in the order of the calls. */
   save(bytes: Uint8Array): Promise<void> {
-    const write = async () => {
-      this.#revision = await writeRecord(this.name, this.#revision, await encrypt(this.key, bytes));
-    };
-    const save = this.#lastSave.then(write, write);
-    this.#lastSave = save;
-    return save;
+    const loadCount = this.#loadCount;
+    return this.#runInOrder(async () => {
+      // Bytes from before a load lack what the other tab has saved, so they match no revision.
+      const revision = loadCount === this.#loadCount ? this.#revision : -1;
+      this.#revision = await writeRecord(this.name, revision, await encrypt(this.key, bytes));
+    });
+  }
+
+  #runInOrder(access: () => Promise<void>): Promise<void> {
+    const result = this.#lastSave.then(access, access);
+    this.#lastSave = result;
+    return result;
   }
 }

@@ -42,8 +42,10 @@ async function createSessionCards(
   if ((await round.findCarrierId(identity)) === undefined) return [];
   const session = await Session.open(round, identity, monitor, jobs);
   const prices = new PricesCard(session, jobs);
-  const guard = createChangeGuard();
+  const [guard, biddingGuard] = [createChangeGuard(), createChangeGuard()];
   monitor.subscribe(() => {
+    // Bids that are unsent at the close may have been sent from another tab.
+    biddingGuard([monitor.mayBeBidding], () => void session.adoptSavedBook());
     prices.element.hidden = !monitor.mayBeBidding;
     guard([round.results, session.isCancelled, session.withdrawnLanes.length], () =>
       session.refresh(),
@@ -68,6 +70,7 @@ async function createSessionCards(
     if (
       session.task ||
       session.deliveryCount > 0 ||
+      (monitor.round === round && monitor.phase === "claiming" && !session.hasAllBids) ||
       (prices.hasUnsavedChanges && !prices.element.hidden)
     )
       event.preventDefault();

@@ -41,6 +41,7 @@ const PHASES: Record<
     description: "Claims have closed. The nodes are certifying them.",
     stalledDescription: "The result is published.",
   },
+  absent: { stageIndex: -1, description: "The committee of this page has no such round." },
   ended: { stageIndex: -1, description: "The round has ended." },
   completed: { stageIndex: STAGES.length, description: "The round is complete." },
   cancelled: { stageIndex: -1, description: "The round was cancelled, and has no result." },
@@ -100,6 +101,11 @@ function listWarnings(monitor: Monitor): string[] {
       `The round was extended. It was to close on ${formatTime(round.terms.closeTime)}.`,
     );
   }
+  const previous = (monitor.selectedRound ?? 0) - 1;
+  if ((phase === "key_generation" || phase === "bidding") && monitor.isCancelled(previous))
+    warnings.push(
+      `Round ${previous} was cancelled, and its bids are not carried over: bid again in this round.`,
+    );
   const withdrawnIds = (progress?.withdrawnLanes ?? []).flatMap(
     (index) => round?.lanes[index]?.id ?? [],
   );
@@ -132,8 +138,10 @@ function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] 
   ];
 }
 
-function describePhase({ phase, overview, ending }: Monitor): string {
+function describePhase({ phase, overview, ending, loadError }: Monitor): string {
   if (phase === "cancelled" && ending?.cancellationText) return ending.cancellationText;
+  if (phase === "ended" && loadError)
+    return "The round has ended. The page cannot tell whether it was cancelled.";
   if (!phase) return "Asking the nodes for the current round.";
   // Without a quorum, the nodes make no progress with what the phase's description says they do.
   const isStalled = overview.availability === "delayed" || overview.availability === "unreachable";

@@ -12,9 +12,10 @@ export function createPreviousRoundLink(
   const element = createElement("p", { className: "previous" });
   const guard = createChangeGuard();
   monitor.subscribe(() => {
-    const { selectedRound = 0 } = monitor;
+    const { selectedRound = 0, overview } = monitor;
     const previous = monitor
       .listRounds()
+      .filter((round) => !overview.possiblyCancelledRounds.includes(round))
       .find((round) => round < selectedRound && !monitor.isCancelled(round));
     guard([previous], () =>
       setChildren(

@@ -56,6 +56,18 @@ function createCarrierList(title: string, carrierIds: string[]): Child[] {
     : [];
 }
 
+/** The dialog that was opened last in each round. */
+const laneDialogs = new WeakMap<LoadedRound, { dialog: HTMLDialogElement; row: Row }>();
+
+/** Replaces an open dialog whose lane's awards differ in `rows`. */
+function updateLaneDialog(round: LoadedRound, rows: Row[]): void {
+  const shown = laneDialogs.get(round);
+  const row = rows.find(({ lane }) => lane === shown?.row.lane);
+  if (!shown?.dialog.open || !row || row.unfilled === shown.row.unfilled) return;
+  shown.dialog.close();
+  openLaneDialog(round, row);
+}
+
 function openLaneDialog(round: LoadedRound, row: Row): void {
   const { lane, status, clearingPrice, unfilled } = row;
   const explanations: Record<LaneStatus, string | undefined> = {
@@ -80,6 +92,7 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
     ]),
     explanation && createNotice("neutral", explanation),
   );
+  laneDialogs.set(round, { dialog, row });
   const plot = dialog.appendChild(createElement("div"));
   const guard = createChangeGuard();
   const drawPlot = () => {
@@ -105,6 +118,14 @@ function openLaneDialog(round: LoadedRound, row: Row): void {
       ),
     );
   }
+}
+
+/** The totals alone promise no award, since the exchange can still re-list a short lane. */
+function isAwardPending(
+  { documents }: LoadedRound,
+  { winnerCount = 0, undisclosed = 0 }: Row,
+): boolean {
+  return !documents.claims && !documents.openings && winnerCount + undisclosed > 0;
 }
 
 function formatWinnerCount({ winnerCount, undisclosed }: Row): string | undefined {
@@ -156,7 +177,7 @@ function createColumns(round: LoadedRound, hasAwards: boolean): Column<Row>[] {
       {
         title: "Awarded",
         className: "number",
-        render: formatWinnerCount,
+        render: (row) => (isAwardPending(round, row) ? "Not posted" : formatWinnerCount(row)),
       },
       {
         title: "Unfilled",
@@ -201,8 +222,9 @@ export function createResultsCard(
     const result = results[lane.index];
     return result ? [{ ...result, lane }] : [];
   });
-  const { claims, totals, openings } = round.documents;
+  const { claims, totals } = round.documents;
   const hasAwards = (claims ?? totals) !== undefined;
+  const isPending = rows.some((row) => isAwardPending(round, row));
   const filters: Record<string, (row: Row) => boolean> = {};
   for (const [status, [, label]] of Object.entries(STATUSES))
     filters[label] = (row) => row.status === status;
@@ -212,7 +234,7 @@ export function createResultsCard(
   ];
   if (hasAwards) {
     filters.Unfilled = (row) => !!row.unfilled;
-    exports.push(["awards", "Awards"]);
+    if (!isPending) exports.push(["awards", "Awards"]);
   }
   const table = new LaneTable<Row>({
     label: "results",
@@ -221,6 +243,7 @@ export function createResultsCard(
     getLane: (row) => row.lane,
   });
   table.setRows(rows);
+  updateLaneDialog(round, rows);
 
   const sumRows = (getValue: (row: Row) => number | undefined) =>
     formatCount(sumValues(rows, getValue));
@@ -233,13 +256,13 @@ export function createResultsCard(
     ["Demand", sumRows((row) => row.lane.demand)],
   ];
   const hasUndisclosed = rows.some((row) => row.undisclosed);
-  if (hasAwards)
+  if (hasAwards && !isPending)
     figures.push([
       hasUndisclosed ? "Awards, at least" : "Awards",
       sumRows((row) => row.winnerCount),
     ]);
   figures.push([
-    hasAwards && !hasUndisclosed ? "Unfilled" : "Unfilled, at least",
+    hasAwards && !hasUndisclosed && !isPending ? "Unfilled" : "Unfilled, at least",
     sumRows((row) => row.unfilled),
   ]);
   if (hasUndisclosed) figures.push(["Undisclosed", sumRows((row) => row.undisclosed)]);
@@ -264,9 +287,9 @@ export function createResultsCard(
       createHint(
         "Only the exchange and each winner know who won. A count stays undisclosed where it could point to a winner.",
       ),
+    isPending && createHint("No lane is awarded until the exchange posts the awards."),
     hasEnded &&
-      (!hasAwards || hasUndisclosed) &&
-      !openings &&
+      (!hasAwards || isPending) &&
       createRow(actions.createButton("Load the award counts", loadCounts)),
     table.element,
     createElement(

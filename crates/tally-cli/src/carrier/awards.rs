@@ -115,7 +115,11 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Claiming))?;
+    let session = Session::open(
+        arguments.options,
+        DefaultRound::LatestKnownFrom(Phase::Claiming),
+        output,
+    )?;
     let saved = session.read_carrier()?;
     let Documents {
         summaries,

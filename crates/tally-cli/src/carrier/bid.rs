@@ -3,21 +3,21 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
-use tally_client::{BidPlan, RecoveryScope, SavedLane, Verdict, prepare_bid};
+use tally_client::{BidPlan, RecoveryScope, SavedLane, Verdict};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, RoundId, Timestamp};
 use tally_sheets::{DecimalSeparator, Format, Offer, OtherRound, read_offers, write_lane_sheet};
 
+use super::confirmed::{encrypt_offers, finish_encryption};
 use super::preview::Preview;
 use super::recover::recover_items;
-use super::send::{SendOptions, prove_in_parallel, send_items};
+use super::send::{SendOptions, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{VerdictSummary, format_bid_price};
 use super::withdrawals::warn_about_withdrawals;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::output::Output;
-use crate::random::create_rng;
 use crate::sheets::InputErrors;
 use crate::time::format_time;
 
@@ -126,7 +126,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
         arguments.overwrite || !arguments.sheet.exists(),
         "{name} exists and may hold your prices: choose another name, or pass --overwrite"
     );
-    let session = Session::open(arguments.options, DefaultRound::Current)?;
+    let session = Session::open(arguments.options, DefaultRound::Current, output)?;
     // This saves the roster entry for an offline `prepare`. The lanes are public, so it may fail.
     _ = session.read_carrier();
     let manifest = session.round.manifest();
@@ -202,31 +202,34 @@ fn read_sheet(
             "Warning: prices in hidden rows or columns also count: {hidden_count}."
         ));
     }
-    let check_offers = || {
-        ensure!(!offers.is_empty(), "the price column is blank in every row");
-        let describe_conflict = |offer: &Offer| {
-            let BidPlan::Conflict(sent_step) = carrier.book.plan_bid(offer.lane, offer.step) else {
-                return None;
-            };
-            let lane = session.get_lane(offer.lane);
-            let [sent, new] = [sent_step, offer.step]
-                .map(|step| format_bid_price(step.map(|step| lane.get_price(step))));
-            Some(format!(
-                "\n  lane {:?}: {sent} was sent, but the sheet bids {new}",
-                lane.id
-            ))
+    check_offers(session, carrier, &offers)
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(offers)
+}
+
+fn check_offers(session: &Session, carrier: &Carrier, offers: &[Offer]) -> anyhow::Result<()> {
+    ensure!(!offers.is_empty(), "the price column is blank in every row");
+    let describe_conflict = |offer: &Offer| {
+        let BidPlan::Conflict(sent_step) = carrier.book.plan_bid(offer.lane, offer.step) else {
+            return None;
         };
-        let conflicts: String = offers.iter().filter_map(describe_conflict).collect();
-        if !conflicts.is_empty() {
-            bail!("the first bid on a lane is final; restore or clear these prices:{conflicts}");
-        }
-        Ok(offers)
+        let lane = session.get_lane(offer.lane);
+        let [sent, new] = [sent_step, offer.step]
+            .map(|step| format_bid_price(step.map(|step| lane.get_price(step))));
+        Some(format!(
+            "\n  lane {:?}: {sent} was sent, but the sheet bids {new}",
+            lane.id
+        ))
     };
-    check_offers().with_context(|| format!("cannot use {}", path.display()))
+    let conflicts: String = offers.iter().filter_map(describe_conflict).collect();
+    if !conflicts.is_empty() {
+        bail!("the first bid on a lane is final; restore or clear these prices:{conflicts}");
+    }
+    Ok(())
 }
 
 pub fn run_preview(arguments: PreviewArguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::Current)?;
+    let session = Session::open(arguments.options, DefaultRound::Current, output)?;
     let carrier = session.read_carrier()?;
     let offers = read_sheet(
         &session,
@@ -242,44 +245,16 @@ pub fn run_preview(arguments: PreviewArguments, output: &Output) -> anyhow::Resu
     Ok(ExitStatus::Success)
 }
 
-/// Makes `offers` the unsent bids of the carrier's book.
-fn encrypt_offers(
-    session: &Session,
-    carrier: &mut Carrier,
-    offers: &[Offer],
-    output: &Output,
-) -> anyhow::Result<()> {
-    let offers: Vec<_> = offers
-        .iter()
-        .map(|offer| (offer.lane, offer.step))
-        .collect();
-    let missing = carrier.book.list_missing_bids(&offers)?;
-    let (round, key) = (&session.round, &carrier.key);
-    let bids = prove_in_parallel(
-        &missing,
-        output.start_progress("Encrypting"),
-        |&(lane, step)| Ok(prepare_bid(round, key, lane, step, &mut create_rng())?),
-    )?;
-    let discarded_count = carrier.book.replace_unsent_bids(&offers, bids)?;
-    if discarded_count > 0 {
-        output.print_message(&format!(
-            "Unsent bids discarded because the sheet has no price for them: {discarded_count}."
-        ));
-    }
-    Ok(())
-}
-
 pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let PreviewArguments {
         sheet,
         sheet_options,
         options,
     } = arguments.input;
-    let session = Session::open(options, DefaultRound::Current)?;
+    let session = Session::open(options, DefaultRound::Current, output)?;
     let mut carrier = session.lock_carrier()?;
     let offers = read_sheet(&session, &carrier, &sheet, &sheet_options, output)?;
     encrypt_offers(&session, &mut carrier, &offers, output)?;
-    session.save_book(&carrier)?;
     let preview = Preview::new(&session, &carrier, &offers);
     output.print_result(&preview, || {
         preview.format_text(&session)
@@ -335,14 +310,16 @@ fn check_saved_round(
 
 pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let default_round = if arguments.sheet.is_some() {
-        DefaultRound::Current
+        DefaultRound::Reported
     } else {
         DefaultRound::LatestSaved
     };
     let is_round_named = arguments.options.round.is_some();
-    let mut session = Session::open(arguments.options, default_round)?;
-    let mut carrier = session.lock_carrier()?;
+    let mut session = Session::open(arguments.options, default_round, output)?;
+    // The lock follows the questions, since an unanswered one must not block a `claim --wait`.
+    let mut carrier;
     if let Some(path) = &arguments.sheet {
+        carrier = session.read_carrier()?;
         let offers = read_sheet(&session, &carrier, path, &arguments.sheet_options, output)?;
         let preview = Preview::new(&session, &carrier, &offers);
         if !arguments.yes && preview.has_unsent_bids() {
@@ -352,7 +329,12 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
                 return Err(ExitStatus::Failed.attach(anyhow!("not confirmed; nothing was sent")));
             }
         }
+        carrier = session.lock_carrier()?;
+        check_offers(&session, &carrier, &offers)?;
         encrypt_offers(&session, &mut carrier, &offers, output)?;
+    } else {
+        carrier = session.lock_carrier()?;
+        finish_encryption(&session, &mut carrier, output)?;
     }
     ensure!(
         !carrier.book.lanes().is_empty(),
@@ -361,6 +343,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
     );
     let mut saved_lanes = carrier.book.lanes().values();
     let has_undecided_bids = saved_lanes.any(|saved| *saved.bid().verdict() == Verdict::Unknown);
+    let has_unsent_bids = (carrier.book.lanes().values()).any(|saved| !saved.bid().is_sent());
     let deadline = Some(get_close_time(&session));
     send_items(
         &session,
@@ -370,8 +353,14 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         &arguments.send_options,
         output,
     )?;
-    // The query follows the bids, so that it cannot make them late.
-    session.status = session.get_committee_status();
+    // A receipt for a new bid shows that a quorum is in the round, and spares the nodes a query at
+    // their busiest time. The query follows the bids, so that it cannot make them late.
+    let has_new_receipts = has_unsent_bids
+        && (carrier.book.lanes().values())
+            .all(|saved| matches!(saved.bid().verdict(), Verdict::Accepted(_)));
+    if !has_new_receipts || session.status.is_none() {
+        session.refresh_status()?;
+    }
     check_saved_round(&session, is_round_named || has_undecided_bids, output)?;
     Ok(print_submission(&session, &mut carrier, output))
 }

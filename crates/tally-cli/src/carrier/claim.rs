@@ -7,9 +7,10 @@ use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Timestamp};
+use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp};
 
 use super::recover::recover_items;
+use super::retry::Retry;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{STOLEN_KEY_ADVICE, VerdictSummary, format_bid_price};
@@ -29,7 +30,8 @@ losing declarations look the same to everyone else, so claim even if every bid h
 Exit codes: 0 all received, 1 some refused or unconfirmed, or the claim period is over, 3 no result
 yet, some not yet known, or too few nodes listed the key's bids.")]
 pub struct Arguments {
-    /// Wait for the result, at most this long if a duration is given.
+    /// Wait for the result, and retry until every declaration has an answer or the round has ended.
+    /// A duration limits both.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[arg(num_args = 0..=1, default_missing_value = "8760h")]
     wait: Option<Duration>,
@@ -99,6 +101,8 @@ struct Claimant<'a> {
     summaries: Vec<LaneSummary>,
     filter: LaneFilter<'a>,
     deadline: Option<Timestamp>,
+    /// Whether the book has the bids of the other devices.
+    is_complete: bool,
 }
 
 impl<'a> Claimant<'a> {
@@ -152,8 +156,10 @@ impl<'a> Claimant<'a> {
         })
     }
 
-    fn print_preview(&self, output: &Output) {
-        let rows = self.list_rows(self.list_undeclared_bids().iter().map(|bid| bid.lane));
+    fn print_preview(&self, output: &Output) -> ExitStatus {
+        let mut lanes = self.carrier.book.list_open_lanes(&self.summaries);
+        lanes.retain(|lane| self.filter.contains(self.session, *lane));
+        let rows = self.list_rows(lanes);
         let (round, unconfirmed) = (
             &self.session.round,
             self.list_rows(self.list_unconfirmed_lanes()),
@@ -175,6 +181,7 @@ impl<'a> Claimant<'a> {
                 self.describe_deadline()
             )
         });
+        ExitStatus::Success
     }
 
     fn declare_bids(&mut self, options: &SendOptions, output: &Output) -> anyhow::Result<()> {
@@ -188,14 +195,50 @@ impl<'a> Claimant<'a> {
         if self.list_cleared_ids().is_empty() {
             return Ok(());
         }
+        let carrier = &mut self.carrier;
         send_items(
             session,
-            &mut self.carrier,
+            carrier,
             ItemKind::Claim,
             self.deadline,
             options,
             output,
-        )
+        )?;
+        let mut claims =
+            (carrier.book.lanes().values()).filter_map(|saved| saved.get_item(ItemKind::Claim));
+        // Another device has declared at the same time, and its declarations are the ones that count.
+        if claims.any(|claim| claim.verdict().reason() == Some(Reason::Duplicate)) {
+            let scope = RecoveryScope::ClosedSet;
+            self.is_complete &= recover_items(session, carrier, scope, options, output).is_ok();
+        }
+        Ok(())
+    }
+
+    /// Adds the bids of the other devices. If that fails, the saved bids are still declared.
+    fn recover_bids(
+        &mut self,
+        scope: RecoveryScope,
+        options: &SendOptions,
+        output: &Output,
+    ) -> anyhow::Result<()> {
+        let Err(error) = recover_items(self.session, &mut self.carrier, scope, options, output)
+        else {
+            self.is_complete = true;
+            return Ok(());
+        };
+        if !self
+            .carrier
+            .book
+            .lanes()
+            .values()
+            .any(SavedLane::may_be_counted)
+        {
+            return Err(error);
+        }
+        output.print_message(&format!(
+            "Warning: bids from other devices may be missing, so run the command again: {error:#}."
+        ));
+        Ok(())
     }
 
     fn print_result(&self, output: &Output) -> ExitStatus {
@@ -221,57 +264,46 @@ impl<'a> Claimant<'a> {
             ),
         });
         match summary.get_exit_status() {
+            _ if !self.is_complete => ExitStatus::Unavailable,
             ExitStatus::Success if !unconfirmed.is_empty() => ExitStatus::Failed,
             status => status,
         }
     }
 }
 
-/// Loads the carrier's state with the bids of its other devices. If that fails, it returns the
-/// saved bids and `false`, so that those are declared in any case.
-fn recover_carrier(
-    session: &Session,
-    options: &SendOptions,
+/// Locks the carrier's state, declares the bids that it has receipts for, and finds the others.
+fn load_claimant<'a>(
+    session: &'a Session,
+    summaries: &[LaneSummary],
+    arguments: &'a Arguments,
     output: &Output,
-) -> anyhow::Result<(Carrier, bool)> {
-    let mut carrier = session.lock_carrier()?;
-    let Err(error) = recover_items(
-        session,
-        &mut carrier,
-        RecoveryScope::ClosedSet,
-        options,
-        output,
-    ) else {
-        return Ok((carrier, true));
-    };
-    if !carrier.book.lanes().values().any(SavedLane::may_be_counted) {
-        return Err(error);
-    }
-    output.print_message(&format!(
-        "Warning: bids from other devices may be missing, so run the command again: {error:#}."
-    ));
-    Ok((carrier, false))
-}
-
-pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let phase = arguments.wait.map_or(Phase::Claiming, |_| Phase::Bidding);
-    let mut session = Session::open(arguments.options, DefaultRound::LatestFrom(phase))?;
-    session.read_carrier()?;
-    if let Some(timeout) = arguments.wait {
-        session.wait_for_result(timeout, output);
-    }
-    let summaries = session.get_summaries()?;
-    let (carrier, is_complete) = recover_carrier(&session, &arguments.send_options, output)?;
+) -> anyhow::Result<Claimant<'a>> {
     let status = session.get_committee_status();
+    let has_ended = status.is_some_and(|status| status.round > session.round.id());
     let mut claimant = Claimant {
-        session: &session,
-        carrier,
-        summaries,
+        session,
+        carrier: session.lock_carrier()?,
+        is_complete: false,
+        summaries: summaries.to_vec(),
         filter: LaneFilter(&arguments.lane_ids),
         deadline: status
             .filter(|status| status.round == session.round.id())
             .and_then(|status| status.claim_deadline),
     };
+    // The list of a large carrier's bids can take a slow link longer than the claim period.
+    let saved_ids = claimant.list_cleared_ids();
+    let can_declare = !arguments.dry_run
+        && !has_ended
+        && !claimant.carrier.book.has_undecided_items(ItemKind::Bid)
+        && arguments.lane_ids.iter().all(|id| saved_ids.contains(id));
+    if can_declare {
+        claimant.declare_bids(&arguments.send_options, output)?;
+    }
+    let scope = match arguments.dry_run {
+        true => RecoveryScope::DryRun,
+        false => RecoveryScope::ClosedSet,
+    };
+    claimant.recover_bids(scope, &arguments.send_options, output)?;
     let cleared_ids = claimant.list_cleared_ids();
     for id in &arguments.lane_ids {
         ensure!(
@@ -284,31 +316,104 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     }
     let unconfirmed = claimant.list_rows(claimant.list_unconfirmed_lanes());
     let is_declared = claimant.list_undeclared_bids().is_empty() && unconfirmed.is_empty();
-    if !is_declared && status.is_some_and(|status| status.round > session.round.id()) {
+    if !is_declared && has_ended {
         return Err(ExitStatus::Failed.attach(anyhow!(
             "the claim period of {} is over; `tally carrier awards` shows the outcome",
             session.describe_round()
         )));
     }
+    Ok(claimant)
+}
+
+/// Waits for the result if the arguments say so, and declares the bids unless it is a dry run.
+fn claim_round<'a>(
+    session: &'a mut Session,
+    arguments: &'a Arguments,
+    retry: &Retry,
+    output: &Output,
+) -> anyhow::Result<Claimant<'a>> {
+    retry.run_step(|| session.may_be_running(), || session.read_carrier())?;
+    if arguments.wait.is_some() {
+        session.wait_for_result(retry.get_remaining_time(), output)?;
+    }
+    let (session, send_options) = (&*session, &arguments.send_options);
+    let may_be_running = || session.may_be_running();
+    let summaries = retry.run_step(may_be_running, || session.get_summaries())?;
+    let load_claimant = || load_claimant(session, &summaries, arguments, output);
     if arguments.dry_run {
-        claimant.print_preview(output);
-        return Ok(ExitStatus::Success);
+        return retry.run_step(may_be_running, load_claimant);
     }
 
-    // The question follows this device's declarations, so that it cannot make them late.
-    claimant.declare_bids(&arguments.send_options, output)?;
-    if !unconfirmed.is_empty() {
-        let table = format_rows(&unconfirmed);
-        let question = format!("{table}\nThese bids are from another device. Are they all yours?");
-        if output.ask_confirmation(&question) == Some(true) {
-            claimant.confirm_bids();
-            claimant.declare_bids(&arguments.send_options, output)?;
+    let mut declined_lanes = Vec::new();
+    retry.run_step(may_be_running, || {
+        let mut claimant = load_claimant()?;
+        let check_step = |is_finished: bool, cause: &'static str| match is_finished
+            || retry.get_remaining_time().is_zero()
+            || !may_be_running()
+        {
+            true => Ok(()),
+            false => Err(ExitStatus::Unavailable.attach(anyhow!(cause))),
+        };
+        let declare_bids = |claimant: &mut Claimant| {
+            claimant.declare_bids(send_options, output)?;
+            let is_decided = !claimant.carrier.book.has_undecided_items(ItemKind::Claim);
+            check_step(is_decided, "some declarations have no answer")
+        };
+        // The question follows this device's declarations, so that it cannot make them late.
+        declare_bids(&mut claimant)?;
+        let unconfirmed = claimant.list_unconfirmed_lanes();
+        if !unconfirmed.is_empty() && unconfirmed != declined_lanes {
+            let table = format_rows(&claimant.list_rows(unconfirmed.clone()));
+            let question =
+                format!("{table}\nThese bids are from another device. Are they all yours?");
+            if output.ask_confirmation(&question) == Some(true) {
+                claimant.confirm_bids();
+                declare_bids(&mut claimant)?;
+            } else {
+                declined_lanes = unconfirmed;
+            }
         }
-    }
-    let status = claimant.print_result(output);
-    Ok(if is_complete {
-        status
-    } else {
-        ExitStatus::Unavailable
+        check_step(
+            claimant.is_complete,
+            "bids from other devices may be missing",
+        )?;
+        Ok(claimant)
     })
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let options = &arguments.options;
+    let retry = Retry::new(
+        options.committee.load()?,
+        arguments.wait.unwrap_or_default(),
+        output,
+    );
+    let open_session =
+        |round| retry.run_step(|| true, || Session::open(options.clone(), round, output));
+    let mut session = open_session(DefaultRound::LatestKnownFrom(Phase::Bidding))?;
+    loop {
+        // One node suffices to declare the saved bids, but not to show that their round is the latest.
+        let is_round_known = session.status.is_some() || options.round.is_some();
+        let round = session.round.id();
+        let result = claim_round(&mut session, &arguments, &retry, output);
+        let latest =
+            (!is_round_known).then(|| open_session(DefaultRound::LatestFrom(Phase::Bidding)));
+        let is_round_known = match latest.transpose() {
+            Ok(Some(latest)) if latest.round.id() != round => {
+                drop(result);
+                session = latest;
+                continue;
+            }
+            latest => latest.is_ok(),
+        };
+        let status = match arguments.dry_run {
+            true => result?.print_preview(output),
+            false => result?.print_result(output),
+        };
+        return Ok(if is_round_known {
+            status
+        } else {
+            ExitStatus::Unavailable
+        });
+    }
 }

@@ -8,6 +8,7 @@
 //! | `rounds/COMMITTEE-ROUND.entry` | The carrier's roster entry |
 //! | `rounds/COMMITTEE-ROUND.ending` | The certified ending |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
+//! | `rounds/COMMITTEE-ROUND.offers` | The lanes and steps of a confirmed sheet, until the book has them |
 //! | `rounds/COMMITTEE-ROUND.notice` | The [`AwardRecord`], verified on every read |
 //! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
 
@@ -15,17 +16,20 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use tally_client::{AwardRecord, BidBook, Dispute, decode_roster_entry, decode_round};
-use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::encoding::{decode_versioned, encode_versioned, hash};
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{Committee, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound};
+use tally_protocol::{
+    Committee, Digest, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound,
+};
 use zeroize::Zeroizing;
 
+use super::confirmed::LaneStep;
 use crate::exit::ExitStatus;
 
 /// The `--directory` option.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Directory {
     /// The carrier's private directory, with its key and saved bids.
     #[arg(
@@ -44,6 +48,13 @@ fn read_optional_file(path: &Path) -> anyhow::Result<Option<Vec<u8>>> {
             .map(Some)
             .with_context(|| format!("cannot read {}", path.display())),
     }
+}
+
+fn hash_offers(round: &VerifiedRound, carrier: PublicKey, offers: &[LaneStep]) -> Digest {
+    hash(
+        "tally v3 confirmed offers",
+        &(round.digest(), carrier, offers),
+    )
 }
 
 impl Directory {
@@ -96,7 +107,8 @@ impl Directory {
             let path = entry.ok()?.path();
             let (_, number) = path.file_stem()?.to_str()?.split_once('-')?;
             let round = RoundId(number.parse().ok()?);
-            (path == self.get_round_path(committee, round, "bids")).then_some(round)
+            let paths = ["bids", "offers"].map(|name| self.get_round_path(committee, round, name));
+            paths.contains(&path).then_some(round)
         };
         fs::read_dir(self.path.join("rounds"))
             .ok()?
@@ -167,6 +179,46 @@ impl Directory {
 
     pub fn save_book(&self, round: &VerifiedRound, book: &BidBook) -> anyhow::Result<()> {
         self.save_file(round, "bids", &book.to_bytes())
+    }
+
+    /// Returns what [`Self::save_offers`] has saved for `carrier`.
+    pub fn read_offers(
+        &self,
+        round: &VerifiedRound,
+        carrier: PublicKey,
+    ) -> anyhow::Result<Option<Vec<LaneStep>>> {
+        let path = self.get_round_path(round.committee(), round.id(), "offers");
+        let Some(bytes) = read_optional_file(&path)? else {
+            return Ok(None);
+        };
+        match decode_versioned::<(Digest, Vec<LaneStep>)>(&bytes) {
+            Ok((checksum, offers)) if checksum == hash_offers(round, carrier, &offers) => {
+                Ok(Some(offers))
+            }
+            _ => bail!(
+                "{} is damaged or for another key: submit the sheet again",
+                path.display()
+            ),
+        }
+    }
+
+    pub fn save_offers(
+        &self,
+        round: &VerifiedRound,
+        carrier: PublicKey,
+        offers: &[LaneStep],
+    ) -> anyhow::Result<()> {
+        let checksum = hash_offers(round, carrier, offers);
+        self.save_file(round, "offers", &encode_versioned(&(checksum, offers)))
+    }
+
+    /// Call this only once the saved book has the offers.
+    pub fn remove_offers(&self, round: &VerifiedRound) -> anyhow::Result<()> {
+        let path = self.get_round_path(round.committee(), round.id(), "offers");
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("cannot remove {}", path.display())),
+        }
     }
 
     /// Returns the saved notice of `round`, unless it is damaged or for another `key`.

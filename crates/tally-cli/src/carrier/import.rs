@@ -6,6 +6,7 @@ use anyhow::Context;
 use tally_protocol::LaneIndex;
 use zeroize::Zeroizing;
 
+use super::confirmed::finish_encryption;
 use super::session::{DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
 use crate::files::read_file;
@@ -29,8 +30,9 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::Current)?;
+    let session = Session::open(arguments.options, DefaultRound::Current, output)?;
     let mut carrier = session.lock_carrier()?;
+    finish_encryption(&session, &mut carrier, output)?;
     let report = read_file(&arguments.file, MAX_BOOK_SIZE)
         .and_then(|bytes| Ok(carrier.book.merge(&session.round, &Zeroizing::new(bytes))?))
         .with_context(|| {

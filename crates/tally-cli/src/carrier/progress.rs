@@ -47,7 +47,16 @@ pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
             if let Ok(ending) = client.get_document(round, "ending", None, decode).await {
                 return Some(ending);
             }
-            is_cancelled(client, round).await.then_some(true)?
+            // Only a round that was not cancelled has a certified result.
+            let has_result = async {
+                client
+                    .get_lane_summaries(&*client.get_terms(round).await?)
+                    .await
+            };
+            match has_result.await {
+                Ok(_) => false,
+                Err(_) => is_cancelled(client, round).await.then_some(true)?,
+            }
         }
     };
     Some(Ending {
@@ -60,6 +69,25 @@ impl Session {
     /// Returns the committee's state, if enough nodes answer.
     pub fn get_committee_status(&self) -> Option<RoundStatus> {
         (self.status).or_else(|| self.runtime.block_on(self.client.get_current_round()).ok())
+    }
+
+    /// Replaces the status by what a weak quorum says now, or by none if too few nodes answer.
+    pub fn refresh_status(&mut self) -> anyhow::Result<()> {
+        self.status = match self.runtime.block_on(self.client.get_current_round()) {
+            Err(error) if error.is_final(self.client.committee()) => {
+                return Err(attach_status(error));
+            }
+            result => result.ok(),
+        };
+        Ok(())
+    }
+
+    /// Returns `false` once a weak quorum says that the round has ended, or a successor runs.
+    pub fn may_be_running(&self) -> bool {
+        match self.runtime.block_on(self.client.get_current_round()) {
+            Ok(status) => status.round <= self.round.id(),
+            Err(error) => !error.is_final(self.client.committee()),
+        }
     }
 
     /// Returns, for example, `takes bids until ...` if the session's round is the current one.
@@ -121,21 +149,27 @@ impl Session {
     }
 
     /// Waits until the round has a result or has ended, or `timeout` passes.
-    pub fn wait_for_result(&mut self, timeout: Duration, output: &Output) {
+    pub fn wait_for_result(&mut self, timeout: Duration, output: &Output) -> anyhow::Result<()> {
         let _progress = output.start_progress("Waiting for the result");
         let mut watcher = self.client.create_watcher();
         watcher.add_round(&self.round);
         let milestone = (self.round.id(), Phase::Claiming);
         let wait = async {
-            // An error is an outage of the committee, which may end before the timeout.
-            while watcher
-                .wait_until(|status| (status.round, status.phase) >= milestone)
-                .await
-                .is_err()
-            {}
+            loop {
+                match (watcher.wait_until(|status| (status.round, status.phase) >= milestone)).await
+                {
+                    // An outage of the committee may end before the timeout.
+                    Err(error) if !error.is_final(self.client.committee()) => {
+                        if self.client.get_lane_summaries(&self.round).await.is_ok() {
+                            return Ok(());
+                        }
+                    }
+                    result => return result.map(drop),
+                }
+            }
         };
-        self.runtime
-            .block_on(async { _ = tokio::time::timeout(timeout, wait).await });
+        let result = (self.runtime).block_on(async { tokio::time::timeout(timeout, wait).await });
         self.status = None;
+        result.unwrap_or(Ok(())).map_err(attach_status)
     }
 }

@@ -1,8 +1,8 @@
 //! `tally carrier recover`: the carrier's bids, prices and receipts, from its key alone.
 
 use tally_client::{Recovery, RecoveryScope, RecoveryStep, recover_bid};
-use tally_protocol::ItemKind;
 use tally_protocol::api::Phase;
+use tally_protocol::{ItemKind, get_wall_time};
 
 use super::send::{SendOptions, prove_in_parallel, resend_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
@@ -39,12 +39,23 @@ pub fn recover_items(
 ) -> anyhow::Result<()> {
     let round = &session.round;
     let mut recovery = Recovery::new(round, scope);
-    let resource = recovery.get_resource(&carrier.book);
-    let mut reader = (session.client).create_record_reader(round, &carrier.key, &resource);
+    let get_document = |recovery: &Recovery, carrier: &Carrier| {
+        let committee = session.client.committee();
+        recovery.get_document(
+            committee,
+            round,
+            &carrier.key,
+            &carrier.book,
+            get_wall_time(),
+        )
+    };
+    let mut reader =
+        (session.client).create_record_reader(&carrier.key, get_document(&recovery, carrier));
     loop {
         match recovery.take_step(&mut carrier.book) {
             RecoveryStep::FetchCopy => {
-                let copy = session.runtime.block_on(reader.read_copy(round));
+                let request = reader.read_copy(round, get_document(&recovery, carrier));
+                let copy = session.runtime.block_on(request);
                 recovery.add_copy(copy.map_err(attach_status)?);
             }
             // A command that only reads takes the lock this late, so that it does not fail a `submit`.
@@ -79,7 +90,7 @@ pub fn read_or_recover_carrier(session: &Session, output: &Output) -> anyhow::Re
     let is_empty = carrier.book.lanes().is_empty();
     let scope = match is_empty {
         true => RecoveryScope::WeakQuorum,
-        false => RecoveryScope::OneNode,
+        false => RecoveryScope::Display,
     };
     match recover_items(
         session,
@@ -136,7 +147,11 @@ impl RefreshOptions {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::LatestFrom(Phase::Bidding))?;
+    let session = Session::open(
+        arguments.options,
+        DefaultRound::LatestFrom(Phase::Bidding),
+        output,
+    )?;
     let mut carrier = session.lock_carrier()?;
     let is_cancelled = session.fetch_cancellation();
     if is_cancelled != Some(true) {

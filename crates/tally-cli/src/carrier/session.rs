@@ -15,9 +15,10 @@ use super::directory::Directory;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::{attach_status, create_runtime};
+use crate::output::Output;
 
 /// The options of every command that works on a round.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Options {
     #[command(flatten)]
     pub committee: CommitteeArgument,
@@ -32,11 +33,16 @@ pub struct Options {
 /// The round that a command works on without `--round`.
 #[derive(Clone, Copy)]
 pub enum DefaultRound {
+    /// The current one, by the word of a weak quorum if one answers.
     Current,
+    /// The current one, by the word of one node if that is credible. The caller confirms it later.
+    Reported,
     /// The latest with saved bids, without the network. Without any, the latest that has opened.
     LatestSaved,
     /// The latest that has saved bids or has reached this phase.
     LatestFrom(Phase),
+    /// The same, or with a warning the latest saved one if too few nodes answer.
+    LatestKnownFrom(Phase),
 }
 
 /// A verified round, and the means to reach its committee.
@@ -46,6 +52,8 @@ pub struct Session {
     pub round: Arc<VerifiedRound>,
     /// The committee's state, if choosing the round took a request.
     pub status: Option<RoundStatus>,
+    /// The withdrawn lanes that came with `status`, if any did.
+    pub withdrawn_lanes: Vec<LaneIndex>,
     pub runtime: Runtime,
 }
 
@@ -69,6 +77,7 @@ struct RoundLoader {
     client: Client,
     directory: Directory,
     runtime: Runtime,
+    output: Output,
 }
 
 /// A round, and the committee's state if choosing the round took a request.
@@ -102,16 +111,34 @@ impl RoundLoader {
         )))
     }
 
-    fn load_current_round(&self) -> anyhow::Result<Choice> {
-        let mut watcher = self.client.create_watcher();
+    fn warn_about_round(&self, round: RoundId) {
+        self.output.print_message(&format!(
+            "Warning: too few nodes answer to tell whether round {round} is the latest."
+        ));
+    }
+
+    fn load_current_round(&self, watcher: &mut Watcher) -> anyhow::Result<Choice> {
+        let reported = self.load_reported_round(watcher)?;
+        match self.runtime.block_on(watcher.get_confirmed_status()) {
+            Ok(status) if status.round == reported.0.id() => Ok((reported.0, Some(status))),
+            Ok(status) => Ok((self.load_open_round(status)?, Some(status))),
+            Err(error) if error.is_final(self.client.committee()) => Err(attach_status(error)),
+            Err(_) => {
+                self.warn_about_round(reported.0.id());
+                Ok(reported)
+            }
+        }
+    }
+
+    fn load_reported_round(&self, watcher: &mut Watcher) -> anyhow::Result<Choice> {
         // This status may be from one node. The certified terms, or else more nodes, confirm it.
-        let reported = self.wait_for_status(&mut watcher)?;
+        let reported = self.wait_for_status(watcher)?;
         let mut round = self.load_open_round(reported);
         match &round {
             Ok(round) => watcher.add_round(round),
             Err(_) => watcher.confirm_status(),
         }
-        let status = self.wait_for_status(&mut watcher)?;
+        let status = self.wait_for_status(watcher)?;
         if (status.round, status.phase) != (reported.round, reported.phase) {
             round = self.load_open_round(status);
         }
@@ -124,36 +151,44 @@ impl RoundLoader {
     }
 
     /// Loads the latest round that has saved bids or has reached `phase`.
-    fn load_latest_round(&self, phase: Phase) -> anyhow::Result<Choice> {
+    fn load_latest_round(&self, phase: Phase, works_offline: bool) -> anyhow::Result<Choice> {
         self.directory.read_key()?;
-        let saved_round = self.directory.find_latest_round(self.client.committee());
-        let status = match self.runtime.block_on(self.client.get_current_round()) {
+        let committee = self.client.committee();
+        let saved_round = self.directory.find_latest_round(committee);
+        let status = match (
+            self.runtime.block_on(self.client.get_current_round()),
+            saved_round,
+        ) {
             // A successor may run a later round than the saved one.
-            Err(error)
-                if saved_round.is_none() || error.code() == Some(ErrorCode::OtherCommittee) =>
+            (Err(error), Some(id))
+                if works_offline && error.code() != Some(ErrorCode::OtherCommittee) =>
             {
-                return Err(attach_status(error));
+                self.warn_about_round(id);
+                return Ok((self.load_round(id)?, None));
             }
-            result => result.ok(),
+            (result, _) => result.map_err(attach_status)?,
         };
-        let first_round = self.client.committee().get_earliest_round();
-        let reached = status
-            .map(|status| RoundId(status.round.0.saturating_sub((status.phase < phase).into())));
+        let reached = RoundId(status.round.0.saturating_sub((status.phase < phase).into()));
         let id = reached
-            .max(saved_round)
-            .unwrap_or_default()
-            .max(first_round);
-        Ok((self.load_round(id)?, status))
+            .max(saved_round.unwrap_or_default())
+            .max(committee.get_earliest_round());
+        Ok((self.load_round(id)?, Some(status)))
     }
 
-    fn load_default_round(&self, default_round: DefaultRound) -> anyhow::Result<Choice> {
+    fn load_default_round(
+        &self,
+        default_round: DefaultRound,
+        watcher: &mut Watcher,
+    ) -> anyhow::Result<Choice> {
         match default_round {
-            DefaultRound::Current => self.load_current_round(),
-            DefaultRound::LatestFrom(phase) => self.load_latest_round(phase),
+            DefaultRound::Current => self.load_current_round(watcher),
+            DefaultRound::Reported => self.load_reported_round(watcher),
+            DefaultRound::LatestFrom(phase) => self.load_latest_round(phase, false),
+            DefaultRound::LatestKnownFrom(phase) => self.load_latest_round(phase, true),
             DefaultRound::LatestSaved => {
                 match self.directory.find_latest_round(self.client.committee()) {
                     Some(id) => Ok((self.load_round(id)?, None)),
-                    None => self.load_latest_round(Phase::Bidding),
+                    None => self.load_latest_round(Phase::Bidding, false),
                 }
             }
         }
@@ -161,21 +196,28 @@ impl RoundLoader {
 }
 
 impl Session {
-    pub fn open(options: Options, default_round: DefaultRound) -> anyhow::Result<Self> {
+    pub fn open(
+        options: Options,
+        default_round: DefaultRound,
+        output: &Output,
+    ) -> anyhow::Result<Self> {
         let loader = RoundLoader {
             client: Client::new(options.committee.load()?)?,
             directory: options.directory,
             runtime: create_runtime()?,
+            output: *output,
         };
+        let mut watcher = loader.client.create_watcher();
         let (round, status) = match options.round {
             Some(id) => (loader.load_round(RoundId(id))?, None),
-            None => loader.load_default_round(default_round)?,
+            None => loader.load_default_round(default_round, &mut watcher)?,
         };
         Ok(Self {
             client: loader.client,
             directory: loader.directory,
             round,
             status,
+            withdrawn_lanes: watcher.list_withdrawn_lanes(),
             runtime: loader.runtime,
         })
     }

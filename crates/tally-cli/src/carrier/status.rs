@@ -248,7 +248,7 @@ impl<'a> VerdictSummary<'a> {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
+    let session = Session::open(arguments.options, DefaultRound::LatestSaved, output)?;
     let (carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
     if let Some(path) = &arguments.output {
         let bytes = write_receipts(
@@ -258,8 +258,12 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         write_private_file(path, |file| file.write_all(&bytes))?;
         output.print_message(&format!("Wrote the receipts to {}.", path.display()));
     }
-    Ok(
-        VerdictSummary::new(&session, &carrier, ItemKind::Bid, is_cancelled)
-            .print(&session, output),
-    )
+    let status = VerdictSummary::new(&session, &carrier, ItemKind::Bid, is_cancelled)
+        .print(&session, output);
+    let offers = (session.directory).read_offers(&session.round, carrier.key.public_key());
+    if is_cancelled == Some(true) || matches!(offers, Ok(None)) {
+        return Ok(status);
+    }
+    output.print_message("A sheet is confirmed, but NOT SENT: run `tally carrier submit`.");
+    Ok(ExitStatus::Unavailable)
 }

@@ -214,7 +214,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             output,
         );
     }
-    let session = Session::open(arguments.options, DefaultRound::LatestSaved)?;
+    let session = Session::open(arguments.options, DefaultRound::LatestSaved, output)?;
     let (carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
     ensure!(
         !carrier.book.lanes().is_empty() || is_cancelled == Some(true),

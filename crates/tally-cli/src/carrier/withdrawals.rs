@@ -17,7 +17,11 @@ pub(super) fn warn_about_withdrawals(
     let Some(status) = status.filter(|status| status.round == session.round.id()) else {
         return Vec::new();
     };
-    let mut lanes = (session.runtime).block_on(fetch_withdrawn_lanes(&session.client, &status));
+    let mut lanes = session.withdrawn_lanes.clone();
+    // The lanes that came with the status need no request, which would delay an upload.
+    if lanes.len() != status.withdrawn_lane_count {
+        lanes = (session.runtime).block_on(fetch_withdrawn_lanes(&session.client, &status));
+    }
     lanes.retain(is_relevant);
     if !lanes.is_empty() {
         output.print_message(&format!(

@@ -276,6 +276,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             .round
             .wait_for_round(&client, Milestone::End, output)
             .await?;
+        // The notices of a replaced committee's round go to the nodes of its successor.
+        if let Err(error @ tally_client::ClientError::Replaced) = client.get_current_round().await {
+            return Err(error.into());
+        }
         if !arguments.dry_run {
             tokio::spawn(client.clone().prepare_nodes_for_awards(id));
         }

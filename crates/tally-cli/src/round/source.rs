@@ -61,6 +61,8 @@ impl RoundArguments {
         );
         let mut watcher = client.create_watcher();
         let mut timeout = std::pin::pin!(tokio::time::sleep(self.wait));
+        // One node's word neither selects the round, nor shows that it has no result.
+        watcher.confirm_status();
         let mut result = watcher.get_status().await;
         let mut terms_round = None;
         loop {
@@ -76,7 +78,10 @@ impl RoundArguments {
                         Err(error) => error,
                     }
                 }
-                Err(error) if error.code() == Some(ErrorCode::OtherCommittee) => {
+                Err(error)
+                    if error.code() == Some(ErrorCode::OtherCommittee)
+                        && (self.wait.is_zero() || error.is_final(client.committee())) =>
+                {
                     // A replaced committee's rounds have ended, and its successor serves them.
                     return match selected {
                         Some(round) if client.get_terms(round).await.is_ok() => Ok(round),

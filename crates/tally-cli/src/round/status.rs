@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::Serialize;
-use tally_client::{Client, RoundStatus, summarize_statuses};
+use tally_client::{
+    Client, ClientError, RoundStatus, has_quorum, is_cut_off_minority, summarize_statuses,
+};
 use tally_protocol::api::{AlarmKind, HoldStatus, NodeStatus, Phase, ProposalStatus};
 use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, Timestamp};
 
@@ -136,8 +138,12 @@ fn print_unconfirmed_status(
         committee.node_count(),
         committee.threshold(),
     );
+    let condition = match live_count < committee.weak_quorum() {
+        true => "",
+        false => " that are not cut off from the others",
+    };
     let message = format!(
-        "{live_count} of {node_count} nodes answer; {} are needed to confirm the round's state, and {threshold} for receipts and results",
+        "{live_count} of {node_count} nodes answer; {}{condition} are needed to confirm the round's state, and {threshold} for receipts and results",
         committee.weak_quorum()
     );
     let describe_report = |status: &NodeStatus| {
@@ -181,7 +187,10 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<Ex
     let (mut statuses, withdrawn_lanes) = block_on(async {
         let client = Client::new(committee.clone())?;
         // This outlasts a change of round, and its error says why the nodes fail.
-        let result = client.get_current_round().await;
+        let result = match client.get_current_round().await {
+            Err(error @ ClientError::Replaced) => return Err(error.into()),
+            result => result,
+        };
         let statuses = collect_statuses(&client, Duration::from_millis(500)).await;
         let withdrawn_lanes = match (summarize_statuses(&committee, &statuses), result) {
             (Some(summary), _) => name_withdrawn_lanes(&client, summary.round, &statuses).await,
@@ -190,7 +199,9 @@ pub fn print_status(arguments: &Arguments, output: &Output) -> anyhow::Result<Ex
         };
         Ok((statuses, withdrawn_lanes))
     })?;
-    let Some(summary) = summarize_statuses(&committee, &statuses) else {
+    let summary = summarize_statuses(&committee, &statuses);
+    let Some(summary) = summary.filter(|_| !is_cut_off_minority(&committee, statuses.iter()))
+    else {
         return Ok(print_unconfirmed_status(&committee, &statuses, output));
     };
     let live_nodes = statuses.iter().map(|status| status.node).collect();
@@ -212,6 +223,9 @@ struct Report<'a> {
     node_count: usize,
     threshold: usize,
     live_node_count: usize,
+    /// Whether a node that answers hears a quorum.
+    #[serde(skip)]
+    has_quorum: bool,
     absent_nodes: Vec<NodeId>,
     key_holder_count: usize,
     lacks_key_shares: bool,
@@ -243,9 +257,16 @@ impl<'a> Report<'a> {
             .filter(|status| status.has_alarm(AlarmKind::KeyShareShortage));
         let lacks_key_shares = alarms.count() >= committee.weak_quorum();
         let key_holder_count = current.iter().filter(|status| status.has_key_share).count();
+        let connected_count = current
+            .iter()
+            .filter(|status| has_quorum(committee, status))
+            .count();
         let delay_reasons: Vec<_> = current
             .iter()
             .filter(|status| status.phase == summary.phase)
+            .filter(|status| {
+                connected_count < committee.weak_quorum() || has_quorum(committee, status)
+            })
             .filter_map(|status| status.delay_reason.as_ref())
             .collect();
         let count_reason = |reason: &&String| {
@@ -279,6 +300,7 @@ impl<'a> Report<'a> {
             node_count: committee.node_count(),
             threshold: committee.threshold(),
             live_node_count: live_nodes.len(),
+            has_quorum: connected_count > 0,
             absent_nodes: committee.nodes().difference(live_nodes).iter().collect(),
             key_holder_count,
             lacks_key_shares,
@@ -300,7 +322,7 @@ impl<'a> Report<'a> {
         let has_result = matches!(summary.phase, Phase::Claiming | Phase::Concluding);
         let warning = match summary.phase {
             Phase::Bidding if self.lacks_key_shares => Some(KEY_SHARE_WARNING),
-            Phase::Claiming if self.live_node_count < threshold => Some(SUSPENSION_WARNING),
+            Phase::Claiming if !self.has_quorum => Some(SUSPENSION_WARNING),
             _ => None,
         };
         let mut text = format!("Round {} {}.\n", summary.round, describe_phase(summary));

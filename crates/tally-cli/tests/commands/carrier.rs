@@ -40,6 +40,16 @@ fn init_never_replaces_a_key() {
 }
 
 #[test]
+fn invalid_argument_is_reported_as_json() {
+    let error = Workspace::new().run_json("carrier submit --timeout 30", 2)["error"].take();
+    assert_eq!(error["code"], "invalid_input");
+    assert!(
+        error["message"].to_string().contains("--timeout"),
+        "{error}"
+    );
+}
+
+#[test]
 fn sheet_is_checked_prepared_and_resumed_without_a_second_bid() {
     let mut workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
     workspace.run_command("carrier lanes sheet.xlsx", 0);

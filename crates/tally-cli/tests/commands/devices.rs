@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use axum::body::Bytes;
-use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use serde_json::json;
 use tally_protocol::Committee;
 use tally_protocol::archive::ArchivedSubmission;
@@ -14,33 +14,20 @@ use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 
 use crate::carrier::{list_field, open_round};
+use crate::proxy::forward_request;
 
 /// Starts a proxy for the node at `api_url`, and returns its URL. If `should_omit` is set, it clears
 /// that and lists only the carrier's first submission.
 async fn start_proxy(api_url: String, should_omit: Arc<AtomicBool>) -> anyhow::Result<String> {
-    _ = tally_node::get_crypto_provider().install_default();
-    let client = reqwest::Client::builder()
-        .no_proxy()
-        .tls_certs_only([])
-        .build()?;
-    let forward = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
-        let target = uri.path_and_query().map_or("", |target| target.as_str());
-        let request = client.request(method, format!("{api_url}{target}"));
-        let response = request.headers(headers).body(body).send().await;
-        let response = response.map_err(|_| StatusCode::BAD_GATEWAY)?;
-        let (status, mut headers) = (response.status(), response.headers().clone());
-        let mut body = response
-            .bytes()
-            .await
-            .map_err(|_| StatusCode::BAD_GATEWAY)?;
+    let forward = move |method: Method, uri: Uri, body: Bytes| async move {
+        let (status, mut body) = forward_request(&api_url, method, &uri, body).await?;
         if uri.path().contains("/carriers/")
             && let Ok(list) = decode_versioned::<Vec<ArchivedSubmission>>(&body)
             && should_omit.swap(false, Ordering::Relaxed)
         {
             body = encode_versioned(&&list[..1]).into();
-            headers.remove("content-length");
         }
-        Ok::<_, StatusCode>((status, headers, body))
+        Ok::<_, StatusCode>((status, body))
     };
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}", listener.local_addr()?);

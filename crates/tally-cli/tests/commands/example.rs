@@ -1,5 +1,6 @@
 //! The Python example for integrators, on a committee of four node processes.
 
+use std::io::Read;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -18,7 +19,8 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     let search_path = [binary_directory.into()]
         .into_iter()
         .chain(std::env::split_paths(&search_path));
-    let mut example = Command::new("python3")
+    let mut command = Command::new("python3");
+    command
         .arg(concat!(
             env!("CARGO_MANIFEST_DIR"),
             "/../../examples/bid.py"
@@ -27,21 +29,39 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
         .env("PATH", std::env::join_paths(search_path).unwrap())
         .env("TALLY_COMMITTEE", workspace.get_path("committee.toml"))
         .env("TALLY_CARRIER_DIRECTORY", workspace.get_path("A"))
-        .stdout(Stdio::piped())
-        .spawn()
-        .expect("python3 starts");
+        .env("PYTHONUNBUFFERED", "1")
+        .stdout(Stdio::piped());
+    let mut interrupted = command.spawn().expect("python3 starts");
+    let stdout = interrupted.stdout.as_mut().unwrap();
+    stdout.read_exact(&mut [0]).expect("it prints the receipts");
+    interrupted
+        .kill()
+        .and_then(|()| interrupted.wait())
+        .unwrap();
+    workspace.run_command("carrier claim --wait 3m --directory A", 0);
+    workspace.wait_for_status(|status| status["round"] == 2);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    let mut example = command.spawn().expect("python3 starts");
+    let mut first_byte = [0];
+    example
+        .stdout
+        .as_mut()
+        .unwrap()
+        .read_exact(&mut first_byte)
+        .unwrap();
+    let next_bids = workspace.run_json("carrier status --round 2 --offline --directory A", 0);
     // The example would wait for the notices without a limit.
     let award = workspace
-        .create_command("exchange award --wait 3m")
+        .create_command("exchange award --round 1")
         .output()
         .unwrap();
-    if !award.status.success() {
+    if !award.status.success() || next_bids["accepted_count"] != 0 {
         example.kill().unwrap();
     }
     let output = example.wait_with_output().unwrap();
-    assert!(output.status.success(), "{award:?}");
+    assert!(output.status.success(), "{award:?} {next_bids}");
     assert_eq!(
-        String::from_utf8(output.stdout).unwrap(),
+        String::from_utf8([&first_byte, &output.stdout[..]].concat()).unwrap(),
         "007: requested 101.50, bid 110.00, accepted\nTIE: requested 400, bid 400.00, accepted\n\
          007: awarded at 300.00\nTIE: above_clearing_price at 300.00\n"
     );

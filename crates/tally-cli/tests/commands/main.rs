@@ -9,10 +9,12 @@ mod ended_rounds;
 #[cfg(unix)]
 mod example;
 mod exchange;
+mod interruptions;
 mod lanes;
 mod operators;
 mod outages;
 mod proposals;
+mod proxy;
 mod rounds;
 mod scenarios;
 mod selection;
@@ -21,4 +23,5 @@ mod size_limits;
 mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;
+mod unreliable_nodes;
 mod workspace;

@@ -248,6 +248,33 @@ fn carrier_keeps_its_notice_and_exports_an_award_that_verifies_offline() {
 }
 
 #[test]
+fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
+    let mut workspace = run_first_round();
+    let old_file = workspace.read_text("committee.toml");
+    workspace.create_firm(5, |_, _| ());
+    let (_, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command("committee update", 0);
+    workspace.start_next_node();
+    workspace.restart_nodes(&[3, 4, 5]);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.write_file("next.csv", "lane_id,price\nONE,1100\n");
+    for (line, expected) in [
+        ("round status", "Round 2 takes bids"),
+        (
+            "carrier claim --round 1 --wait 1m --directory A",
+            "2 accepted",
+        ),
+        ("carrier submit next.csv --directory A", "Bids in round 2"),
+    ] {
+        workspace.write_file("old.toml", &old_file);
+        workspace.assert_output(&format!("{line} --committee old.toml"), 0, expected);
+        assert_ne!(workspace.read_text("old.toml"), old_file, "{line}");
+    }
+}
+
+#[test]
 fn earlier_rounds_work_after_a_firm_is_replaced_without_a_certified_succession() {
     let mut workspace = run_first_round();
     workspace.copy_file("committee.toml", "old.toml");

@@ -77,6 +77,19 @@ impl BidBook {
         self.lanes.iter().filter_map(get_bid).collect()
     }
 
+    /// Returns the lanes of [`Self::list_undeclared_bids`], and those whose declaration has no verdict.
+    pub fn list_open_lanes(&self, summaries: &[LaneSummary]) -> Vec<LaneIndex> {
+        let is_open = |(lane, saved): &(&LaneIndex, &SavedLane)| {
+            let summary = summaries.get(lane.0 as usize);
+            (!saved.is_unconfirmed
+                && summary.is_some_and(|summary| saved.needs_declaration(summary)))
+                || (saved.claim.as_ref())
+                    .is_some_and(|claim| claim.verdict == crate::Verdict::Unknown)
+        };
+        let lanes = self.lanes.iter().filter(is_open);
+        lanes.map(|(lane, _)| *lane).collect()
+    }
+
     /// Returns the lanes that [`Self::list_undeclared_bids`] omits until [`Self::confirm_bid`].
     pub fn list_unconfirmed_lanes(&self, summaries: &[LaneSummary]) -> Vec<LaneIndex> {
         let is_omitted = |(lane, saved): &(&LaneIndex, &SavedLane)| {

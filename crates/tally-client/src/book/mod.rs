@@ -331,6 +331,8 @@ impl BidBook {
         new_bids
             .into_iter()
             .try_for_each(|bid| self.insert_bid(bid))?;
+        // A recovered bid at the reviewed price is the carrier's own.
+        offers.iter().for_each(|(lane, _)| self.confirm_bid(*lane));
         let offers: BTreeMap<_, _> = offers.iter().copied().collect();
         let discarded = self.lanes.extract_if(.., |lane, saved| {
             !saved.bid.is_sent() && !offers.contains_key(lane)

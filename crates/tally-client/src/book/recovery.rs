@@ -10,12 +10,12 @@ use tally_crypto::bid::recover_bid_secret;
 use tally_protocol::archive::ArchivedSubmission;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, RecordQuery, SigningKey,
-    Submission, VerifiedRound,
+    Committee, Digest, Item, ItemId, ItemKind, LaneIndex, PublicKey, Reason, RecordQuery,
+    SigningKey, Submission, Timestamp, VerifiedRound,
 };
 
 use super::{BidBook, SavedItem, SavedLane};
-use crate::{DocumentError, PreparedBid, Verdict};
+use crate::{Document, DocumentError, PreparedBid, Verdict};
 
 /// A carrier's own signed items, which one node reports as accepted.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -103,9 +103,14 @@ pub enum RecoveryStep {
 /// Which nodes a [`Recovery`] asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecoveryScope {
-    /// One, and more only while the bid behind a duplicate is missing. That suffices for display.
+    /// One, and more only while the bid behind a duplicate is missing. A page starts with this.
     OneNode,
-    /// A weak quorum, which includes an honest node.
+    /// A weak quorum, which includes an honest node. As with one, the book's undecided items are
+    /// resent only if a list has other items.
+    Display,
+    /// The same, but no declaration is sent that the nodes may not have.
+    DryRun,
+    /// A weak quorum, and the verdicts on the book's undecided items.
     WeakQuorum,
     /// A weak quorum of those that have the closed set of bids. This must precede declarations.
     ClosedSet,
@@ -127,6 +132,8 @@ pub struct Recovery {
     copies: Vec<RecordedItems>,
     tasks: VecDeque<Task>,
     opened_bids: Vec<Item>,
+    /// Whether the verdicts on the book's own bids have been asked for.
+    has_own_verdicts: bool,
 }
 
 impl Recovery {
@@ -138,11 +145,26 @@ impl Recovery {
             copies: Vec::new(),
             tasks: VecDeque::new(),
             opened_bids: Vec::new(),
+            has_own_verdicts: false,
         }
     }
 
-    /// Returns the resource of the round that has a node's list. If `book` has a receipt for every
-    /// item, the list is empty and costs the node no disk read.
+    /// Names the next node's list, in a request that `key` signs. If `book` has a receipt for every
+    /// item, the list is empty and costs the node no disk read. So call this for each copy.
+    pub fn get_document(
+        &self,
+        committee: &Committee,
+        round: &VerifiedRound,
+        key: &SigningKey,
+        book: &BidBook,
+        wall_time: Timestamp,
+    ) -> Document {
+        Document::new(committee, round.id(), &self.get_resource(book))
+            .sign(committee, key, wall_time)
+            .with_source_size(RecordedItems::get_max_size(round))
+    }
+
+    /// Returns the path and query of [`Self::get_document`] below the round.
     pub fn get_resource(&self, book: &BidBook) -> String {
         let count_accepted = |kind| {
             let items = book.lanes.values().filter_map(|saved| saved.get_item(kind));
@@ -161,7 +183,12 @@ impl Recovery {
     /// Adds the list of a node that has not answered before.
     pub fn add_copy(&mut self, copy: RecordedItems) {
         // Only a refused item is replaced, so the book's own verdicts precede the first comparison.
-        if self.copies.is_empty() && self.scope != RecoveryScope::OneNode {
+        let needs_verdicts = matches!(
+            self.scope,
+            RecoveryScope::WeakQuorum | RecoveryScope::ClosedSet
+        );
+        if self.copies.is_empty() && needs_verdicts {
+            self.has_own_verdicts = true;
             let kinds = [ItemKind::Bid, ItemKind::Claim];
             self.tasks.extend(kinds.map(Task::FetchVerdicts));
         }
@@ -182,6 +209,16 @@ impl Recovery {
                     return RecoveryStep::FetchVerdicts(kind);
                 }
                 Task::FetchVerdicts(_) => {}
+                Task::OpenBids(bids)
+                    if !self.has_own_verdicts && bids.iter().any(|bid| book.is_contested(bid)) =>
+                {
+                    self.has_own_verdicts = true;
+                    self.tasks.push_front(Task::OpenBids(bids));
+                    return RecoveryStep::FetchVerdicts(ItemKind::Bid);
+                }
+                Task::InsertClaims(_)
+                    if self.scope == RecoveryScope::DryRun
+                        && book.has_undecided_items(ItemKind::Claim) => {}
                 Task::OpenBids(mut bids) => {
                     bids.retain(|bid| book.is_missing(bid));
                     if !bids.is_empty() {
@@ -246,6 +283,15 @@ impl BidBook {
     pub fn has_duplicates(&self) -> bool {
         let mut reasons = self.lanes.values().map(|saved| saved.bid.verdict.reason());
         reasons.any(|reason| reason == Some(Reason::Duplicate))
+    }
+
+    /// Returns whether the book has another bid without a verdict on the lane of `recorded`.
+    fn is_contested(&self, recorded: &Item) -> bool {
+        self.lanes
+            .get(&recorded.lane)
+            .is_some_and(|SavedLane { bid, .. }| {
+                bid.is_sent() && bid.verdict == Verdict::Unknown && bid.bytes != recorded.bytes
+            })
     }
 
     fn is_missing(&self, recorded: &Item) -> bool {

@@ -10,6 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::StatusCode;
 use hyper::header::{CONTENT_RANGE, ETAG, HeaderValue, IF_RANGE, RANGE};
 use tally_protocol::api::ErrorCode;
+use tally_protocol::encoding::encode;
 use tally_protocol::{NodeId, NodeSet, RoundId, SigningKey};
 use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt, BufWriter};
@@ -25,12 +26,21 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that falls [`IDLE_TIMEOUT`] behind this rate in bytes per second is asked again only after
 /// the others. The limit halves each time, since the client's own link may be the cause.
-const INITIAL_MIN_RATE: f64 = 8_000.0;
+const INITIAL_MIN_RATE: f64 = 125_000.0;
 /// How long, and how often, nodes that are at a limit, or are sorting the archive, are asked again.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(300);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How often one node may interrupt the download before it is not asked again.
 const MAX_INTERRUPTION_COUNT: u32 = 20;
+/// An archive may have this size whatever its round. The limit of a larger one takes two requests.
+const UNCHECKED_SIZE: u64 = 32 << 20;
+/// Generous limits of the bytes that an archive has for each part of its round.
+const MAX_MANIFEST_SIZE: u64 = 64 << 20;
+const MAX_SIZE_PER_CARRIER: u64 = 1 << 10;
+const MAX_SETUP_SIZE_PER_NODE: u64 = 4 << 20;
+const MAX_SHARE_SIZE_PER_LANE: u64 = 32 << 10;
+/// A bid and its declaration can each be the only accepted item of a submission with 256 ids.
+const MAX_SIZE_PER_BID: u64 = 128 << 10;
 
 /// A prefix of one node's archive. No other node continues it, so that a failed audit has one culprit.
 struct PartialCopy {
@@ -39,6 +49,7 @@ struct PartialCopy {
     /// The node and the `ETag` of its archive, if it sent one.
     source: Option<(NodeId, HeaderValue)>,
     min_rate: f64,
+    max_size: u64,
 }
 
 impl PartialCopy {
@@ -79,6 +90,12 @@ impl PartialCopy {
                 result => return Ok(result.map(drop).map_err(describe_error)),
             }
             on_progress(self.size);
+            if self.size > self.max_size {
+                return Ok(Err(format!(
+                    "the archive exceeds the {} bytes that its round can have",
+                    self.max_size
+                )));
+            }
             let expected_size = self.min_rate
                 * started_at
                     .elapsed()
@@ -173,6 +190,23 @@ impl Search<'_> {
 }
 
 impl Client {
+    /// Returns the limit that follows from the certified documents. A cancelled round has no result
+    /// and no bids in its archive, and may have no terms.
+    async fn get_max_archive_size(&self, round: RoundId) -> u64 {
+        let node_count = self.committee().get_round_committee(round).node_count() as u64;
+        let setup_size = UNCHECKED_SIZE + node_count * MAX_SETUP_SIZE_PER_NODE;
+        let Ok(terms) = self.get_terms(round).await else {
+            return setup_size + MAX_MANIFEST_SIZE;
+        };
+        let manifest_size = encode(terms.certified()).len() as u64
+            + terms.manifest().carriers.len() as u64 * MAX_SIZE_PER_CARRIER;
+        let lanes = self.get_lane_summaries(&terms).await.unwrap_or_default();
+        let lane_sizes = (lanes.iter()).map(|lane| {
+            node_count * MAX_SHARE_SIZE_PER_LANE + u64::from(lane.bid_count) * MAX_SIZE_PER_BID
+        });
+        setup_size + 2 * manifest_size + lane_sizes.sum::<u64>()
+    }
+
     /// Streams the archive of `round` to `path`, and returns the node that served it. An
     /// interrupted download resumes at the same node, or starts over at another. `path` appears only when
     /// the download is complete.
@@ -216,6 +250,7 @@ impl Client {
             size: 0,
             source: None,
             min_rate: INITIAL_MIN_RATE,
+            max_size: UNCHECKED_SIZE,
         };
         let nodes = self.0.health.rank_nodes(self.now()).into_iter();
         let mut search = Search {
@@ -241,6 +276,13 @@ impl Client {
                 return Ok(node);
             };
             search.failures.insert(node, Failure::Other(message));
+            if copy.size > copy.max_size {
+                copy.max_size = copy.max_size.max(self.get_max_archive_size(round).await);
+                if copy.size <= copy.max_size {
+                    search.queue.push_front(node);
+                }
+                continue;
+            }
             let interruption_count = interruption_counts.entry(node).or_insert(0);
             *interruption_count += 1;
             if *interruption_count > MAX_INTERRUPTION_COUNT {

@@ -52,8 +52,13 @@ pub struct RecordReader {
 
 impl RecordReader {
     /// Returns the list of a node that has not answered before.
-    pub async fn read_copy(&mut self, round: &VerifiedRound) -> Result<RecordedItems, ClientError> {
+    pub async fn read_copy(
+        &mut self,
+        round: &VerifiedRound,
+        document: Document,
+    ) -> Result<RecordedItems, ClientError> {
         let client = self.driver.client.clone();
+        self.driver.operation.replace_document(document);
         self.driver.operation.request_next_copy(client.now());
         loop {
             self.driver.run_until(|_| false).await;
@@ -188,16 +193,9 @@ impl Client {
         self.download_document(document, None, decode).await
     }
 
-    /// Returns a reader of the accepted items of `key`, which has not asked any node yet. `resource`
-    /// is from [`Recovery::get_resource`](crate::Recovery::get_resource).
-    pub fn create_record_reader(
-        &self,
-        round: &VerifiedRound,
-        key: &SigningKey,
-        resource: &str,
-    ) -> RecordReader {
-        let document = (self.sign_document(round.id(), resource, key))
-            .with_source_size(RecordedItems::get_max_size(round));
+    /// Returns a reader of the accepted items of `key`, which has not asked any node yet. `document`
+    /// is from [`Recovery::get_document`](crate::Recovery::get_document).
+    pub fn create_record_reader(&self, key: &SigningKey, document: Document) -> RecordReader {
         RecordReader {
             driver: Driver::new(self, Download::new(document, self.now(), None)),
             key: key.public_key(),

@@ -88,6 +88,9 @@ pub enum ClientError {
         /// What was requested.
         subject: String,
     },
+    /// A certified successor runs the rounds now.
+    #[error("a successor has replaced the committee: run `tally committee update`")]
+    Replaced,
     /// A local file cannot be written.
     #[error("cannot write {}: {error}", path.display())]
     File {
@@ -120,7 +123,20 @@ impl ClientError {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Absent { .. } => Some(ErrorCode::NotFound),
+            Self::Replaced => Some(ErrorCode::OtherCommittee),
             _ => self.get_api_error().map(|error| error.code),
+        }
+    }
+
+    /// Returns whether a retry cannot succeed, by a certificate or the word of a weak quorum.
+    pub fn is_final(&self, committee: &Committee) -> bool {
+        match self {
+            Self::Api { .. } | Self::Node { .. } => false,
+            Self::Unavailable { errors, .. } => {
+                let codes = errors.iter().filter_map(Self::code);
+                codes.filter(|code| !code.is_retryable()).count() >= committee.weak_quorum()
+            }
+            _ => true,
         }
     }
 
@@ -282,7 +298,12 @@ impl Client {
                 }
             };
             report_progress(0);
-            let body = read_body(response, request.max_response_size(), report_progress).await?;
+            let body = read_body(response, request.max_response_size(), report_progress);
+            let body = match request.get_body_timeout(http_status.is_success()) {
+                Some(timeout) => (tokio::time::timeout(timeout, body).await)
+                    .map_err(|_| format!("the response did not end within {timeout:?}"))??,
+                None => body.await?,
+            };
             Ok(request.parse_response(http_status.as_u16(), &body))
         };
         let response = exchange

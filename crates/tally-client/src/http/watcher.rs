@@ -2,38 +2,83 @@
 
 use std::time::Duration;
 
-use tally_protocol::VerifiedRound;
 use tally_protocol::api::ErrorCode;
+use tally_protocol::{Committee, LaneIndex, VerifiedRound};
 use tokio::time::Instant;
 
 use super::driver::Driver;
 use super::{Client, ClientError, get_wall_time};
 use crate::{RoundStatus, Watch};
 
+/// The interval between two searches for a successor that a node has indicated.
+const SUCCESSOR_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
 /// A [`Watch`] that runs while one of its methods is awaited.
-pub struct Watcher(Driver<Watch>);
+pub struct Watcher {
+    driver: Driver<Watch>,
+    next_successor_check_at: Instant,
+}
 
 impl Watcher {
     /// Returns the status as soon as it is established and `is_expected` holds for it. Fails while
-    /// too few nodes answer; the next call continues, and waits for the next attempt.
+    /// too few nodes answer; the next call continues, and waits for the next attempt. Fails with
+    /// [`ClientError::Replaced`] once a certified successor runs.
     pub async fn wait_until(
         &mut self,
         mut is_expected: impl FnMut(RoundStatus) -> bool,
     ) -> Result<RoundStatus, ClientError> {
+        loop {
+            let check_at = self.next_successor_check_at;
+            let is_check_due =
+                |watch: &Watch| watch.may_be_replaced() && Instant::now() >= check_at;
+            let result = self.run_until(&mut is_expected, is_check_due).await;
+            if is_check_due(&self.driver.operation) {
+                if self.driver.client.has_running_successor().await {
+                    return Err(ClientError::Replaced);
+                }
+                self.next_successor_check_at = Instant::now() + SUCCESSOR_CHECK_INTERVAL;
+            }
+            if let Some(result) = result {
+                return result;
+            }
+        }
+    }
+
+    /// Waits for an expected status or an outage, or returns `None` once `is_interrupted` holds.
+    async fn run_until(
+        &mut self,
+        mut is_expected: impl FnMut(RoundStatus) -> bool,
+        is_interrupted: impl Fn(&Watch) -> bool,
+    ) -> Option<Result<RoundStatus, ClientError>> {
         let mut result = None;
-        let mut was_unavailable = self.0.operation.is_unavailable();
+        let mut was_unavailable = self.driver.operation.is_unavailable();
         let is_done = |watch: &mut Watch| {
-            result = watch
-                .status()
-                .filter(|status| !watch.is_confirming() && is_expected(*status));
+            let status =
+                (watch.status()).filter(|status| !watch.is_confirming() && is_expected(*status));
             let is_unavailable = watch.is_unavailable();
-            result.is_some()
-                || (!std::mem::replace(&mut was_unavailable, is_unavailable) && is_unavailable)
+            let has_failed =
+                !std::mem::replace(&mut was_unavailable, is_unavailable) && is_unavailable;
+            result = (status.map(Ok)).or_else(|| has_failed.then(|| Err(describe_outage(watch))));
+            result.is_some() || is_interrupted(watch)
         };
-        self.0.run_until(is_done).await;
-        result.ok_or_else(|| {
-            ClientError::from_failures("the current round".to_owned(), self.0.operation.failures())
-        })
+        self.driver.run_until(is_done).await;
+        result
+    }
+
+    /// Returns the withdrawn lanes of the status, without a request.
+    pub fn list_withdrawn_lanes(&self) -> Vec<LaneIndex> {
+        self.driver.operation.get_activity().withdrawn_lanes
+    }
+
+    /// Returns the status once a weak quorum has confirmed it. Fails if only a minority answers that
+    /// is cut off from the other nodes.
+    pub async fn get_confirmed_status(&mut self) -> Result<RoundStatus, ClientError> {
+        self.confirm_status();
+        let status = self.get_status().await?;
+        match self.driver.operation.is_from_minority() {
+            true => Err(describe_outage(&self.driver.operation)),
+            false => Ok(status),
+        }
     }
 
     /// Returns the status as soon as it is established.
@@ -52,7 +97,7 @@ impl Watcher {
                             < *deadline.get_or_insert(Instant::now() + RECOVERY_TIMEOUT) =>
                 {
                     tokio::time::sleep(RETRY_INTERVAL).await;
-                    *self = self.0.client.create_watcher();
+                    *self = self.driver.client.create_watcher();
                     self.confirm_status();
                 }
                 result => return result,
@@ -62,33 +107,58 @@ impl Watcher {
 
     /// See [`Watch::add_round`].
     pub fn add_round(&mut self, round: &VerifiedRound) {
-        self.0.operation.add_round(self.0.client.now(), round);
+        self.driver
+            .operation
+            .add_round(self.driver.client.now(), round);
     }
 
     /// See [`Watch::set_has_unsent_bids`].
     pub fn set_has_unsent_bids(&mut self, has_unsent_bids: bool) {
-        self.0.operation.set_has_unsent_bids(has_unsent_bids);
+        self.driver.operation.set_has_unsent_bids(has_unsent_bids);
     }
 
     /// See [`Watch::confirm_status`].
     pub fn confirm_status(&mut self) {
-        self.0.operation.confirm_status(self.0.client.now());
+        self.driver
+            .operation
+            .confirm_status(self.driver.client.now());
     }
+}
+
+fn describe_outage(watch: &Watch) -> ClientError {
+    ClientError::from_failures("the current round".to_owned(), watch.failures())
 }
 
 impl Client {
     /// Returns a watcher that has not asked any node yet.
     pub fn create_watcher(&self) -> Watcher {
-        Watcher(Driver::new(
-            self,
-            Watch::new(self.committee(), self.now(), get_wall_time()),
-        ))
+        let watch = Watch::new(self.committee(), self.now(), get_wall_time());
+        Watcher {
+            driver: Driver::new(self, watch),
+            next_successor_check_at: Instant::now(),
+        }
     }
 
     /// Returns the current round and its phase, by the word of a weak quorum.
     pub async fn get_current_round(&self) -> Result<RoundStatus, ClientError> {
-        let mut watcher = self.create_watcher();
-        watcher.confirm_status();
-        watcher.get_status().await
+        self.create_watcher().get_confirmed_status().await
+    }
+
+    /// Returns whether a node serves the certificate of a successor whose nodes have started.
+    async fn has_running_successor(&self) -> bool {
+        let chains = self.get_chains().await.unwrap_or_default();
+        let adopt = |chain: Committee, served| chain.adopt_successors(served);
+        // The update of the committee file reports a fork.
+        let Ok(latest) = chains.iter().try_fold(self.committee().clone(), adopt) else {
+            return true;
+        };
+        if latest.id() == self.committee().id() {
+            return false;
+        }
+        let Ok(successor) = Self::new(latest) else {
+            return true;
+        };
+        let mut watcher = successor.create_watcher();
+        matches!(watcher.run_until(|_| true, |_| false).await, Some(Ok(_)))
     }
 }

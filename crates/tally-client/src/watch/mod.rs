@@ -3,8 +3,10 @@
 //! A watch keeps a long poll at one node, which relays each change with a [`StatusCertificate`]. That
 //! node could withhold a change, so another is asked when one is overdue, and every few minutes
 //! otherwise. A certificate can be old, so a first status other than open bidding takes a `quorum_read`.
+//! A node that is cut off knows of no change, so its status raises a `doubt`.
 
 mod census;
+mod doubt;
 mod outlook;
 mod quorum_read;
 mod table;
@@ -14,16 +16,18 @@ use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, NodeStatus, Phase};
 use tally_protocol::{
-    Committee, ItemKind, NodeId, NodeSet, StatusCertificate, Timestamp, VerifiedRound,
+    Committee, ItemKind, NodeId, NodeSet, RoundId, StatusCertificate, Timestamp, VerifiedRound,
 };
 
 use self::census::{CONFIRMATION_POLL_WAIT, Census};
+use self::doubt::{Survey, is_doubtful};
 pub use self::outlook::{Availability, Outlook};
 use self::quorum_read::QuorumRead;
 pub use self::table::Activity;
 use self::table::StatusTable;
 use crate::health::HealthTable;
 use crate::operation::RequestTable;
+use crate::statuses::is_irreversibly_after;
 use crate::{Call, Command, Failure, NodeHealth, Operation, RequestId, Response, RoundStatus};
 
 // Jitter shortens each of these intervals by up to a quarter.
@@ -42,6 +46,8 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// How many nodes in a row take the place of a second node that fails.
+const MAX_CHECK_RETRY_COUNT: u32 = 3;
 /// A carrier that still has bids to send connects to further nodes at least this long before the
 /// close.
 pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
@@ -68,6 +74,11 @@ pub struct Watch {
     accepted_at: Duration,
     is_confirmed: bool,
     is_certified: bool,
+    /// Whether the last quorum read has reached only a minority that is cut off.
+    is_from_minority: bool,
+    /// The round of [`Self::add_round`], and its original close.
+    terms: Option<(RoundId, Timestamp)>,
+    survey: Option<Survey>,
     carrier_count: usize,
     /// The Unix time minus the caller's monotonic time.
     clock_offset_ms: i64,
@@ -76,12 +87,16 @@ pub struct Watch {
     next_poll_at: Duration,
     next_check_at: Duration,
     checked: NodeSet,
+    /// How many more nodes are asked if the last check fails.
+    check_retry_count: u32,
     quorum_read: Option<QuorumRead>,
     /// When the next quorum read starts, if one is needed.
     next_read_at: Option<Duration>,
     fruitless_read_count: u32,
     /// The nodes whose last request failed.
     failures: BTreeMap<NodeId, Failure>,
+    /// Those of them that have failed since the last status of any node.
+    recently_failed: NodeSet,
     has_read_failed: bool,
     has_unsent_bids: bool,
     warm_up_lead: Option<Duration>,
@@ -102,17 +117,22 @@ impl Watch {
             accepted_at: now,
             is_confirmed: false,
             is_certified: false,
+            is_from_minority: false,
+            terms: None,
+            survey: None,
             carrier_count: 0,
             clock_offset_ms: get_clock_offset_ms(wall_time, now),
             home: None,
             next_poll_at: now,
             next_check_at: Duration::MAX,
             checked: NodeSet::default(),
+            check_retry_count: 0,
             // It ends early with a first report that is credible by itself.
             quorum_read: Some(QuorumRead::new(now, 1)),
             next_read_at: None,
             fruitless_read_count: 0,
             failures: BTreeMap::new(),
+            recently_failed: NodeSet::default(),
             has_read_failed: false,
             has_unsent_bids: false,
             warm_up_lead: None,
@@ -133,7 +153,12 @@ impl Watch {
 
     /// Whether so few nodes answer that [`Self::status`] may be out of date.
     pub fn is_unavailable(&self) -> bool {
-        self.has_read_failed || self.failures.len() == self.committee.node_count()
+        self.has_read_failed || self.recently_failed == self.committee.nodes()
+    }
+
+    /// Whether [`Self::status`] is the word of nodes that are cut off, because no others answer.
+    pub fn is_from_minority(&self) -> bool {
+        self.is_from_minority
     }
 
     /// The nodes whose last request failed.
@@ -160,14 +185,27 @@ impl Watch {
         })
     }
 
-    /// Checks the status against the certified terms of `round`.
+    /// Checks the status, or else the first one, against the certified terms of `round`.
     pub fn add_round(&mut self, now: Duration, round: &VerifiedRound) {
-        if let Some(status) = self.accepted.filter(|status| status.round == round.id()) {
+        if self
+            .accepted
+            .is_none_or(|status| status.round == round.id())
+        {
+            self.terms = Some((round.id(), round.manifest().close_time));
             self.carrier_count = round.manifest().carriers.len();
-            if !self.is_certified && status.close_time != Some(round.manifest().close_time) {
+            if !self.is_certified
+                && self
+                    .accepted
+                    .is_some_and(|status| !self.matches_terms(status))
+            {
                 self.confirm_status(now);
             }
         }
+    }
+
+    fn matches_terms(&self, status: RoundStatus) -> bool {
+        (self.terms)
+            .is_none_or(|(round, time)| (round, Some(time)) == (status.round, status.close_time))
     }
 
     /// Has a weak quorum confirm the status, unless one has. Call it when a document that the status
@@ -212,6 +250,16 @@ impl Watch {
 
     /// Returns when a page reconnects whose node has failed, as a whole crowd then does.
     fn draw_reconnect_time(&self, now: Duration, health: &mut HealthTable) -> Duration {
+        self.draw_connection_time(now, health, RECONNECT_DELAY)
+    }
+
+    /// Returns when, from `now` on, a page opens a connection that a whole crowd opens.
+    fn draw_connection_time(
+        &self,
+        now: Duration,
+        health: &mut HealthTable,
+        min_spread: Duration,
+    ) -> Duration {
         let page_count = self.carrier_count / self.committee.node_count();
         let spread = HANDSHAKE_INTERVAL * page_count as u32;
         let close_time = self.accepted.and_then(|status| status.close_time);
@@ -221,7 +269,7 @@ impl Watch {
         let start = close_time
             .map(|time| self.convert_time(time))
             .filter(may_wait);
-        now.max(start.unwrap_or(now)) + health.draw_delay(spread.max(RECONNECT_DELAY))
+        now.max(start.unwrap_or(now)) + health.draw_delay(spread.max(min_spread))
     }
 
     fn is_clock_plausible(&self, offset_ms: i64) -> bool {
@@ -270,8 +318,12 @@ impl Watch {
         (node, purpose): (NodeId, Purpose),
         response: Response,
     ) {
+        self.recently_failed.insert(node);
         let failure = match response.into_status(&self.committee) {
             Ok(status) if crate::is_status_usable(&status) => {
+                if purpose == Purpose::Check {
+                    self.check_retry_count = 0;
+                }
                 return self.handle_status(now, health, node, status);
             }
             // A node that is catching up reports a round or phase that has passed. After a restart of
@@ -284,6 +336,15 @@ impl Watch {
             Err(failure) => failure,
         };
         self.failures.insert(node, failure);
+        if purpose == Purpose::Check {
+            health.demote_node(node, now);
+            // The polled node may be paused too, and the next regular check is 12 s or more away.
+            if self.check_retry_count > 0 {
+                self.check_retry_count -= 1;
+                let home: NodeSet = self.home.iter().map(|(node, _)| *node).collect();
+                self.check_node(now, health, self.checked.union(home));
+            }
+        }
         if purpose == Purpose::Poll {
             health.demote_node(node, now);
             // Only the loss of a node that has answered is common to a whole crowd.
@@ -306,7 +367,19 @@ impl Watch {
             status.time,
             now.saturating_sub(health.get_round_trip(node).min(CLOCK_TOLERANCE / 4)),
         );
-        let news = self.find_news(now, report, status.get_certificate());
+        let is_credible = !is_doubtful(&self.committee, &status);
+        let is_home = self.home.is_some_and(|(home, _)| home == node);
+        let news = (self.find_news(now, report, status.get_certificate())).filter(|(news, _)| {
+            is_credible
+                || is_home
+                || (self.accepted).is_some_and(|accepted| is_irreversibly_after(*news, accepted))
+        });
+        // A false status can be after every true one, so that no certificate would ever replace it.
+        let is_contradicted = !self.is_certified
+            && !self.is_confirmed
+            && self
+                .accepted
+                .is_some_and(|accepted| accepted.is_after(report));
         // A minority that was cut off postpones its claim deadline, and takes that back after the heal.
         let is_deadline_earlier = self.accepted.is_some_and(|accepted| {
             accepted.is_after(report)
@@ -316,22 +389,26 @@ impl Watch {
         let withdrawn_count = status.withdrawn_lanes.len();
         self.table.add_status(now, node, offset_ms, status);
         self.failures.remove(&node);
+        self.recently_failed = NodeSet::default();
         // Once the clock is confirmed, an earlier reading only shows that the reply was delayed.
         let is_delayed = self.accepted.is_some() && offset_ms < self.clock_offset_ms;
         let is_clock_wrong = !is_delayed && !self.is_clock_plausible(offset_ms);
-        if is_clock_wrong || is_deadline_earlier || self.accepted.is_none() && news.is_none() {
+        // After a doubtful first report, the next node's may still be credible by itself.
+        let is_inconclusive = self.accepted.is_none() && news.is_none() && is_credible;
+        if is_clock_wrong || is_deadline_earlier || is_contradicted || is_inconclusive {
             self.schedule_quorum_read(now, health);
         }
         if let Some((status, is_certified)) = news
             && (self.accepted.is_some() || self.next_read_at.is_none())
         {
-            self.quorum_read.take_if(|_| self.next_read_at.is_none());
+            if self.next_read_at.is_none() {
+                self.end_quorum_read(now, health);
+            }
             (self.is_confirmed, self.is_certified) = (false, is_certified);
+            self.is_from_minority &= !is_credible;
             self.accept_status(now, health, status);
             // A polled node that has not reported this change is stalled or withholds it.
-            self.requests
-                .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
-            self.home = Some((node, None));
+            self.select_home(now, health, node, None);
         }
         // No certificate covers withdrawals. Every page hears of one, so their reads are spread.
         if self
@@ -349,6 +426,25 @@ impl Watch {
             && *home == node
         {
             *known = Some(report);
+        }
+    }
+
+    /// Polls `node` from now on, and makes it the first choice of every other request.
+    fn select_home(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+        node: NodeId,
+        report: Option<RoundStatus>,
+    ) {
+        self.requests
+            .cancel_requests(|(_, purpose)| *purpose == Purpose::Poll);
+        let previous = self.home.replace((node, report)).map(|(home, _)| home);
+        if previous != Some(node) {
+            if let Some(doubtful) = previous.filter(|_| self.survey.is_some()) {
+                health.demote_node(doubtful, now);
+            }
+            health.prefer_node(node);
         }
     }
 
@@ -370,8 +466,11 @@ impl Watch {
         match certificate.and_then(|certificate| certificate.verify(&self.committee)) {
             Some(status) => Some((status, true)),
             // The round's terms confirm this report, or else they start a quorum read.
-            None => (self.accepted.is_none() && is_new(report) && report.withdrawn_lane_count == 0)
-                .then_some((report, false)),
+            None => (self.accepted.is_none()
+                && is_new(report)
+                && report.withdrawn_lane_count == 0
+                && self.matches_terms(report))
+            .then_some((report, false)),
         }
     }
 
@@ -400,8 +499,7 @@ impl Watch {
             health.prefer_node(node);
         }
         // A long poll would take too long to show that an untried node does not answer.
-        let mut statuses = self.table.list_statuses(Duration::ZERO);
-        let status = statuses.find_map(|(other, status)| (other == node).then_some(status));
+        let status = self.table.get_status(node);
         let known = status.filter(|_| !self.failures.contains_key(&node));
         self.home = Some((node, known.map(RoundStatus::from)));
         let certified = status.and_then(|status| status.get_certificate()?.get_status());
@@ -432,6 +530,7 @@ impl Watch {
             self.checked = NodeSet::default();
         }
         self.check_node(now, health, self.checked.union(home));
+        self.check_retry_count = MAX_CHECK_RETRY_COUNT;
         self.schedule_check(now, health);
     }
 
@@ -456,6 +555,7 @@ impl Operation for Watch {
         let timers = [
             self.poll_quorum_read(now, health),
             self.poll_home(now, health),
+            self.poll_survey(now, health),
             self.poll_warm_up(now, health),
         ];
         self.poll_check(now, health);
@@ -478,6 +578,7 @@ impl Operation for Watch {
         };
         let health = &mut *health.lock();
         self.handle_answer(now, health, (node, purpose), response);
+        self.update_survey(now, health, node);
         (self.census).add_report(now, self.find_live_nodes(now), self.committee.threshold());
     }
 

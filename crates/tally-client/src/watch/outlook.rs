@@ -9,6 +9,7 @@ use tally_protocol::{NodeId, NodeSet, Timestamp};
 use super::census::LiveNodes;
 use super::table::get_median;
 use super::{POLL_WAIT, Watch};
+use crate::statuses::list_live_nodes;
 use crate::{Failure, RoundStatus};
 
 /// A node whose last status is older than this has missed a poll.
@@ -18,7 +19,7 @@ const MAX_STATUS_AGE: Duration = POLL_WAIT.saturating_mul(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Availability {
-    /// No request has an answer yet.
+    /// No request has an answer yet, or other nodes are being asked.
     Connecting,
     /// A quorum is live and has caught up.
     Available,
@@ -68,14 +69,18 @@ impl Watch {
         let live_nodes = self.census.select_nodes(self.find_live_nodes(now));
         let (ready_nodes, recovering_nodes) = (live_nodes.ready, live_nodes.recovering);
         let is_silent = answers.is_empty() && self.accepted.is_some();
+        let lacks_quorum = ready_nodes.len() < self.committee.threshold();
         let availability = match (self.is_unavailable(), live_nodes.is_empty()) {
             (false, _) if self.accepted.is_none() => Availability::Connecting,
             // The polled node has failed, and the next one is being asked.
-            (false, true) if is_silent && self.failures.len() < self.committee.weak_quorum() => {
+            (false, true)
+                if is_silent && self.recently_failed.len() < self.committee.weak_quorum() =>
+            {
                 Availability::Connecting
             }
             (_, true) => Availability::Unreachable,
-            _ if ready_nodes.len() < self.committee.threshold() => Availability::Delayed,
+            (false, _) if lacks_quorum && self.is_in_doubt() => Availability::Connecting,
+            _ if lacks_quorum => Availability::Delayed,
             (true, _) => Availability::PartlyReachable,
             (false, _) => Availability::Available,
         };
@@ -88,7 +93,11 @@ impl Watch {
             .accepted
             .or(unconfirmed)
             .map(|status| self.apply_close(now, status, &answers));
-        let hold = get_median(answers.iter().map(|status| Some(status.hold?.end_time)));
+        let close_time = status.and_then(|status| status.close_time);
+        let current = answers
+            .iter()
+            .filter(|answer| answer.close_time == close_time);
+        let hold = get_median(current.map(|status| Some(status.hold?.end_time)));
         Outlook {
             status,
             availability,
@@ -118,9 +127,15 @@ impl Watch {
                 recovering: failures.map(|(node, _)| *node).collect(),
             };
         }
-        let live_nodes = self
+        let mut live_nodes = self
             .table
             .find_reported_nodes(&self.committee, is_reported_live);
+        // Nodes in different parts of a split agree on no node.
+        if live_nodes.is_empty() {
+            let parts = (self.list_answers(now).into_iter())
+                .map(|status| list_live_nodes(&self.committee, status));
+            live_nodes = parts.min_by_key(|nodes| nodes.len()).unwrap_or_default();
+        }
         let recovering = self
             .table
             .find_reported_nodes(&self.committee, is_reported_recovering);

@@ -4,20 +4,24 @@ use std::time::Duration;
 
 use tally_protocol::{NodeId, NodeSet};
 
+use super::doubt::is_doubtful;
 use super::{Purpose, Watch};
 use crate::health::{HealthTable, LONG_ATTEMPT_INTERVAL};
+use crate::statuses::{is_cut_off_minority, is_irreversibly_after};
 use crate::{Call, RoundStatus};
 
 /// The longest delay of a quorum read that is not the first. It doubles after one without news.
 const READ_DELAY: Duration = Duration::from_secs(3);
 /// How long a quorum read waits for a node before it asks another, and for a quorum once a weak one has
 /// answered. It doubles each time that a quorum read grows beyond a weak quorum.
-const HEDGE_DELAY: Duration = Duration::from_millis(400);
+pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub(super) struct QuorumRead {
     started_at: Duration,
     asked: NodeSet,
+    /// The nodes that were asked at least a hedge delay ago.
+    overdue: NodeSet,
     /// The number of nodes that are to have answered or be pending.
     width: usize,
     widens_at: Duration,
@@ -29,6 +33,7 @@ impl QuorumRead {
         Self {
             started_at: now,
             asked: NodeSet::default(),
+            overdue: NodeSet::default(),
             width,
             widens_at: now + HEDGE_DELAY,
             hedge_delay: HEDGE_DELAY,
@@ -70,14 +75,19 @@ impl Watch {
             .map(|(_, status)| RoundStatus::from(status))
             .collect();
         let summary = self.table.summarize(&self.committee, read.started_at);
-        let matching_count = reports
-            .iter()
-            .filter(|report| Some(**report) == summary)
+        let statuses = (self.table.list_statuses(read.started_at)).map(|(_, status)| status);
+        let matching_count = (statuses.clone())
+            .filter(|status| !is_doubtful(&self.committee, status))
+            .filter(|status| Some(RoundStatus::from(*status)) == summary)
             .count();
+        let is_from_minority = is_cut_off_minority(&self.committee, statuses);
         let is_overdue = now >= read.widens_at;
+        if is_overdue {
+            read.overdue = read.asked;
+        }
         let is_decided = matching_count >= weak_quorum
             || reports.len() >= threshold
-            || (summary.is_some() && is_overdue && read.width >= threshold);
+            || (summary.is_some() && is_overdue && read.width >= threshold && !is_from_minority);
         if !is_decided {
             if is_overdue || reports.len() >= read.width {
                 if is_overdue && read.width >= weak_quorum {
@@ -115,6 +125,23 @@ impl Watch {
         self.next_read_at
     }
 
+    /// Ends the quorum read. If a node has given a credible answer, the nodes that it has overtaken
+    /// and those with a doubtful one become the last choice.
+    pub(super) fn end_quorum_read(&mut self, now: Duration, health: &mut HealthTable) {
+        let Some(read) = self.quorum_read.take() else {
+            return;
+        };
+        let statuses = self.table.list_statuses(read.started_at);
+        let answered: NodeSet = statuses.clone().map(|(node, _)| node).collect();
+        let doubtful = statuses.filter(|(_, status)| is_doubtful(&self.committee, status));
+        let doubtful: NodeSet = doubtful.map(|(node, _)| node).collect();
+        if doubtful != answered {
+            for node in read.overdue.difference(answered).union(doubtful).iter() {
+                health.demote_node(node, now);
+            }
+        }
+    }
+
     fn finish_quorum_read(
         &mut self,
         now: Duration,
@@ -124,12 +151,24 @@ impl Watch {
     ) {
         self.requests
             .cancel_requests(|(_, purpose)| *purpose == Purpose::QuorumRead);
-        (self.quorum_read, self.next_read_at) = (None, None);
+        self.end_quorum_read(now, health);
+        self.next_read_at = None;
         self.has_read_failed = summary.is_none();
         let Some(summary) = summary else {
             return self.schedule_quorum_read(now, health);
         };
         self.table.remove_older_statuses(started_at);
+        let statuses = self
+            .table
+            .list_statuses(started_at)
+            .map(|(_, status)| status);
+        self.is_from_minority = is_cut_off_minority(&self.committee, statuses);
+        let summary = (self.accepted)
+            .filter(|accepted| {
+                (self.is_certified || self.is_confirmed)
+                    && is_irreversibly_after(*accepted, summary)
+            })
+            .unwrap_or(summary);
         self.clock_offset_ms = self
             .table
             .get_clock_offset_ms()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tally_protocol::api::{EndedRound, NodeStatus};
 use tally_protocol::{Committee, LaneIndex, NodeId, NodeSet, RoundId};
 
-use crate::{RoundStatus, list_withdrawn_lanes, summarize_statuses};
+use crate::{RoundStatus, has_quorum, list_withdrawn_lanes, summarize_statuses};
 
 /// Counts come from the statuses that are at most this much older than the newest.
 const COUNT_WINDOW: Duration = Duration::from_millis(1_400);
@@ -34,6 +34,8 @@ pub struct Activity {
     pub delay_reason: Option<String>,
     /// The earlier rounds that a weak quorum reports as cancelled.
     pub cancelled_rounds: Vec<RoundId>,
+    /// The earlier rounds that any node reports as cancelled. That is a hint to download their ending.
+    pub possibly_cancelled_rounds: Vec<RoundId>,
     /// The earlier rounds whose awards any node reports as posted. That is a hint to download them.
     pub awarded_rounds: Vec<RoundId>,
     /// The lanes of the current round that a weak quorum reports as withdrawn.
@@ -66,6 +68,10 @@ impl StatusTable {
                 status,
             },
         );
+    }
+
+    pub fn get_status(&self, node: NodeId) -> Option<&NodeStatus> {
+        Some(&self.0.get(&node)?.status)
     }
 
     pub fn remove_older_statuses(&mut self, time: Duration) {
@@ -110,6 +116,11 @@ impl StatusTable {
         is_reported: fn(&NodeStatus, NodeId) -> bool,
     ) -> NodeSet {
         let recent = self.list_statuses(self.get_newest_time().saturating_sub(COUNT_WINDOW));
+        // A node that hears a quorum refutes those that are cut off from it.
+        let is_refuted = recent
+            .clone()
+            .any(|(_, status)| has_quorum(committee, status));
+        let recent = recent.filter(|(_, status)| !is_refuted || has_quorum(committee, status));
         let has_majority = |node: &NodeId| {
             let reports = recent
                 .clone()
@@ -146,6 +157,7 @@ impl StatusTable {
                 .map(|reason| reason.chars().take(300).collect()),
             cancelled_rounds: self
                 .list_ended_rounds(|ended| ended.is_cancelled, committee.weak_quorum()),
+            possibly_cancelled_rounds: self.list_ended_rounds(|ended| ended.is_cancelled, 1),
             awarded_rounds: self.list_ended_rounds(|ended| ended.has_awards, 1),
             withdrawn_lanes: self.list_withdrawn_lanes(committee, current),
         }

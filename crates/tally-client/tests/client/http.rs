@@ -65,6 +65,13 @@ async fn serve_request(
             encode_versioned(&result).into_response()
         }
         ("/v1/rounds/1/archive", Behaviour::Honest) => "archive".into_response(),
+        ("/v1/rounds/2/archive", Behaviour::Replaying) => {
+            let chunk = Ok::<_, String>(Bytes::from(vec![0; 1 << 20]));
+            Body::from_stream(stream::repeat(chunk).take(100)).into_response()
+        }
+        ("/v1/rounds/2/terms", Behaviour::Replaying) => {
+            encode_versioned(round.certified()).into_response()
+        }
         ("/v1/rounds/1/archive", _) => {
             let failure = stream::once(async {
                 tokio::task::yield_now().await;
@@ -178,6 +185,31 @@ async fn forged_documents_and_broken_archives_are_skipped() -> TestResult {
         assert_eq!(std::fs::read(&path)?, b"archive");
     }
     assert_eq!(std::fs::read_dir(directory.path())?.count(), 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn archive_is_limited_to_the_size_that_its_round_can_have() -> TestResult {
+    let (client, directory) = (
+        Client::new(
+            start_committee([
+                Behaviour::Replaying,
+                Behaviour::Honest,
+                Behaviour::Honest,
+                Behaviour::Honest,
+            ])
+            .await?,
+        )?,
+        tempfile::tempdir()?,
+    );
+    let path = directory.path().join("archive");
+    let result = client
+        .download_archive(ROUND.next(), None, &path, NodeSet::default(), |_| {})
+        .await;
+    assert!(
+        format!("{result:?}").contains("that its round can have"),
+        "{result:?}"
+    );
     Ok(())
 }
 

@@ -1,5 +1,8 @@
 //! [`Watch`] and [`Download`] against scripted nodes, on a simulated clock that equals Unix time.
 
+mod doubt;
+mod slow_nodes;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -121,11 +124,7 @@ impl Harness<Watch> {
             let mut status = get_status(now, request.node);
             // A node signs in the name of its peers whatever it reports, but has only their true signatures.
             let claimed = RoundStatus::from(&status);
-            let peers = committee
-                .nodes()
-                .difference(request.node.into())
-                .iter()
-                .take(6);
+            let peers = committee.nodes().difference(request.node.into());
             let certify = || {
                 let sign = |node| {
                     let actual = RoundStatus::from(&get_status(now, node));
@@ -134,7 +133,9 @@ impl Harness<Watch> {
                         ..Signed::new(&committee, node, &get_node_key(node), actual)
                     }
                 };
-                let signers = [request.node].into_iter().chain(peers);
+                let mut peers = Vec::from_iter(peers.iter());
+                peers.sort_by_key(|peer| RoundStatus::from(&get_status(now, *peer)) != claimed);
+                let signers = [request.node].into_iter().chain(peers).take(7);
                 encode_base64(&StatusCertificate(signers.map(sign).collect()))
             };
             let key = (request.node, claimed.get_certified_tag());

@@ -1,0 +1,52 @@
+//! A `tally carrier submit` that is killed before it has sent anything.
+
+use crate::carrier::{list_field, open_round};
+use crate::operators::wait_until;
+
+#[test]
+fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
+    let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
+    workspace.run_command("exchange cancel --round 1 --reason Small", 0);
+    let write_sheet = |name, header: &str, lane_count, cells| {
+        let rows = (0..lane_count).map(|index| format!("L{index},{cells}\n"));
+        workspace.write_file(
+            name,
+            format!("lane_id,{header}\n{}", String::from_iter(rows)),
+        );
+    };
+    write_sheet(
+        "lanes.csv",
+        "origin,destination,min_price,price_step,demand",
+        600,
+        "x,y,100,10,1",
+    );
+    write_sheet("draft.csv", "price", 600, "110");
+    write_sheet("final.csv", "price", 500, "190");
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.run_command("carrier prepare draft.csv", 0);
+
+    let mut command = workspace.create_command("carrier submit final.csv");
+    command
+        .env("RAYON_NUM_THREADS", "1")
+        .stdout(std::process::Stdio::null());
+    let mut submit = command.spawn().unwrap();
+    let is_confirmed = wait_until(|| {
+        let mut files = std::fs::read_dir(workspace.get_path("carrier/rounds"))
+            .unwrap()
+            .flatten();
+        let is_saved =
+            files.any(|file| file.path().extension().is_some_and(|name| name == "offers"));
+        (is_saved || submit.try_wait().unwrap().is_some()).then_some(is_saved)
+    });
+    submit.kill().and_then(|()| submit.wait()).unwrap();
+    assert!(
+        is_confirmed,
+        "the sheet was not saved before its encryption"
+    );
+
+    let prices = list_field(
+        &workspace.run_json("carrier submit", 0)["lanes"],
+        "bid_price",
+    );
+    assert_eq!(prices, serde_json::json!(vec!["190.00"; 500]));
+}

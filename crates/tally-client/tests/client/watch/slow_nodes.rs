@@ -1,0 +1,64 @@
+//! A node that is paused or sends slowly costs a client its time once, and not in every step.
+
+use tally_protocol::api::{ApiError, ErrorCode};
+
+use super::*;
+
+fn start_download() -> Harness<Download> {
+    Harness::new(|committee| Download::new(Document::new(committee, ROUND, ""), ms(0), None))
+}
+
+fn send_at_rate(now: Duration, request: &Request, bytes_per_second: f64) -> Reply {
+    Reply::Bytes(((now - request.sent_at).as_secs_f64() * bytes_per_second) as usize)
+}
+
+#[test]
+fn nodes_that_a_status_has_overtaken_are_asked_last() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let (committee, order) = (harness.committee.clone(), harness.health.rank_nodes(ms(0)));
+    harness.run_until(ms(1_000), |now, request| {
+        let mut status = create_connected_status(&committee, request.node, |_| true);
+        (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+        match order[..2].contains(&request.node) {
+            true => Reply::Nothing,
+            false => Reply::Complete(Response::Status(status.into())),
+        }
+    });
+    assert!(harness.operation.status().is_some());
+    let last_nodes = harness.health.rank_nodes(harness.now).split_off(19);
+    assert!(order[..2].iter().all(|node| last_nodes.contains(node)));
+}
+
+#[test]
+fn nodes_that_a_download_has_overtaken_are_left_early_and_asked_last() {
+    for is_paused in [true, false] {
+        let mut harness = start_download();
+        let slow_node = harness.first_node;
+        harness.run_until(ms(1_300), |now, request| match request.node == slow_node {
+            true if is_paused => Reply::Nothing,
+            true => send_at_rate(now, request, 10.0),
+            false => Reply::Complete(Response::Body("document".into())),
+        });
+        assert!(harness.operation.body().is_some());
+        assert_eq!(
+            harness.health.rank_nodes(harness.now).last(),
+            Some(&slow_node)
+        );
+    }
+}
+
+#[test]
+fn download_ends_although_one_node_keeps_sending_what_no_other_has() {
+    for rate in [0.2, 20_000.0] {
+        let mut harness = start_download();
+        let slow_node = harness.first_node;
+        harness.run_until(ms(70_000), |now, request| match request.node == slow_node {
+            true => send_at_rate(now, request, rate),
+            false => Reply::Complete(Response::Error(ApiError::new(
+                ErrorCode::NotAvailable,
+                "not yet",
+            ))),
+        });
+        assert_eq!(harness.operation.next_wakeup(), None, "{rate} bytes/s");
+    }
+}

@@ -1,0 +1,15 @@
+# After Ctrl-C, `submit` sent prices that the carrier had replaced
+
+**Found.** A model found it while testing the commands on node processes. A draft of 1,000 lanes was prepared. `submit` of
+the final sheet was confirmed, and interrupted while it encrypted. The documented resume made the draft final.
+
+**Cause.** Nothing was saved between the confirmation and the end of the encryption.
+
+**Fix.** The confirmed lanes and steps are saved first, in an `.offers` file. `submit` and `import` finish their encryption,
+and `status` says that they are not sent. The file is removed once the saved book has them.
+
+**Alternatives and cost.** Only discarding the draft first was rejected: the resume would send the lanes whose price had not
+changed, and exit with 0 for a part of the sheet. `submit SHEET` now makes three synced writes before it sends, instead of
+one.
+
+**Test.** `resumed_submit_sends_the_confirmed_sheet_and_not_the_draft`.

@@ -1,0 +1,136 @@
+// Bids and claims that an outage, another device or another tab gets in the way of. The tests share a
+// round whose curves are loaded on demand, and run in order.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+
+import type { Browser, Page } from "playwright-core";
+
+import {
+  clickButton,
+  getCard,
+  getRow,
+  importKey,
+  launchBrowser,
+  openPage,
+  reviewPrice,
+  unlockKey,
+  waitForBid,
+  waitForText,
+} from "./browser";
+import { Committee } from "./committee";
+
+const LANE_ROWS = Array.from({ length: 128 }, (_, index) => `L${100 + index},Reno,Boise,1000,10,3`);
+const UPLOADS = /v1\/submissions|outcomes/;
+const RECORDED_BIDS = /carriers\/\w+\/submissions/;
+const SEARCH_NOTICE = "still looking for bids that you sent from another device";
+
+const committee = new Committee();
+let browser: Browser;
+let visitor: Page;
+let firstTab: Page;
+let secondDevice: Page;
+let releaseRecords: () => void;
+let stopExtending: (() => Promise<void>) | undefined;
+
+async function openCarrierPage(
+  id: string,
+  preparePage?: (page: Page) => Promise<void>,
+): Promise<Page> {
+  const page = await openPage(browser, `${committee.pageUrl}#bid`, preparePage);
+  await importKey(page, committee.readFile(`${id}/secret.key`));
+  return page;
+}
+
+/** Delays the lists of the key's bids until `releaseRecords` is called. */
+async function delayRecords(page: Page): Promise<void> {
+  const isReleased = new Promise<void>((resolve) => (releaseRecords = resolve));
+  await page.route(RECORDED_BIDS, (route) => isReleased.then(() => route.continue()));
+}
+
+before(async () => {
+  await committee.start(4);
+  const header = "lane_id,origin,destination,min_price,price_step,demand";
+  await committee.openRound([header, ...LANE_ROWS].join("\n"), "--close +45s --claim-period 45s");
+  stopExtending = committee.keepRoundOpen();
+  browser = await launchBrowser();
+  visitor = await openPage(browser, committee.pageUrl);
+  for (const id of ["B", "C", "D", "E", "F"]) await committee.submitPrices(id, "L100,1200");
+});
+
+after(async () => {
+  await stopExtending?.();
+  committee.stop();
+  await browser.close();
+});
+
+test("an open page keeps sending after an outage of more than an hour", async () => {
+  const page = await openCarrierPage("C", (page) => page.clock.install());
+  await page.route(UPLOADS, (route) => route.abort());
+  await reviewPrice(page, "L101", "1100");
+  await waitForBid(page, "L101", "Not yet known");
+  await page.clock.fastForward("01:01:00");
+  await page.clock.runFor(1_000);
+  await page.unrouteAll();
+  await waitForBid(page, "L101", "Accepted");
+  await page.context().close();
+});
+
+test("a review is sent although another device turns out to have bid on one of its lanes", async () => {
+  secondDevice = await openCarrierPage("B", delayRecords);
+  for (const id of ["L100", "L101"])
+    await secondDevice.getByLabel(`Price for lane ${id}`).fill("1500");
+  await clickButton(secondDevice, "Review bids");
+  releaseRecords();
+  await waitForText(secondDevice, "Sent with your key from another device: 1 bid");
+  await clickButton(secondDevice, "Encrypt and send");
+  await waitForBid(secondDevice, "L101", "Accepted");
+  await waitForBid(secondDevice, "L100", "1,200.00", "does not count: the first bid is final");
+});
+
+test("a tab shows the bids that another tab has sent for it", async () => {
+  firstTab = await openCarrierPage("carrier");
+  await firstTab.getByLabel("Price for lane L102").fill("1100");
+  await reviewPrice(firstTab, "L100", "1100", "Encrypt, send later");
+  await waitForBid(firstTab, "L100", "Not sent");
+  const secondTab = await firstTab.context().newPage();
+  await secondTab.goto(`${committee.pageUrl}#bid`);
+  await unlockKey(secondTab);
+  await clickButton(secondTab, "Review and send");
+  await clickButton(secondTab, "Encrypt and send");
+  await waitForBid(secondTab, "L100", "Accepted");
+  await committee.run("exchange withdraw-lane L102 --round 1 --reason wrong");
+  await delayRecords(secondDevice);
+  await stopExtending?.();
+  await clickButton(firstTab, "Claim 1 lane");
+  await waitForText(firstTab, "has received your claim on 1 lane");
+  assert.equal(await firstTab.getByText("Not sent before the close").count(), 0);
+});
+
+test("the page says that it is still looking for bids to claim", async () => {
+  await waitForText(secondDevice, SEARCH_NOTICE);
+  releaseRecords();
+  await secondDevice.getByText(SEARCH_NOTICE).waitFor({ state: "hidden" });
+});
+
+test("a lane stays withdrawn after the round", async () => {
+  await waitForText(firstTab, "The round is complete.");
+  await firstTab.reload();
+  await unlockKey(firstTab);
+  await waitForBid(firstTab, "L102", "Lane withdrawn");
+});
+
+test("a short lane has no award before the exchange has posted any", async () => {
+  const reader = await openPage(browser, committee.pageUrl);
+  await clickButton(reader, "Load the award counts");
+  await waitForText(getRow(getCard(reader, "Results"), "L100"), "Not posted");
+  await reader.context().close();
+});
+
+test("an open page and its dialog show the awards of a large round once they are posted", async () => {
+  await clickButton(visitor, "Show the curve of L100");
+  await committee.run("exchange award --round 1 --relist L100");
+  await waitForText(visitor.getByRole("dialog"), "It awards the lane to nobody");
+  await clickButton(visitor, "Close");
+  await waitForText(getRow(getCard(visitor, "Results"), "L100"), "Re-listed");
+});
