@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use rust_xlsxwriter::{Format as CellFormat, Workbook, XlsxError};
+use rust_xlsxwriter::{DocProperties, ExcelDateTime, Format as CellFormat, Workbook, XlsxError};
 use tally_protocol::Price;
 
 use crate::escape::escape_formulas;
@@ -144,6 +144,9 @@ fn write_xlsx(
     );
     let price_format = CellFormat::new().set_num_format("0.00####");
     let mut workbook = Workbook::new();
+    // With the default, the current time, equal tables would give different bytes.
+    let creation_time = ExcelDateTime::from_ymd(1980, 1, 1)?;
+    workbook.set_properties(&DocProperties::new().set_creation_datetime(&creation_time));
     // The default level, 6, nearly doubles the time of a large export to save 3% of its size
     // (journal/command-times.md).
     workbook.set_zip_compression_level(3);

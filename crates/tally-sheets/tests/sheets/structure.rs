@@ -288,3 +288,30 @@ fn written_lanes_are_read_back_although_their_numbers_look_split() -> TestResult
     );
     Ok(())
 }
+
+#[test]
+fn written_workbook_does_not_depend_on_the_time() -> TestResult {
+    let bytes = tally_sheets::write_roster(tally_sheets::Format::Xlsx, &[])?;
+    let mut archive = zip::ZipArchive::new(std::io::Cursor::new(bytes))?;
+    let properties = std::io::read_to_string(archive.by_name("docProps/core.xml")?)?;
+    assert_eq!(
+        properties.matches("1980-01-01T00:00:00Z").count(),
+        2,
+        "{properties}"
+    );
+    Ok(())
+}
+
+proptest::proptest! {
+    #[test]
+    fn no_note_panics_a_reader_or_removes_a_row(
+        note in "(CHI-DAL|12|1850|CAD|in|not|bid|last|week|Total|[-\",;:()$€é–=. \n]){0,20}",
+    ) {
+        let counts = [
+            count_bids(format!("lane,price\n{note}\nATL-MIA,1900\n{note}")),
+            count_lanes(&format!("HEADER\n{note}\nL1,x,y,900,5,1\n{note}")),
+            count_carriers(&format!("id,key\n{note}\nMC-1,KEY\n{note}")),
+        ];
+        assert!(!counts.contains(&Ok(0)), "{counts:?}");
+    }
+}
