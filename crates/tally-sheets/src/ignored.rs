@@ -1,6 +1,7 @@
 //! Looks for data in the rows that a reader ignores as titles, notes and totals.
 
 use crate::grid::{Cell, Content};
+use crate::identifiers::IdShapes;
 use crate::money::is_amount;
 use crate::words::has_key;
 use crate::{Errors, Row, SheetError, Table};
@@ -43,6 +44,11 @@ pub(crate) fn list_fields<'a>(cells: impl Iterator<Item = &'a Cell>) -> Vec<Fiel
                             .take(free_count)
                             .map(create_field),
                     );
+                } else if let Some((id, amount)) = text.split_once([' ', '/'])
+                    && IdShapes::is_distinctive(id.trim_end_matches([':', '.']))
+                    && is_amount(amount)
+                {
+                    fields.extend([(id, 0), (amount, 1)].map(create_field));
                 }
             }
             _ => {}

@@ -55,6 +55,7 @@ fn data_above_the_header_is_refused() {
         "ATL-MIA,#N/A",
         "12,1900",
         "13,1900",
+        "ATL MIA,1900",
         "ATL-MAI;1900",
         "ATL-MIA;1900",
     ] {
@@ -124,6 +125,8 @@ fn priced_row_is_never_taken_for_a_note() {
         "12|1700",
         "\"DEN-SEA,1700\"",
         "DEN-SEA 1700",
+        "DEN-SEA 1 700",
+        "DEN-SEA/1700",
         "12 1700",
         "\"Also DEN-SEA at $1,700\"",
         "Lane 12: 1700",

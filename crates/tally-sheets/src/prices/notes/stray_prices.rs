@@ -12,6 +12,7 @@ use crate::ignored::{Field, create_ignored_error, list_fields};
 use crate::money::{is_amount, list_readings};
 use crate::prices::echo::{EchoChecker, find_route_difference};
 use crate::prices::{DECOY, LANE, Offer, PRICE, create_offer, has_price};
+use crate::words::normalize_name;
 use crate::{Errors, Row, SheetError};
 
 /// How many lanes of one ignored row are compared with its amounts.
@@ -95,6 +96,12 @@ impl NoteReader<'_> {
         let is_above_header = row.number() < self.table.header_number()
             && has_price(row)
             && (self.has_lane_shape(row)
+                || (id.text.contains(char::is_alphabetic)
+                    && self
+                        .manifest
+                        .lanes
+                        .iter()
+                        .any(|lane| normalize_name(&lane.id).eq(normalize_name(&id.text))))
                 || (self.shapes.has_plain_match(&id.text)
                     && has_amount(&list_fields(row.find_cell(PRICE).into_iter()))));
         let is_unsplit = parts.iter().any(|part| {
