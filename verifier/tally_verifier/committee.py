@@ -82,7 +82,7 @@ class Committee:
 def parse_committee(data: bytes) -> Committee:
     """Parse and validate a committee file, or raise `InvalidValueError`."""
     try:
-        table = tomllib.loads(data.decode())
+        table = tomllib.loads(data.decode("utf-8-sig"))
     except ValueError as error:
         raise InvalidValueError(f"invalid TOML: {error}") from error
     _check_fields(table, _FILE_FIELDS)

@@ -10,12 +10,12 @@ import pytest
 
 from archive_cases import CASES
 from public_cases import PUBLIC_CASES
-from sample import COMMITTEE, COMMITTEE_PATH, Sample
+from sample import COMMITTEE, COMMITTEE_PATH, Sample, sign_record
 from tally_verifier.__main__ import main
 from tally_verifier.borsh import encode
 from tally_verifier.checks.structure import MAGIC, read_entries
 from tally_verifier.errors import InvalidArchiveError
-from tally_verifier.messages import Entry, PublishedResult
+from tally_verifier.messages import Entry, Hold, PublishedResult
 from tally_verifier.verify import verify_archive
 from vectors import SAMPLE_DIRECTORY
 
@@ -196,3 +196,20 @@ def test_archive_of_each_release_passes(archive_path, capsys):
     committee_path = archive_path.with_name("committee.toml")
     assert run_verifier(archive_path, "--require-checkpoint", committee_path=committee_path) == 0
     assert "round 1 is in the state completed." in capsys.readouterr().out
+
+
+def test_committee_file_may_start_with_a_byte_order_mark(tmp_path):
+    path = tmp_path / "committee.toml"
+    path.write_text(COMMITTEE_PATH.read_text(), encoding="utf-8-sig")
+    assert run_verifier(COMPLETED_PATH, committee_path=path) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no certificate covers a hold")
+def test_known_issue_archive_without_its_hold_records_fails():
+    sample = Sample("completed")
+    hold = Hold(sample.round.manifest.close_time)
+    sample.archive.setup += [sign_record(node, hold) for node in (1, 2, 3)]
+    verify_archive(COMMITTEE, io.BytesIO(sample.encode()))
+    sample.remove_records(Hold)
+    with pytest.raises(InvalidArchiveError):
+        verify_archive(COMMITTEE, io.BytesIO(sample.encode()))

@@ -11,7 +11,7 @@ use tally_protocol::{
 
 use crate::archive::{audit_file, require_full_archive};
 use crate::exit::ExitStatus;
-use crate::files::{CommitteeArgument, write_file};
+use crate::files::{CommitteeArgument, write_private_file};
 use crate::output::{Output, format_fields, format_nodes};
 use crate::time::format_time;
 
@@ -66,7 +66,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     if let Some(path) = &arguments.list_bids {
         require_full_archive(&report, "--list-bids")?;
         let manifest = report.round.as_ref().map(|round| round.manifest());
-        write_file(path, |file| write_bids_csv(file, manifest, &report.bids))?;
+        write_private_file(path, |file| write_bids_csv(file, manifest, &report.bids))?;
     }
     let summary = Summary::new(&committee, &report);
     output.print_result(&summary, || summary.format_text());

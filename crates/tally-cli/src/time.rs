@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use jiff::civil::DateTime;
-use jiff::tz::{TimeZone, TimeZoneDatabase};
+use jiff::fmt::temporal::{Pieces, TimeZoneAnnotation, TimeZoneAnnotationKind};
+use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, SpanRelativeTo, Unit};
 use tally_protocol::{Timestamp, get_wall_time};
 
@@ -65,10 +66,7 @@ pub fn parse_time(text: &str) -> Result<Timestamp, String> {
                     "{zone:?} is not UTC or the name of a time zone; {FORMS}"
                 ));
             }
-            // The system's zone files can be out of date, and differ between machines.
-            let time_zone = TimeZoneDatabase::bundled()
-                .get(zone)
-                .map_err(|_| format!("unknown time zone {zone:?}"))?;
+            let time_zone = find_time_zone(zone)?;
             let local = local.trim();
             let civil = local
                 .parse::<DateTime>()
@@ -80,20 +78,57 @@ pub fn parse_time(text: &str) -> Result<Timestamp, String> {
                 format!("a clock change in {zone} skips or repeats {local}; give a UTC offset instead")
             })?
         }
-        _ => (text
-            .replace(" +", "+")
-            .replace(" -", "-")
-            .parse::<jiff::Timestamp>())
-        .map_err(|_| format!("expected a date, a time and a time zone; {FORMS}"))?,
+        _ => {
+            let text = &text.replace(" +", "+").replace(" -", "-");
+            let parts = text.parse::<jiff::Timestamp>().ok().zip(parse_pieces(text));
+            let (time, pieces) =
+                parts.ok_or_else(|| format!("expected a date, a time and a time zone; {FORMS}"))?;
+            check_offset(time, &pieces)?;
+            time
+        }
     };
     u64::try_from(time.as_millisecond())
         .map(Timestamp)
         .map_err(|_| "the time is before 1970".to_owned())
 }
 
+/// The system's zone files can be out of date, and differ between machines.
+fn find_time_zone(name: &str) -> Result<TimeZone, String> {
+    let time_zone = TimeZoneDatabase::bundled().get(name).ok();
+    (time_zone.filter(|zone| !zone.is_unknown()))
+        .ok_or_else(|| format!("unknown time zone {name:?}"))
+}
+
+/// Parses a date with a time of day that has minutes. In `17-05`, they would be read as an offset.
+fn parse_pieces(text: &str) -> Option<Pieces<'_>> {
+    let (_, time) = text.split_once(['T', 't', ' '])?;
+    let has_minutes = !time.get(2..)?.starts_with(['-', '+']);
+    Pieces::parse(text).ok().filter(|_| has_minutes)
+}
+
+/// Refuses an offset that no zone has, such as that of `17:00-18:00`, or that the named zone lacks.
+fn check_offset(time: jiff::Timestamp, pieces: &Pieces) -> Result<(), String> {
+    let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
+    let (minutes, seconds) = (offset.seconds() / 60, offset.seconds() % 60);
+    if !(-12 * 60..=14 * 60).contains(&minutes) || minutes % 15 != 0 || seconds != 0 {
+        return Err(format!("no time zone has the UTC offset {offset}"));
+    }
+    let expected = match pieces.time_zone_annotation().map(TimeZoneAnnotation::kind) {
+        Some(TimeZoneAnnotationKind::Named(name)) => find_time_zone(name.as_str())?.to_offset(time),
+        Some(TimeZoneAnnotationKind::Offset(expected)) => *expected,
+        _ => offset,
+    };
+    match offset == expected {
+        true => Ok(()),
+        false => Err(format!(
+            "the UTC offset is {offset}, but the zone in brackets has {expected} at that time"
+        )),
+    }
+}
+
 /// A civil time parses without its time of day, and with an offset that is then ignored.
 fn has_only_date_and_time(text: &str) -> bool {
-    jiff::fmt::temporal::Pieces::parse(text).is_ok_and(|pieces| {
+    parse_pieces(text).is_some_and(|pieces| {
         pieces.time().is_some()
             && pieces.offset().is_none()
             && pieces.time_zone_annotation().is_none()
@@ -113,6 +148,7 @@ mod tests {
             "2027-01-15T08:00Z",
             "2027-01-15 02:00 -06:00",
             "2027-01-15T13:30+05:30",
+            "2027-01-15T02:00-06:00[America/Chicago]",
         ] {
             assert_eq!(parse_time(text), Ok(Timestamp(1_800_000_000_000)), "{text}");
         }
@@ -133,6 +169,10 @@ mod tests {
             ("2027-01-15 17:00 Mars/Olympus", "unknown time zone"),
             ("2027-03-14 02:30 America/Chicago", "clock change"),
             ("2027-11-07 01:30 America/Chicago", "clock change"),
+            ("2027-01-15 17-00", "expected a date, a time"),
+            ("2027-01-15 17:00 Etc/Unknown", "unknown time zone"),
+            ("2027-01-15 17:00-18:00", "no time zone has"),
+            ("2027-07-15T17:00-06:00[America/Chicago]", "has -05"),
             ("1969-12-31 00:00 UTC", "before 1970"),
             ("+5", "with a unit"),
         ] {

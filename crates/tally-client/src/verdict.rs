@@ -227,7 +227,7 @@ impl Subject {
     }
 
     /// Returns the reason that `refusal` gives for this item.
-    pub(crate) fn find_reason(&self, refusal: &Refusal) -> Option<Reason> {
+    pub fn find_reason(&self, refusal: &Refusal) -> Option<Reason> {
         match &refusal.scope {
             _ if refusal.round != self.round => None,
             RefusalScope::Submission(id, reason) => (*id == self.submission).then_some(*reason),

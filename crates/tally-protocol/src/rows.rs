@@ -104,6 +104,8 @@ pub fn list_curves<'a>(
 pub enum AwardStatus {
     /// The carrier hauls at the clearing price.
     Awarded,
+    /// The carrier hauls unless the exchange re-lists the lane, which the source does not tell.
+    Provisional,
     /// The carrier claimed, but lost the draw.
     Unsuccessful,
     /// Too few carriers claimed.
@@ -127,6 +129,7 @@ impl AwardStatus {
     pub fn code(self) -> &'static str {
         match self {
             Self::Awarded => "awarded",
+            Self::Provisional => "provisional",
             Self::Unsuccessful => "unsuccessful",
             Self::Shortfall => "shortfall",
             Self::Undisclosed => "undisclosed",

@@ -52,11 +52,8 @@ impl Replica {
                 .map_err(|message| ApiError::new(ErrorCode::InvalidProposal, message))?;
         }
         if logged.is_none() && !self.relayed_proposals.contains(&digest) {
-            if !self.ledger.proposals.has_capacity_for(motion) {
-                return fail(
-                    ErrorCode::InvalidProposal,
-                    "the round already has 64 proposals of this kind",
-                );
+            if let Err(message) = self.ledger.proposals.check_capacity(motion) {
+                return fail(ErrorCode::InvalidProposal, message);
             }
             if self.relayed_proposals.len() >= MAX_RELAYED_PROPOSALS {
                 return fail(

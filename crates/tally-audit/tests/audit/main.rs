@@ -4,6 +4,7 @@ mod bids;
 mod claims;
 mod fixture;
 mod format;
+mod holds;
 mod public;
 mod records;
 #[allow(dead_code, clippy::unwrap_used)]

@@ -9,7 +9,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 
 use super::session::{Carrier, Session};
 use crate::exit::ExitStatus;
-use crate::files::{read_file, write_file};
+use crate::files::{read_file, write_private_file};
 use crate::output::{Output, format_table};
 
 #[derive(clap::Args)]
@@ -51,7 +51,7 @@ impl ExportArguments {
             Some(id) => format!("lane {id:?} is not"),
             None if proof.disclosures.is_empty() => "no lane is".to_owned(),
             None => {
-                write_file(path, |file| file.write_all(&encode_versioned(&proof)))?;
+                write_private_file(path, |file| file.write_all(&encode_versioned(&proof)))?;
                 return Ok(Some(path));
             }
         };

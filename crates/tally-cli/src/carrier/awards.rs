@@ -149,7 +149,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         match session.runtime.block_on(openings) {
             Ok(openings) => awards.openings = Some(openings),
             Err(error) => output.print_message(&format!(
-                "Warning: the exchange's proof for a re-listed lane is not checked: {error}."
+                "Warning: the exchange's list of re-listed lanes is not checked: {error}."
             )),
         }
         outcomes = list_outcomes(&awards);
@@ -206,7 +206,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     Ok(
         match (
             disputed,
-            awards.is_final() && !outcomes.iter().any(LaneOutcome::needs_openings),
+            awards.is_final() && !outcomes.iter().any(LaneOutcome::is_unproven),
         ) {
             (Some(_), _) => ExitStatus::Failed,
             (None, true) => ExitStatus::Success,

@@ -52,7 +52,9 @@ pub fn verify_dispute(
 
 #[derive(Serialize)]
 struct CheckedRow<'a> {
-    lane_id: &'a str,
+    /// `None` for a refusal whose signatures name no lane. `unverified_lane_id` then has the row's.
+    lane_id: Option<&'a str>,
+    unverified_lane_id: Option<&'a str>,
     status: &'a str,
     reason: Option<Reason>,
     bid_id: ItemId,
@@ -67,6 +69,9 @@ struct Finding<'a> {
     carrier_id: Option<&'a str>,
     /// Whether the refusal is one node's, which the carrier confirmed from the bid's bytes.
     is_own_check: bool,
+    /// The reason that the nodes signed, if the row is a refusal without a receipt.
+    #[serde(skip)]
+    signed_reason: Option<Reason>,
 }
 
 struct ReceiptChecker<'a> {
@@ -83,6 +88,20 @@ fn decode_evidence(row: &ReceiptRow) -> anyhow::Result<RowEvidence> {
         .map(decode_base64)
         .transpose()?
         .unwrap_or_default())
+}
+
+/// Returns the reason of the verified `verdict` if one of its signers gave it, or else theirs. The
+/// evidence for `late` and for `not_recorded_before_close` is interchangeable.
+fn find_signed_reason(verdict: &Verdict, subject: &Subject) -> Option<Reason> {
+    let Verdict::Refused {
+        reason,
+        evidence: Evidence::Refusals(refusals),
+    } = verdict
+    else {
+        return verdict.reason();
+    };
+    let reasons = (refusals.iter()).filter_map(|refusal| subject.find_reason(&refusal.statement));
+    reasons.max_by_key(|signed| signed == reason)
 }
 
 impl<'a> ReceiptChecker<'a> {
@@ -129,6 +148,7 @@ impl<'a> ReceiptChecker<'a> {
             return Ok(Finding {
                 carrier_id: None,
                 is_own_check,
+                signed_reason: find_signed_reason(&verdict, &subject),
             });
         };
         ensure!(
@@ -145,7 +165,7 @@ impl<'a> ReceiptChecker<'a> {
         let carrier = self.round.manifest().get_carrier(outcome.carrier);
         Ok(Finding {
             carrier_id: carrier.map(|carrier| &*carrier.id),
-            is_own_check: false,
+            ..Finding::default()
         })
     }
 }
@@ -196,13 +216,17 @@ pub fn verify_receipts(
             .collect(),
     };
     let items: Vec<_> = (rows.iter().map(|row| (row, checker.check_row(row))))
-        .map(|(row, result)| CheckedRow {
-            lane_id: &row.lane_id,
-            status: &row.status,
-            reason: row.reason,
-            bid_id: row.bid_id,
-            finding: result.as_ref().ok().copied().unwrap_or_default(),
-            error: result.err().map(|error| error.to_string()),
+        .map(|(row, result)| {
+            let finding = result.as_ref().ok().copied().unwrap_or_default();
+            CheckedRow {
+                lane_id: finding.signed_reason.is_none().then_some(&row.lane_id),
+                unverified_lane_id: finding.signed_reason.is_some().then_some(&row.lane_id),
+                status: &row.status,
+                reason: finding.signed_reason.or(row.reason),
+                bid_id: row.bid_id,
+                finding,
+                error: result.err().map(|error| error.to_string()),
+            }
         })
         .collect();
     let is_valid = items.iter().all(|item| item.error.is_none());
@@ -216,7 +240,11 @@ pub fn verify_receipts(
                 (None, None, None) => "nothing to check".to_owned(),
             };
             let reason = item.reason.map_or("", Reason::code);
-            [item.lane_id.to_owned(), item.status.to_owned(), reason.to_owned(), finding]
+            let lane = match item.unverified_lane_id {
+                Some(id) => format!("{id} (unverified)"),
+                None => item.lane_id.unwrap_or_default().to_owned(),
+            };
+            [lane, item.status.to_owned(), reason.to_owned(), finding]
         };
         let table = format_table(["lane", "status", "reason", "finding"], items.iter().map(format_row));
         match is_valid {

@@ -8,9 +8,10 @@ use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tally_crypto::bid::BidLayout;
 use tally_protocol::api::Phase;
+use tally_protocol::encoding::encode;
 use tally_protocol::{
-    AwardRule, BidderList, Manifest, Motion, Proposal, Timestamp, derive_award_secret,
-    get_wall_time,
+    AwardRule, BidderList, Manifest, Motion, Proposal, SignedProposal, Timestamp,
+    derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
     CarrierStatus, Currency, DecimalSeparator, LaneOptions, read_lanes, read_roster_sheet,
@@ -27,6 +28,8 @@ use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
 /// The number of lanes that a dry run prints as text.
 const PREVIEW_LANE_COUNT: usize = 20;
+/// A proposal also has a version, a round, a tag and a signature.
+const MAX_MANIFEST_SIZE: usize = SignedProposal::MAX_SIZE - (1 + 8 + 1 + 64);
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Propose the next round, and wait until it takes bids
@@ -166,6 +169,12 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         ..Manifest::default()
     };
     manifest.validate()?;
+    let (size, limit) = (encode(&manifest).len(), MAX_MANIFEST_SIZE);
+    ensure!(
+        size <= limit,
+        "the lanes and the roster take {size} bytes, and nodes accept {limit}; \
+         shorten the texts, use --omit-column, or split the round"
+    );
     Ok((manifest, roster_size - carrier_count))
 }
 

@@ -120,21 +120,54 @@ fn convert_archive(documents: Documents, key: Option<&SigningKey>) -> anyhow::Re
 
 /// Returns, for example, `5 awarded, 1 lost the draw, and a shortfall of 1`.
 pub fn summarize_awards(rows: &[AwardRow]) -> String {
-    use AwardStatus::{Awarded, Relisted, Shortfall, Undisclosed, Unsuccessful};
+    use AwardStatus::{Awarded, Provisional, Relisted, Shortfall, Undisclosed, Unsuccessful};
 
-    let [awarded, unsuccessful, shortfall, undisclosed, relisted] =
-        [Awarded, Unsuccessful, Shortfall, Undisclosed, Relisted].map(|status| {
-            let selected = rows.iter().filter(|row| row.status == status);
-            selected.map(|row| u64::from(row.count)).sum::<u64>()
-        });
+    let [
+        awarded,
+        unsuccessful,
+        shortfall,
+        undisclosed,
+        relisted,
+        provisional,
+    ] = [
+        Awarded,
+        Unsuccessful,
+        Shortfall,
+        Undisclosed,
+        Relisted,
+        Provisional,
+    ]
+    .map(|status| {
+        let selected = rows.iter().filter(|row| row.status == status);
+        selected.map(|row| u64::from(row.count)).sum::<u64>()
+    });
     let mut known =
         format!("{awarded} awarded, {unsuccessful} lost the draw, and a shortfall of {shortfall}");
+    if provisional > 0 {
+        known += &format!("; {provisional} more are awarded unless their lane is re-listed");
+    }
     if relisted > 0 {
         known += &format!("; a demand of {relisted} is re-listed");
     }
     match undisclosed {
         0 => known,
         _ => format!("{known}; the outcome of a demand of {undisclosed} is undisclosed"),
+    }
+}
+
+/// Marks the awards of each lane that is or may be short, and so may be re-listed.
+fn mark_provisional_awards(rows: &mut [AwardRow]) {
+    let is_unmet = |row: &AwardRow| {
+        matches!(
+            row.status,
+            AwardStatus::Shortfall | AwardStatus::Undisclosed
+        )
+    };
+    let lanes = rows.chunk_by_mut(|first, second| first.lane_id == second.lane_id);
+    for row in lanes.filter(|rows| rows.iter().any(is_unmet)).flatten() {
+        if row.status == AwardStatus::Awarded {
+            row.status = AwardStatus::Provisional;
+        }
     }
 }
 
@@ -167,6 +200,7 @@ pub fn print_awards(arguments: &Arguments, output: &Output) -> anyhow::Result<()
     }
     | Content::UnpostedCarriers(_) = content
     {
+        mark_provisional_awards(&mut rows);
         output.print_message(match source.is_archive() {
             true => "An archive lacks what the exchange posts afterwards: the counts, and the lanes that it re-lists.",
             false => "The exchange has not posted the awards yet.",

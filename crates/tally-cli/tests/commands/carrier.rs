@@ -231,6 +231,15 @@ fn receipts_and_refusals_are_checked_against_the_archive_and_without_the_key() {
         );
         workspace.assert_output(verify, 1, "INVALID");
     }
+    let edited = (workspace.read_text("receipts.csv"))
+        .replace("007,refused", "TIE,refused")
+        .replace(",malformed,", ",not_recorded_before_close,");
+    workspace.write_file("receipts.csv", edited);
+    let item = workspace.run_json("carrier verify --receipts receipts.csv", 0)["items"][0].take();
+    assert_eq!(
+        json!([item["lane_id"], item["unverified_lane_id"], item["reason"]]),
+        json!([null, "TIE", "late"])
+    );
     for (id, name, expected) in [
         ("A", "round-1-full", json!([true, true, true])),
         // The third item is a claim, which the public archive does not list.

@@ -5,7 +5,7 @@ use tally_client::{Awards, Dispute};
 use tally_crypto::bid::award::Decision;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::key_file::read_key_file;
-use tally_protocol::{ExchangeSigned, LaneIndex};
+use tally_protocol::{CarrierIndex, ExchangeSigned, LaneIndex};
 use tokio::runtime::Runtime;
 
 use crate::awards::{
@@ -116,6 +116,18 @@ fn short_lane_is_relisted_whole_with_a_proof_that_its_bidders_check() {
         );
     }
 
+    workspace.run_command("round archive --require-checkpoint --full", 0);
+    for options in ["", " --public"] {
+        let line = format!("round awards --archive round-1-full.archive --lane SHORT{options}");
+        let statuses = list_field(&workspace.run_json(&line, 0)["rows"], "status");
+        assert_eq!(statuses[0], "provisional");
+        assert!(!statuses.to_string().contains("awarded"), "{statuses}");
+    }
+    workspace.run_command("audit round-1-full.archive --list-bids bids.csv", 0);
+    workspace.run_command("carrier awards --directory B --export B.award", 0);
+    workspace.assert_private("bids.csv");
+    workspace.assert_private("B.award");
+
     workspace.assert_output("exchange award --relist-all", 2, "already published");
     let report = workspace.run_json("exchange award --unfilled next.csv", 0);
     assert_eq!(report["relisted_lanes"], json!(["SHORT"]));
@@ -137,6 +149,10 @@ fn relisting_of_a_filled_lane_is_provably_wrong() {
         let mut awards = Awards::derive(&round, &key, &summaries, &published.declarations).unwrap();
         awards.relist_lanes(&[LaneIndex(0)]).unwrap();
         awards.decisions[2].fill(Decision::Relisted);
+        // C alone is told that it hauls the re-listed lane.
+        let mut declarers = published.declarations.lanes[0].declarers.iter();
+        let rank = declarers.position(|declarer| declarer.0 == CarrierIndex(2));
+        awards.decisions[0][rank.unwrap()] = Decision::Awarded;
         let mut publication = awards.create_publication(&published.checkpoint.statement);
         let mut openings = publication.openings.statement;
         let proof = openings.relisted_lanes[&LaneIndex(0)].clone();
@@ -156,6 +172,14 @@ fn relisting_of_a_filled_lane_is_provably_wrong() {
         1,
         "re-lists lane \"FULL\" without proving",
     );
+    let report = workspace.run_json("carrier awards --directory C", 1);
+    assert_eq!(report["lanes"][0]["outcome"], "invalid_notice");
+    let line = format!(
+        "carrier verify --dispute {}",
+        report["dispute_file"].as_str().unwrap()
+    );
+    workspace.assert_output(&line, 0, "awards a lane that the exchange has re-listed");
+
     let report = workspace.run_json("carrier awards --directory B", 1);
     let expected = json!(["relisted", "awarded", "invalid_notice"]);
     assert_eq!(list_field(&report["lanes"], "outcome"), expected);

@@ -15,6 +15,7 @@ mod operators;
 mod outages;
 mod proposals;
 mod proxy;
+mod roster;
 mod rounds;
 mod scenarios;
 mod selection;

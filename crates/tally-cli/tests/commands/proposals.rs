@@ -128,3 +128,31 @@ fn proposal_that_a_cut_off_node_took_is_resent_to_another() {
         workspace.run_command(&line, 0);
     }
 }
+
+#[test]
+fn adopted_withdrawals_leave_room_for_further_ones() {
+    let workspace = start_workspace(40_000);
+    let rows = String::from_iter((0..70).map(|id| format!("L{id},x,y,100,10,1\n")));
+    workspace.write_file("lanes.csv", workspace.read_text("lanes.csv") + &rows);
+    workspace.run_command(CREATE, 0);
+    for id in 0..65 {
+        let line = format!("exchange withdraw-lane L{id} --round 1 --reason Grid");
+        workspace.run_command(&line, 0);
+    }
+    workspace.wait_for_status(|status| status["withdrawn_lanes"][64] == "L64");
+}
+
+#[test]
+fn approval_that_a_restart_would_lose_is_not_confirmed() {
+    let mut workspace = start_workspace(15);
+    let digest = workspace.run_json(CREATE, 1)["proposal"]["digest"].take();
+    workspace.wait_for_json("node proposals --config node-1.toml", |proposals| {
+        proposals[0]["digest"] == digest
+    });
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    let line = format!(
+        "node approve {} --config node-1.toml",
+        digest.as_str().unwrap()
+    );
+    workspace.assert_output(&line, 3, "not in the log yet");
+}

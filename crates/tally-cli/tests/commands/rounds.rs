@@ -61,7 +61,7 @@ fn round_runs_from_its_lane_sheet_to_its_awards() {
         "lane_id,status,bid_count,demand,clearing_price,supply\n\
          FULL,cleared,5,2,120.00,3\nSHORT,cleared,5,4,140.00,4\nTHIN,withheld,1,1,,\n"
     );
-    let summary = "5 awarded, 1 lost the draw, and a shortfall of 1";
+    let summary = "2 awarded, 1 lost the draw, and a shortfall of 1; 3 more are awarded unless";
     workspace.assert_output("round awards --wait 2m", 0, summary);
     workspace.assert_output(
         "carrier claim --directory D",

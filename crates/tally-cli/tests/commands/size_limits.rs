@@ -87,3 +87,15 @@ fn carrier_recovers_a_list_of_bids_that_exceeds_the_nodes_buffer_budget() {
         report["accepted_count"] == LANE_COUNT
     });
 }
+
+#[test]
+fn dry_run_refuses_a_manifest_that_no_node_would_read() {
+    let workspace = prepare_exchange();
+    let header =
+        "lane_id,min_price,price_step,demand,origin,destination,Equipment,Commodity,Mode\n";
+    let texts = format!(",{}", "x".repeat(200)).repeat(5);
+    let rows = String::from_iter((0..50_000).map(|id| format!("L{id},100,10,1{texts}\n")));
+    workspace.write_file("lanes.csv", header.to_owned() + &rows);
+    let line = "exchange create --lanes lanes.csv --close +1h --dry-run";
+    workspace.assert_output(line, 2, "nodes accept 50331574");
+}

@@ -103,6 +103,12 @@ impl Dispute {
                 }
                 NoticeFault::UnprovenShortfall
             }
+            (Ok(Decision::Awarded), Some(openings))
+                if openings.statement.relisted_lanes.contains_key(&self.lane) =>
+            {
+                openings.verify(&round, &self.standing.checkpoint.statement)?;
+                NoticeFault::RelistingIgnored
+            }
             (Ok(_), _) => return Err(DisputeError::NoFault),
         };
         Ok(ProvenFault {

@@ -75,12 +75,19 @@ pub struct LaneOutcome {
     pub summary: LaneSummary,
     /// How the bid has fared.
     pub kind: OutcomeKind,
+    /// Whether the lane has a notice, and may be re-listed by openings that are not loaded.
+    is_relisting_unknown: bool,
 }
 
 impl LaneOutcome {
     /// Returns whether checking the outcome takes [`CarrierAwards::openings`]. That holds for every
     /// declarer of a lane or for none, so asking nodes for them tells them nothing.
     pub fn needs_openings(&self) -> bool {
+        self.is_relisting_unknown || self.is_unproven()
+    }
+
+    /// Returns whether the exchange's notice alone does not establish the outcome.
+    pub fn is_unproven(&self) -> bool {
         self.kind == OutcomeKind::Relisted { is_proven: false }
     }
 
@@ -242,6 +249,7 @@ impl CarrierAwards {
                     step,
                     summary,
                     kind,
+                    is_relisting_unknown: self.is_relisting_unknown(round, lane, &summary),
                 },
             );
         };
@@ -263,7 +271,12 @@ impl CarrierAwards {
             });
             let kind = match verdict {
                 None => OutcomeKind::Claimed,
-                Some(Ok(Decision::Awarded)) => OutcomeKind::Awarded,
+                Some(Ok(Decision::Awarded)) => match &self.openings {
+                    Some(signed) if signed.statement.relisted_lanes.contains_key(&entry.lane) => {
+                        OutcomeKind::InvalidNotice(NoticeFault::RelistingIgnored)
+                    }
+                    _ => OutcomeKind::Awarded,
+                },
                 Some(Ok(Decision::Outranked)) => OutcomeKind::LostDraw,
                 Some(Ok(Decision::AbovePrice)) => OutcomeKind::AboveClearingPrice,
                 Some(Ok(Decision::Relisted)) => match &self.openings {
@@ -304,6 +317,25 @@ impl CarrierAwards {
             disclosure: position.disclose_notice(&find_secret(round, key, book, entry)?)?,
             openings: self.openings.clone(),
         })
+    }
+
+    /// This depends only on public counts, so it is the same for every declarer of `lane`.
+    fn is_relisting_unknown(
+        &self,
+        round: &VerifiedRound,
+        lane: LaneIndex,
+        summary: &LaneSummary,
+    ) -> bool {
+        let entries = self.list_declared();
+        let may_be_short = |index: usize| {
+            let non_declarer_count = summary
+                .bid_count
+                .saturating_sub(entries[index].declarer_count);
+            let min_supply = entries[index].supply.saturating_sub(non_declarer_count);
+            min_supply < round.manifest().lanes[lane.0 as usize].demand
+        };
+        let position = entries.binary_search_by_key(&lane, |entry| entry.lane);
+        self.notice.is_some() && self.openings.is_none() && position.is_ok_and(may_be_short)
     }
 
     fn list_declared(&self) -> &[LaneStanding] {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use axum::Extension;
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
@@ -107,16 +107,28 @@ impl Api {
         self.awards.get_or_load(id, load).await
     }
 
+    /// Does [`Self::get_awards`], and meanwhile charges what HTTP/2 buffers of the unread `body`.
+    async fn get_awards_for_post(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
+        round: RoundId,
+        body: &mut Body,
+    ) -> HttpResult<Arc<RoundAwards>> {
+        let size = body.size_hint().exact().unwrap_or(u64::MAX);
+        let _reservation = connection.reserve(size.min(Notice::MAX_UPLOAD_SIZE as u64) as usize)?;
+        self.get_awards(round).await
+    }
+
     /// Reads a body of the exchange, and passes it to `store` off the network threads.
     async fn handle_post(
         self: Arc<Self>,
         connection: Arc<Connection>,
         round: RoundId,
-        body: Body,
+        mut body: Body,
         get_max_size: fn(&RoundAwards) -> usize,
         store: StoreBody,
     ) -> HttpResult<()> {
-        let awards = self.get_awards(round).await?;
+        let awards = (self.get_awards_for_post(&connection, round, &mut body)).await?;
         let (bytes, reservation) = connection.read_body(body, get_max_size(&awards)).await?;
         let result = run_blocking(move || {
             let (start, _reservation) = (Instant::now(), reservation);
@@ -206,22 +218,19 @@ pub(super) async fn post_selection(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath(round): ApiPath<RoundId>,
-    body: Body,
+    mut body: Body,
 ) -> HttpResult<Confidential<Vec<u8>>> {
-    let awards = api.get_awards(round).await?;
+    let awards = (api.get_awards_for_post(&connection, round, &mut body)).await?;
     let (bytes, reservation) = (connection.read_body(body, SelectionRequest::MAX_SIZE)).await?;
     run_blocking(move || {
-        let (start, _reservation) = (Instant::now(), reservation);
-        let update_state = || {
+        let _reservation = reservation;
+        connection.run_charged(|| {
             let request: ExchangeSigned<SelectionRequest> =
                 decode_versioned(&bytes).map_err(HttpError::malformed)?;
             awards.authenticate(&awards.committee, &request, request.statement.checkpoint)?;
             let state = api.storage.update_selection(round, request)?;
             Ok(Confidential(encode_versioned(&state)))
-        };
-        let result = update_state();
-        connection.charge_work(start.elapsed());
-        result
+        })
     })
     .await
 }

@@ -8,8 +8,10 @@ use tally_protocol::{Digest, Manifest, Motion, NodeId, NodeSet, RecordBody};
 
 use super::{Ledger, Position};
 
-/// The number of proposals of each kind that a round considers.
+/// The number of proposals of each kind that a round considers, besides its adopted withdrawals.
 const MAX_PROPOSALS_PER_KIND: usize = 64;
+/// The number of all its withdrawals. A node's answers to them must fit its quota of records.
+const MAX_WITHDRAWALS: usize = 1_000;
 /// The longest reason for declining, in bytes.
 pub(crate) const MAX_OBJECTION_LENGTH: usize = 4 * Manifest::MAX_TEXT_LENGTH;
 
@@ -42,15 +44,24 @@ impl Proposals {
             .find(|proposal| proposal.digest == *digest)
     }
 
-    pub fn has_capacity_for(&self, motion: &Motion) -> bool {
-        let same_kind = self
-            .iter()
+    /// Returns why the round considers no further proposal of the kind of `motion`.
+    pub fn check_capacity(&self, motion: &Motion) -> Result<(), &'static str> {
+        let same_kind = (self.0.iter())
             .filter(|proposal| discriminant(&proposal.motion) == discriminant(motion));
-        same_kind.count() < MAX_PROPOSALS_PER_KIND
+        let count = same_kind.clone().count();
+        let unadopted_count = same_kind.filter(|proposal| !proposal.is_adopted).count();
+        match motion {
+            Motion::WithdrawLanes { .. } if count >= MAX_WITHDRAWALS => {
+                Err("the round already has 1,000 withdrawals")
+            }
+            Motion::WithdrawLanes { .. } if unadopted_count < MAX_PROPOSALS_PER_KIND => Ok(()),
+            _ if count < MAX_PROPOSALS_PER_KIND => Ok(()),
+            _ => Err("the round already has 64 proposals of this kind"),
+        }
     }
 
     pub(super) fn add(&mut self, digest: Digest, motion: &Motion, position: Position) {
-        if self.get(&digest).is_none() && self.has_capacity_for(motion) {
+        if self.get(&digest).is_none() && self.check_capacity(motion).is_ok() {
             self.0.push(ProposalState {
                 digest,
                 motion: motion.clone(),

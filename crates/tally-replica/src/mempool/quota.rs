@@ -11,7 +11,7 @@ use crate::{Batch, BatchId, Limits};
 /// here nor weakly certified. An origin makes about 20 batches a second, so this is minutes of backlog.
 pub(super) const MAX_UNKNOWN_BATCHES: usize = 8192;
 /// Records are ordered before bids, so each signer has a fixed number in a round. An honest node
-/// needs at most 391 for shares, 640 for proposals and about 130 others.
+/// needs at most 391 for shares, 3,100 for proposals and about 130 others.
 const MAX_RECORDS_PER_SIGNER: u64 = 4096;
 /// Bookkeeping makes a tiny record or item cost more than its bytes.
 const MIN_ENTRY_SIZE: usize = 1024;

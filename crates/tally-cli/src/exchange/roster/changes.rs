@@ -3,13 +3,35 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tally_protocol::{Carrier, Manifest, PublicKey};
-use tally_sheets::{CarrierStatus, RosterEntry, SimilarIds};
+use tally_sheets::{CarrierStatus, Format, RosterEntry, SimilarIds};
+
+use super::file::encode_entries;
+
+/// Returns whether `character` changes the order in which the text around it is shown.
+fn is_direction_control(character: char) -> bool {
+    matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Returns `id` without whitespace, and with a zero for each letter O that starts a number.
+fn normalize_numbers(id: &str) -> String {
+    let parts = id.split_inclusive(|character: char| !character.is_alphanumeric());
+    let normalize_part = |part: &str| match part.trim_start_matches(['O', 'o']) {
+        number if number.starts_with(|first: char| first.is_ascii_digit()) => {
+            "0".repeat(part.len() - number.len()) + number
+        }
+        _ => part.to_owned(),
+    };
+    parts.map(str::trim_end).map(normalize_part).collect()
+}
 
 /// A roster whose ids and keys are distinct.
 pub struct Roster {
     entries: Vec<RosterEntry>,
     id_indices: HashMap<String, usize>,
     similar_ids: SimilarIds,
+    /// The same after [`normalize_numbers`]. Only a new id must differ in that form too, so that
+    /// every roster stays readable.
+    normalized_ids: SimilarIds,
     key_indices: HashMap<PublicKey, usize>,
     revoked_keys: HashSet<PublicKey>,
     changed_indices: BTreeSet<usize>,
@@ -18,13 +40,15 @@ pub struct Roster {
 impl Roster {
     pub fn new(entries: Vec<RosterEntry>) -> Self {
         let carriers = || entries.iter().map(|entry| &entry.carrier);
-        let mut similar_ids = SimilarIds::default();
+        let (mut similar_ids, mut normalized_ids) = <(SimilarIds, SimilarIds)>::default();
         for (index, carrier) in carriers().enumerate() {
             // Reading the roster has refused similar ids.
             _ = similar_ids.insert(&carrier.id, index);
+            _ = normalized_ids.insert(&normalize_numbers(&carrier.id), index);
         }
         Self {
             similar_ids,
+            normalized_ids,
             id_indices: carriers()
                 .map(|carrier| carrier.id.clone())
                 .zip(0..)
@@ -91,7 +115,12 @@ impl Roster {
         if self.is_enrolled(&carrier)? {
             return Ok(());
         }
-        let (id, index) = (&carrier.id, self.entries.len());
+        let entry = RosterEntry {
+            carrier,
+            status: CarrierStatus::Active,
+            revoked_keys: Vec::new(),
+        };
+        let (id, index) = (&entry.carrier.id, self.entries.len());
         if self.id_indices.contains_key(id) {
             return Err(format!(
                 "carrier {id:?} is enrolled with another key; if the carrier confirms the change, \
@@ -101,18 +130,24 @@ impl Roster {
         if index == Manifest::MAX_CARRIERS {
             return Err(format!("the roster is at its limit of {index} carriers"));
         }
-        self.similar_ids.insert(id, index).map_err(|first| {
-            let first = &self.entries[first].carrier.id;
+        if id.contains(is_direction_control) {
+            return Err(format!(
+                "carrier id {id:?} has a character that reverses how it is shown"
+            ));
+        }
+        encode_entries(Format::Csv, std::slice::from_ref(&entry))
+            .map_err(|error| format!("carrier id {id:?} cannot be enrolled: {error:#}"))?;
+        let insertion = (self.similar_ids.insert(id, index))
+            .and_then(|()| self.normalized_ids.insert(&normalize_numbers(id), index));
+        insertion.map_err(|first| {
+            // An id that only the second check refused has an index, but no entry.
+            let first = self.entries.get(first).map_or(id, |entry| &entry.carrier.id);
             format!("carrier {id:?} reads the same as the enrolled carrier {first:?}; ask for a request with that exact id, or with a distinct one")
         })?;
         self.id_indices.insert(id.clone(), index);
-        self.key_indices.insert(carrier.public_key, index);
+        self.key_indices.insert(entry.carrier.public_key, index);
         self.changed_indices.insert(index);
-        self.entries.push(RosterEntry {
-            carrier,
-            status: CarrierStatus::Active,
-            revoked_keys: Vec::new(),
-        });
+        self.entries.push(entry);
         Ok(())
     }
 

@@ -1,13 +1,39 @@
 //! Edits the roster file without losing a concurrent edit, or content that a person added.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail, ensure};
 use tally_sheets::{Format, RosterEntry, read_roster, write_roster};
 
 use crate::files::{write_file, write_private_file};
 use crate::sheets::InputErrors;
+
+/// The limit of Linux.
+const MAX_LINK_COUNT: usize = 40;
+
+/// Returns the file that the symbolic link `path` names, even if that does not exist yet.
+fn resolve_links(path: &Path) -> anyhow::Result<PathBuf> {
+    let mut resolved = path.to_owned();
+    for _ in 0..MAX_LINK_COUNT {
+        if !resolved.is_symlink() {
+            return Ok(resolved);
+        }
+        let target = fs::read_link(&resolved)
+            .with_context(|| format!("cannot read the link {}", resolved.display()))?;
+        resolved.pop();
+        resolved.push(target);
+    }
+    bail!("{} is a cycle of symbolic links", path.display())
+}
+
+/// Returns the content of a roster file, after checking that reading it gives exactly `entries`.
+pub fn encode_entries(format: Format, entries: &[RosterEntry]) -> anyhow::Result<Vec<u8>> {
+    let bytes = write_roster(format, entries)?;
+    let decoded = read_roster(&bytes).context("the roster would be unreadable")?;
+    ensure!(decoded == entries, "the roster would be misread");
+    Ok(bytes)
+}
 
 /// A roster that other `tally` processes cannot edit until this is dropped.
 pub struct RosterFile {
@@ -23,6 +49,7 @@ impl RosterFile {
     /// Waits for the lock, and reads the roster. A missing file is an empty roster.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
         let format = Format::from_path(path)?;
+        let path = &resolve_links(path)?;
         // Saving replaces the roster's inode, so the lock is on a file beside it.
         let lock_path = path.with_added_extension("lock");
         let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
@@ -48,6 +75,7 @@ impl RosterFile {
 
     /// Replaces the file. If it held anything besides its entries, returns the path of a copy.
     pub fn save(self, entries: &[RosterEntry]) -> anyhow::Result<Option<PathBuf>> {
+        let bytes = encode_entries(self.format, entries)?;
         let needs_backup = !self.original_bytes.is_empty()
             && self.original_bytes != write_roster(self.format, &self.entries)?;
         let mut candidates =
@@ -58,7 +86,6 @@ impl RosterFile {
         if let Some(backup) = &backup {
             write_private_file(backup, |file| file.write_all(&self.original_bytes))?;
         }
-        let bytes = write_roster(self.format, entries)?;
         write_file(&self.path, |file| file.write_all(&bytes))?;
         Ok(backup)
     }

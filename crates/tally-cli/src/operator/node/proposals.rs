@@ -1,7 +1,9 @@
 //! Lists, shows and approves the exchange's proposals.
 
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use serde::Serialize;
 use tally_client::Client;
 use tally_node::admin::Command;
@@ -17,6 +19,10 @@ use crate::output::{Output, escape_text};
 use crate::round::describe_proposal;
 use crate::round::{format_lanes, list_lane_ids};
 use crate::time::format_time;
+
+/// How long `approve` waits for the log. Until then, the approval is only in the node's memory.
+const APPROVAL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Show a proposal's terms, and what this node's policy says of it
 #[derive(clap::Args)]
@@ -51,7 +57,10 @@ fn format_proposal(proposal: &ProposalStatus, setup: &NodeSetup) -> String {
     let decision = match objection {
         _ if proposal.approvals.contains(&setup.node) => "approved".to_owned(),
         Some(objection) => format!("not approved: {}", escape_text(&objection.reason)),
-        None if !proposal.is_adopted && setup.config.policy.require_operator_approval => {
+        None if !proposal.is_adopted
+            && !proposal.is_expired
+            && setup.config.policy.require_operator_approval =>
+        {
             "waits for `tally node approve`".to_owned()
         }
         None => "not approved".to_owned(),
@@ -183,11 +192,35 @@ pub async fn approve_proposal(
     setup: &NodeSetup,
     output: &Output,
 ) -> anyhow::Result<ExitStatus> {
-    AdminClient::new(setup)?
-        .send_command(Command::Approve(digest))
-        .await?;
-    output.print_result(&serde_json::json!({ "node": setup.node, "approved": digest }), || {
-        format!("Node {} approves {digest}.\n`tally node proposals` shows when the approval is in the log.", setup.node)
-    });
+    let client = AdminClient::new(setup)?;
+    let round = client.get_status().await?.node.round;
+    client.send_command(Command::Approve(digest)).await?;
+    let deadline = Instant::now() + APPROVAL_TIMEOUT;
+    loop {
+        let status = client.get_status().await?.node;
+        let mut proposals = status.proposals.iter();
+        match proposals.find(|proposal| proposal.digest == digest) {
+            // An adopted cancellation ends the round, and takes its proposals with it.
+            None if status.round > round => break,
+            Some(proposal) if proposal.is_adopted || proposal.approvals.contains(&setup.node) => {
+                break;
+            }
+            Some(proposal) if proposal.is_expired => {
+                let error = anyhow!("proposal {digest} can no longer take effect");
+                return Err(ExitStatus::Failed.attach(error));
+            }
+            _ if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            _ => {
+                return Err(ExitStatus::Unavailable.attach(anyhow!(
+                    "the approval of {digest} is not in the log yet; the node adds it once it has \
+                     a quorum, unless it restarts first, so run the command again"
+                )));
+            }
+        }
+    }
+    output.print_result(
+        &serde_json::json!({ "node": setup.node, "approved": digest }),
+        || format!("Node {} approves {digest}.", setup.node),
+    );
     Ok(ExitStatus::Success)
 }

@@ -44,6 +44,9 @@ pub enum NoticeFault {
     /// The notice re-lists the lane, but the exchange's openings have no valid proof for that.
     #[error("the notice re-lists the lane without proving that it is short")]
     UnprovenShortfall,
+    /// The notice is an award, but the exchange's openings re-list the lane.
+    #[error("the notice awards a lane that the exchange has re-listed")]
+    RelistingIgnored,
 }
 
 impl AwardKey {

@@ -1,0 +1,46 @@
+//! A roster command loses no other's change, and leaves a roster that the next can read.
+
+use tally_protocol::{EnrolmentRequest, SigningKey};
+
+use crate::workspace::Workspace;
+
+#[test]
+fn request_whose_id_the_roster_cannot_hold_or_a_person_would_misread_changes_nothing() {
+    let workspace = Workspace::new();
+    workspace.enrol_carrier("MC-100001");
+    let original = workspace.read_text("roster.csv");
+    for id in [
+        "1.23457E+11",
+        "M\u{fffd}ller",
+        "\u{200b}",
+        "MC-\u{202e}200001",
+        "MC-O100001",
+        "MC-1000 01",
+    ] {
+        let request = EnrolmentRequest::new(id, &SigningKey::from_seed(&[1; 32])).unwrap();
+        workspace.write_file("request.toml", request.to_toml());
+        let report = workspace.run_json("exchange roster enrol request.toml", 2);
+        assert_eq!(report["error"]["input_errors"][0]["file"], "request.toml");
+        assert_eq!(workspace.read_text("roster.csv"), original, "{id:?}");
+    }
+}
+
+#[cfg(unix)]
+#[test]
+fn commands_share_one_file_and_one_lock_through_a_symbolic_link() {
+    let workspace = Workspace::new();
+    std::os::unix::fs::symlink("roster.csv", workspace.get_path("link.csv")).unwrap();
+    std::thread::scope(|scope| {
+        for (index, name) in ["link.csv", "roster.csv"].repeat(6).into_iter().enumerate() {
+            let workspace = &workspace;
+            scope.spawn(move || {
+                workspace.run_command(&format!("carrier init C{index} --directory {index}"), 0);
+                let line = format!("exchange roster enrol {index}/enrolment.toml --roster {name}");
+                workspace.run_command(&line, 0);
+            });
+        }
+    });
+    let report = workspace.run_json("exchange roster list", 0);
+    assert_eq!(report["carriers"].as_array().unwrap().len(), 12);
+    assert!(!workspace.get_path("link.csv.lock").exists());
+}
