@@ -7,6 +7,7 @@ use tally_protocol::{Digest, Format, Motion, RecordBody};
 
 use crate::close::{Close, Hold};
 use crate::context::Context;
+use crate::delayed_amendments::{DelayedAmendments, is_amendment};
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
 
 enum Review {
@@ -27,6 +28,7 @@ pub(crate) struct ManifestCheck(pub Digest, pub Option<String>);
 pub(crate) struct Approval {
     reviews: BTreeMap<Digest, Review>,
     operator_approvals: BTreeSet<Digest>,
+    pub delayed: DelayedAmendments,
 }
 
 impl Approval {
@@ -48,6 +50,7 @@ impl Approval {
         if !close.is_synchronized() {
             return;
         }
+        self.delayed.mark_synchronized(context.now.monotonic);
         for proposal in ledger.proposals.iter() {
             let (digest, motion) = (proposal.digest, &proposal.motion);
             if proposal.approvals.contains(context.node) || ledger.check_motion(motion).is_err() {
@@ -60,8 +63,7 @@ impl Approval {
             let is_past_close = ledger
                 .deadline()
                 .is_some_and(|deadline| context.get_time() >= deadline.time);
-            let is_late_amendment = is_past_close
-                && matches!(motion, Motion::Extend { .. } | Motion::WithdrawLanes { .. });
+            let is_late_amendment = is_past_close && is_amendment(motion);
             let decline = |mut reason: String| {
                 reason.truncate(reason.floor_char_boundary(MAX_OBJECTION_LENGTH));
                 RecordBody::Decline {
@@ -84,14 +86,16 @@ impl Approval {
                     _ => Review::LeftToOperator,
                 };
             }
+            let is_unheld = is_late_amendment && close.hold() == Hold::Released;
+            let may_be_delayed = matches!(review, Review::Checked(None))
+                && self.delayed.is_reviewing(context.now.monotonic);
             let (answer, next_review) = match review {
                 Review::Checking | Review::Rejected(_) | Review::Approved => continue,
                 Review::Checked(Some(defect)) => reject(defect),
                 // See replication.md, section 5.3.
                 _ if is_late_amendment && close.hold() == Hold::Undecided => continue,
-                _ if is_late_amendment && close.hold() == Hold::Released => {
-                    reject(Objection::PAST_CLOSE)
-                }
+                _ if is_unheld && !may_be_delayed => reject(Objection::PAST_CLOSE),
+                _ if is_unheld && !self.delayed.is_timely(context, proposal) => continue,
                 _ if !is_past_close && matches!(motion, Motion::Release { .. }) => continue,
                 _ if self.operator_approvals.contains(&digest) => {
                     (Some(RecordBody::Approve(digest)), Review::Approved)

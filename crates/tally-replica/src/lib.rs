@@ -30,6 +30,7 @@ mod consensus;
 mod consensus_types;
 mod context;
 mod decryption;
+mod delayed_amendments;
 mod dkg;
 mod ended;
 mod execution;

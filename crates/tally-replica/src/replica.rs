@@ -109,6 +109,7 @@ impl Replica {
             peers: &peers,
             is_ready: false,
             is_serving: true,
+            is_awaiting_amendment: false,
             height: consensus.height(),
         });
         Self {
@@ -452,6 +453,7 @@ impl Replica {
         if let Some(record) = batch.record() {
             self.outbox.add_record(&self.context, batch.id(), record);
             self.ledger.add_record(batch.id(), record);
+            (self.approval.delayed).add_record(&self.context, &self.close, record);
             self.decryption
                 .add_record(&self.context, batch.id(), record);
             self.checkpointer.add_record(&self.context, record);
@@ -492,6 +494,7 @@ impl Replica {
             peers,
             is_ready: self.is_ready,
             is_serving: self.ingress.service.is_serving(context.now.monotonic),
+            is_awaiting_amendment: self.approval.delayed.is_delaying_seal(context, ledger),
             height: consensus.height(),
         };
         self.close.update_state(context, &environment);
@@ -538,7 +541,10 @@ impl Replica {
         }
         // A duty that acted on an old state of the ledger could replace good secrets.
         if self.is_ready && ledger.is_idle() {
-            self.approval.answer_proposals(context, ledger, &self.close);
+            // A record that is not read yet may be this node's objection.
+            if !self.is_loading_records {
+                self.approval.answer_proposals(context, ledger, &self.close);
+            }
             self.is_resuming &= !execution.is_caught_up(context);
             let keys = ledger.key_generation.keys.as_ref();
             let has_share = keys

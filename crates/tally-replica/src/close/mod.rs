@@ -49,6 +49,8 @@ pub(crate) struct Environment<'a> {
     pub is_ready: bool,
     /// Whether it reads and admits clients' submissions promptly.
     pub is_serving: bool,
+    /// Whether the seal waits for the decision on an amendment that was proposed in time.
+    pub is_awaiting_amendment: bool,
     /// The number of committed blocks.
     pub height: u64,
 }
@@ -301,7 +303,8 @@ impl OpenSet {
                     self.steady_peers,
                 ),
             was_held: environment.ledger.hold.decision == HoldDecision::Held,
-            is_released: self.monitor.hold() == Hold::Released,
+            is_released: self.monitor.hold() == Hold::Released
+                && !environment.is_awaiting_amendment,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }
     }

@@ -1,6 +1,7 @@
 //! Named scenarios and generated seeds. Every run checks all promises; each test adds what is
 //! specific to its scenario.
 
+mod amendments;
 mod clocks;
 mod close;
 mod collusion;

@@ -27,8 +27,8 @@ fn extension_keeps_earlier_bids_and_admits_later_ones() {
 
 #[test]
 fn extension_races_the_seals() {
-    // The split delays the approvals, which nodes give only before the close, until seals exist.
-    let run_race = |offset_ms: i64| {
+    // The split delays the approvals until after the close.
+    let run_race = |offset_ms: i64, add_fault: fn(Scenario, i64) -> Scenario| {
         let split = Fault::Partition(select_nodes([1, 2]));
         let mut scenario = Scenario::new(offset_ms.unsigned_abs(), 4, 3).with_fault(
             Milestone::Close.offset_by(offset_ms),
@@ -38,16 +38,39 @@ fn extension_races_the_seals() {
         scenario.rounds[0].extension_ms = Some((-1_000, 12_000));
         // A bid in the split would delay the seals until the block that has the approvals.
         scenario.rounds[0].burst_period_ms = 8_000;
-        let report = run_to_result(&scenario);
+        let report = run_to_result(&add_fault(scenario, offset_ms));
         let extended_close = report.get_time(Milestone::ExtendedClose);
         // Whether the extension took effect, and whether it voided a seal.
         extended_close.map(|time| report.get_time(Milestone::Seal) < Some(time))
     };
-    let outcomes: Vec<_> = (-1_000..-400).step_by(40).map(run_race).collect();
-    assert!(
-        outcomes.contains(&Some(true)) && outcomes.contains(&None),
-        "{outcomes:?}"
-    );
+    let list_outcomes = |add_fault: fn(Scenario, i64) -> Scenario| {
+        let offsets_ms = (-1_000..-400).step_by(40);
+        Vec::from_iter(offsets_ms.map(|offset_ms| run_race(offset_ms, add_fault)))
+    };
+    // A node that has stored the proposal in time does not seal before the decision.
+    assert_eq!(list_outcomes(|scenario, _| scenario), [Some(false); 15]);
+
+    // Node 4 has not, and seals at the end of the split.
+    let outcomes = list_outcomes(|scenario, offset_ms| {
+        let [start, end] = [-1_100, offset_ms + 6_000].map(|ms| Milestone::Close.offset_by(ms));
+        scenario.with_fault(
+            start,
+            FaultEnd::At(end),
+            Fault::Partition(select_nodes([4])),
+        )
+    });
+    assert!(outcomes.contains(&Some(true)), "{outcomes:?}");
+
+    // After a restart, no node knows that it has.
+    let outcomes = list_outcomes(|scenario, _| {
+        let crash = Fault::crash(scenario.nodes());
+        scenario.with_fault(
+            Milestone::Close.offset_by(3_000),
+            FaultEnd::After(100),
+            crash,
+        )
+    });
+    assert!(outcomes.contains(&None), "{outcomes:?}");
 }
 
 #[test]

@@ -1,0 +1,80 @@
+//! Gives an extension or a withdrawal its chance after the close, if only the lack of a quorum kept
+//! it out of the log (replication.md, section 5.3).
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tally_protocol::{Digest, ItemKind, Motion, Record, RecordBody, Signed};
+
+use crate::close::Close;
+use crate::context::Context;
+use crate::ledger::{Ledger, ProposalState};
+
+/// A node that is not synchronized for this long has had an interruption.
+const MIN_INTERRUPTION: Duration = Duration::from_secs(1);
+/// The time after an interruption in which the log can order and adopt a delayed amendment.
+const REVIEW_PERIOD: Duration = Duration::from_secs(10);
+
+pub(crate) fn is_amendment(motion: &Motion) -> bool {
+    matches!(motion, Motion::Extend { .. } | Motion::WithdrawLanes { .. })
+}
+
+#[derive(Default)]
+pub(crate) struct DelayedAmendments {
+    /// The amendments that this node stored before the close.
+    timely_digests: BTreeSet<Digest>,
+    /// The monotonic time at which the node was last synchronized.
+    synchronized_at: Option<Duration>,
+    review_end: Duration,
+}
+
+impl DelayedAmendments {
+    /// Takes any synced record.
+    pub fn add_record(&mut self, context: &Context, close: &Close, record: &Signed<Record>) {
+        if let RecordBody::Propose(signed) = &record.statement.body
+            && is_amendment(&signed.proposal.motion)
+            && signed.proposal.round == context.round
+            && let Some(deadline) = close.deadline()
+            && deadline.kind == ItemKind::Bid
+            && context.get_time() < deadline.time
+        {
+            (self.timely_digests).extend(signed.verify(context.committee()));
+        }
+    }
+
+    fn is_interrupted(&self, now: Duration) -> bool {
+        (self.synchronized_at).is_none_or(|time| now >= time + MIN_INTERRUPTION)
+    }
+
+    pub fn mark_synchronized(&mut self, now: Duration) {
+        if self.is_interrupted(now) {
+            self.review_end = now + REVIEW_PERIOD;
+        }
+        self.synchronized_at = Some(now);
+    }
+
+    /// Returns whether an amendment that the node has not answered yet may have been delayed.
+    pub fn is_reviewing(&self, now: Duration) -> bool {
+        self.is_interrupted(now) || now < self.review_end
+    }
+
+    /// Returns whether this node, or an honest one among the approvers, had `proposal` in time.
+    pub fn is_timely(&self, context: &Context, proposal: &ProposalState) -> bool {
+        self.timely_digests.contains(&proposal.digest)
+            || proposal.approvals.len() >= context.committee().weak_quorum()
+    }
+
+    /// Returns whether the node's seal of the bids waits for the decision on a timely amendment.
+    pub fn is_delaying_seal(&self, context: &Context, ledger: &Ledger) -> bool {
+        let is_undecided = |digest| {
+            ledger.proposals.get(digest).is_none_or(|proposal| {
+                !proposal.is_adopted
+                    && proposal.objections.len() < context.committee().blocking_minority()
+                    && ledger.check_motion(&proposal.motion).is_ok()
+            })
+        };
+        self.is_reviewing(context.now.monotonic)
+            && !ledger.is_closed(ItemKind::Bid)
+            && self.timely_digests.iter().any(is_undecided)
+    }
+}
