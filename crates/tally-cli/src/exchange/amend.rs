@@ -162,7 +162,10 @@ fn end_round(
     let (round, reason) = arguments.check()?;
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        get_expected_round(&proposer, Some(round)).await?;
+        // A repeated command finds that its round has ended, and then reports how.
+        if proposer.client.get_current_round().await?.round < round {
+            get_expected_round(&proposer, Some(round)).await?;
+        }
         let motion = create_motion(reason);
         let needs_operators = motion.is_void();
         let effect = Cancellation::from_motion(&motion).map(|ending| ending.describe());

@@ -139,13 +139,8 @@ impl Proposer {
 
     /// Decides a cancellation by the certified end of its round. A cancelled round can end, and take
     /// its proposals with it, between two polls.
-    async fn decide_by_ending(
-        &self,
-        proposal: &Proposal,
-        statuses: &[NodeStatus],
-    ) -> Option<Decision> {
+    async fn decide_by_ending(&self, proposal: &Proposal) -> Option<Decision> {
         let (round, proposed) = (proposal.round, Cancellation::from_motion(&proposal.motion)?);
-        statuses.iter().find(|status| status.round > round)?;
         let decode = |bytes: &[u8]| decode_ending(self.client.committee(), round, bytes);
         let ending = self.client.get_document(round, "ending", None, decode);
         Some(match ending.await.ok()? {
@@ -175,9 +170,6 @@ impl Proposer {
             output.start_progress("Waiting for approvals"),
             Instant::now(),
         );
-        let first_node = self.client.post_proposal(&signed, |_| 0).await;
-        let mut entry_nodes = vec![first_node.map_err(explain_refusal)?];
-
         let mut report = ProposalReport {
             round,
             digest,
@@ -185,6 +177,14 @@ impl Proposer {
             answers: None,
             close_time: None,
         };
+        let first_node = self.client.post_proposal(&signed, |_| 0).await;
+        if let Err(error) = &first_node
+            && error.code() == Some(ErrorCode::RoundEnded)
+            && let Some(decision) = self.decide_by_ending(&signed.proposal).await
+        {
+            return Ok(ProposalReport { decision, ..report });
+        }
+        let mut entry_nodes = vec![first_node.map_err(explain_refusal)?];
         let mut send_time = Instant::now();
         loop {
             let statuses = collect_statuses(&self.client, POLL_INTERVAL).await;
@@ -194,7 +194,8 @@ impl Proposer {
             report.close_time = find_close_time(committee, &statuses, digest);
             report.decision = decide_proposal(committee, &statuses, &signed.proposal, digest);
             if report.decision == Decision::Pending
-                && let Some(decision) = self.decide_by_ending(&signed.proposal, &statuses).await
+                && statuses.iter().any(|status| status.round > round)
+                && let Some(decision) = self.decide_by_ending(&signed.proposal).await
             {
                 report.decision = decision;
             }

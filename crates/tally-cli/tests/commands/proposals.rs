@@ -101,6 +101,9 @@ fn proposal_that_another_has_overtaken_is_not_reported_as_pending_or_adopted() {
     assert_overtaken(&format!("{CREATE} --title Loser"), CREATE, "Loser");
     let cancel = |reason| format!("exchange cancel --round 1 --reason {reason}");
     assert_overtaken(&cancel("Unused"), &cancel("Certified"), "Unused");
+    workspace.wait_for_status(|status| status["round"] == 2);
+    workspace.assert_output(&cancel("Certified"), 0, "Round 1 was cancelled");
+    workspace.assert_output(&cancel("Unused"), 1, "can no longer take effect");
 }
 
 #[test]
