@@ -71,6 +71,8 @@ The starvation lasted through one more run of each build, and neither ended with
 
 ## What remains
 
+Later changes: [proxies](bug-pipeline-behind-a-proxy.md), [long uploads](bug-slow-acknowledgements-truncate-an-upload.md) and [faulty entry nodes](bug-faulty-node-truncates-a-pipeline.md). Before them:
+
 - An upload that needs more than 2 s still depends on the window before the last 3 s.
 - A faulty entry node costs a question before each copy, and so up to 6% of an upload that barely fits.
 - The simulator delivers every submission of such a request, so only the client's model covers one that fails midway.

@@ -215,6 +215,9 @@ impl Book {
         let is_resent = self.book.has_undecided_items(kind);
         let submissions = sign(&mut self.book, &round.verified, &identity.0, kind)?;
         let mut transfer = Transfer::new(network, kind, submissions, now_ms);
+        if let Some(entry) = round.find_entry(&identity.0.public_key()) {
+            transfer.machine.set_carrier_index(entry.index);
+        }
         if is_resent {
             transfer.machine.mark_resent();
         }

@@ -8,6 +8,7 @@ use tally_client::{RoundStatus, SubmitOptions, Verdict};
 use tally_protocol::{ItemKind, Submission, Timestamp};
 
 use super::session::{Carrier, Session};
+use crate::exit::ExitStatus;
 use crate::output::{Output, Progress};
 use crate::time::parse_duration;
 
@@ -115,7 +116,12 @@ fn deliver_submissions(
         .map(|submission| submission.items().len())
         .sum();
     options.round = Some(session.round.clone());
-    let hold_check_delay = HOLD_CHECK_DELAY.min(options.timeout / 2);
+    options.carrier_index = Some(carrier.index);
+    // The watcher also tells the transfer the deadline, with any extension and on the committee's clocks.
+    let watch_delay = match session.status {
+        None if options.deadline.is_some() => Duration::ZERO,
+        _ => HOLD_CHECK_DELAY.min(options.timeout / 2),
+    };
     let answered_count = AtomicU64::new(0);
     let transfer = session
         .client
@@ -133,7 +139,7 @@ fn deliver_submissions(
         }
     };
     let report_hold = async {
-        tokio::time::sleep(hold_check_delay).await;
+        tokio::time::sleep(watch_delay).await;
         let mut watcher = session.client.create_watcher();
         let is_held = |status: RoundStatus| status.round == session.round.id() && status.is_held;
         // An error is an outage of the committee, which a hold may follow.
@@ -161,5 +167,8 @@ fn deliver_submissions(
     if let Some(error) = unfinished.find_map(|report| report.last_error.as_ref()) {
         output.print_message(&format!("The last error was from {error}"));
     }
-    session.save_book(carrier)
+    session.save_book(carrier).map_err(|error| {
+        let message = "everything was sent, but the answers cannot be saved; repeat the command to fetch them";
+        ExitStatus::Unavailable.attach(error.context(message))
+    })
 }

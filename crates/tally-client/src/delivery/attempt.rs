@@ -40,6 +40,15 @@ impl Attempt {
         matches!(self.purpose, Purpose::Upload { .. })
     }
 
+    pub fn is_unacknowledged_upload(&self) -> bool {
+        self.is_upload() && self.acknowledged_at.is_none()
+    }
+
+    /// Returns whether it is a query that its node may keep waiting.
+    pub fn is_waiting_query(&self) -> bool {
+        self.purpose == Purpose::Poll || !self.is_upload() && self.acknowledged_at.is_some()
+    }
+
     /// Returns when the request stalls unless its node is heard, or `None` if it can wait for long.
     pub fn get_stall_time(&self, context: &Context) -> Option<Duration> {
         let health = &*context.health;
@@ -48,9 +57,13 @@ impl Attempt {
             health.get_round_trip(self.node),
         );
         let first_byte_time = self.sent_at + round_trip * self.round_trip_count;
+        if self.is_waiting_query() {
+            let check_time = context.state.holder_check.get_check_time(self.node)?;
+            let timeout = round_trip + REPLY_MARGIN + HEARD_MARGIN + health.upload_delay;
+            return (record.heard_at < Some(check_time)).then_some(check_time + timeout);
+        }
         let Purpose::Upload { allowance, wait } = self.purpose else {
-            let is_awaited = self.purpose == Purpose::FirstQuery && self.acknowledged_at.is_none();
-            return is_awaited.then_some(first_byte_time + REPLY_MARGIN + health.upload_delay);
+            return Some(first_byte_time + REPLY_MARGIN + health.upload_delay);
         };
         let heard_at = record.heard_at.unwrap_or_default();
         let answer_time = match self.acknowledged_at {

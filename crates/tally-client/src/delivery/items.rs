@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tally_protocol::api::StorageState;
 use tally_protocol::{
-    Answer, Answers, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason, Refusal,
-    RefusalScope, Signed, Submission, VerifiedRound,
+    Answer, Answers, CarrierIndex, Committee, ItemId, ItemKind, LaneIndex, NodeId, NodeSet, Reason,
+    Refusal, RefusalScope, Signed, Submission, VerifiedRound,
 };
 
 use super::own_check::check_screened_bids;
@@ -50,6 +50,10 @@ fn implies_admission(reason: Reason, node: NodeId, entry_nodes: NodeSet) -> bool
 pub(super) struct ItemTracker {
     /// With the round, one node's refusal of a bid's bytes can be checked.
     pub round: Option<Arc<VerifiedRound>>,
+    /// With the carrier's index in the roster, one node's refusal of a duplicate can be checked.
+    pub carrier_index: Option<CarrierIndex>,
+    /// The nodes that acknowledged an upload before the deadline, and did not answer it.
+    pub timely_receivers: NodeSet,
     items: Vec<ItemReport>,
     /// For each item, the latest refusal of each node.
     refusals: Vec<Vec<NodeRefusal>>,
@@ -68,6 +72,8 @@ impl ItemTracker {
         let items: Vec<_> = submission.items().map(create_report).collect();
         Self {
             round: None,
+            carrier_index: None,
+            timely_receivers: NodeSet::default(),
             is_admitted: false,
             refusals: vec![Vec::new(); items.len()],
             items,
@@ -177,10 +183,16 @@ impl ItemTracker {
             return Err(EvidenceError::Mismatch("node"));
         }
         refusal.verify(committee)?;
-        if let Some(round) = &self.round
-            && submission.header().kind == ItemKind::Bid
-        {
-            for (id, verdict) in check_screened_bids(round, submission, &refusal, &firsts)? {
+        if submission.header().kind == ItemKind::Bid {
+            let round = self.round.as_deref();
+            for (id, verdict) in check_screened_bids(
+                committee,
+                round,
+                self.carrier_index,
+                submission,
+                &refusal,
+                &firsts,
+            )? {
                 self.set_verdict(id, &verdict, latency);
             }
         }
@@ -227,6 +239,7 @@ impl ItemTracker {
             if matching().count() >= committee.weak_quorum() {
                 let is_unrecorded = is_matching(reason, Reason::Late)
                     && (self.is_admitted
+                        || !self.timely_receivers.is_empty()
                         || refusals
                             .iter()
                             .any(|(other, node, _)| implies_admission(*other, *node, entry_nodes)));

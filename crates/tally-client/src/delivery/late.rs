@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tally_protocol::api::ErrorCode;
 use tally_protocol::{NodeId, NodeSet};
 
 use super::attempt::{Attempt, Purpose};
@@ -21,7 +22,8 @@ const TOTAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(super) struct LateCheck {
-    /// One entry per upload that the node is not known to have declined.
+    /// One entry per upload that the node is not known to have declined. One that is `recovering` may
+    /// remember what it declines.
     entry_nodes: Vec<NodeId>,
     /// When every item had a verdict.
     started_at: Option<Duration>,
@@ -55,7 +57,9 @@ impl LateCheck {
         self.heard_at = now;
         if is_final {
             self.entry_nodes.retain(|node| *node != attempt.node);
-        } else if attempt.is_upload() && matches!(response, Response::Error(_)) {
+        } else if attempt.is_upload()
+            && matches!(response, Response::Error(error) if error.code != ErrorCode::Recovering)
+        {
             self.entry_nodes.remove(index);
         }
     }

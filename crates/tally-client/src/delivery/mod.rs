@@ -4,7 +4,9 @@
 //! |---|---|
 //! | `transfer` | Starts the submissions in order, and routes the responses |
 //! | `uplink` | How many bytes may be unacknowledged |
-//! | `pipeline` | How the last submissions share one request |
+//! | `pipeline` | How the last submissions share a few requests |
+//! | `rate_probe` | Whether another node is faster than a slow entry node |
+//! | `holder_check` | Whether the holders still run, shortly before the deadline |
 //! | `submission` | Which node gets one submission, and which are asked for it |
 //! | `schedule` | When a late verdict makes it ask one more |
 //! | `attempt` | When a request has stalled |
@@ -12,10 +14,12 @@
 //! | `late` | Whether an item that does not count was on time |
 
 mod attempt;
+mod holder_check;
 mod items;
 mod late;
 mod own_check;
 mod pipeline;
+mod rate_probe;
 mod schedule;
 mod submission;
 mod transfer;

@@ -5,14 +5,20 @@ use std::sync::Arc;
 
 use rand_chacha::ChaCha8Rng;
 use rand_core::SeedableRng;
-use tally_protocol::{Item, ItemId, Reason, Receipt, Refusal, Signed, Submission, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Committee, Item, ItemId, Reason, Receipt, Refusal, Signed, Submission,
+    VerifiedRound,
+};
 
 use crate::{Evidence, EvidenceError, Subject, Verdict};
 
 /// Returns the verdicts on the bids of `submission` that `refusal` says were screened out, or an error
-/// if that is untrue. `firsts` has the node's receipt of the accepted bid for each duplicate.
+/// if that is untrue. `firsts` has the node's receipt of the accepted bid for each duplicate. An invalid bid
+/// needs the `round`, and a duplicate the `carrier_index`.
 pub(super) fn check_screened_bids(
-    round: &VerifiedRound,
+    committee: &Committee,
+    round: Option<&VerifiedRound>,
+    carrier_index: Option<CarrierIndex>,
     submission: &Submission,
     refusal: &Arc<Signed<Refusal>>,
     firsts: &[(ItemId, Receipt)],
@@ -28,8 +34,7 @@ pub(super) fn check_screened_bids(
         };
         let mut first = None;
         if reason == Reason::Duplicate {
-            // Without the roster, a receipt does not show whose bid was accepted.
-            let Some(carrier_index) = round.find_carrier(carrier) else {
+            let Some(carrier_index) = carrier_index.or_else(|| round?.find_carrier(carrier)) else {
                 continue;
             };
             let entry = firsts.iter().find(|(duplicate_id, _)| *duplicate_id == id);
@@ -38,8 +43,10 @@ pub(super) fn check_screened_bids(
                     (first.outcome.carrier, first.outcome.lane) == (carrier_index, item.lane)
                 })
                 .ok_or(EvidenceError::MissingFirstReceipt)?;
-            subject.verify_first(round.committee(), Some(receipt))?;
+            subject.verify_first(committee, Some(receipt))?;
             first = Some(receipt.clone());
+        } else if round.is_none() {
+            continue;
         } else {
             invalid_bids.push((carrier, item));
             reasons.push(Some(reason));
@@ -51,7 +58,7 @@ pub(super) fn check_screened_bids(
         verdicts.push((id, Verdict::Refused { reason, evidence }));
     }
     let mut rng = ChaCha8Rng::from_seed(submission.id().0);
-    if round.find_bid_defects(&invalid_bids, &mut rng) != reasons {
+    if round.is_some_and(|round| round.find_bid_defects(&invalid_bids, &mut rng) != reasons) {
         return Err(EvidenceError::Mismatch("result of the bid's check"));
     }
     Ok(verdicts)

@@ -1,11 +1,10 @@
-//! Sends all queued submissions in one request when the deadline is near (journal/pipelined-uploads.md).
+//! Sends all waiting submissions in a few requests when the deadline is near (journal/pipelined-uploads.md).
 //!
-//! The window takes several acknowledgements to open, and a saturated node is slow to give each. One
-//! request needs none, and keeps its submissions in order on a slow uplink too. It is the upload of the
-//! last submission. The others stay queued until it is acknowledged, or leaves the window. In the second
+//! The window takes several acknowledgements to open, and a saturated node is slow to give each. A
+//! pipelined request needs none, and keeps its submissions in order on a slow uplink too. It is the upload
+//! of its last submission. The others wait until it is acknowledged, or leaves the window. In the second
 //! case they ask another node, so only those that have not arrived are uploaded again.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use tally_protocol::NodeId;
@@ -15,48 +14,90 @@ use super::submission::Delivery;
 use super::transfer::Context;
 use crate::RequestId;
 
-/// A request takes no further submission at this size. Proxies must pass 48 MiB.
-const FULL_REQUEST_SIZE: usize = 32 << 20;
+/// The requests take no further submission at this total size. Proxies must pass 48 MiB.
+const FULL_SIZE: usize = 32 << 20;
 /// How long a node may still admit items after the deadline that the client has estimated.
 const CLOCK_MARGIN: Duration = Duration::from_secs(1);
+/// The default flow control window of HTTP/2. A proxy may pass only this much of a request in a round trip.
+const STREAM_WINDOW: f64 = 65_535.0;
+const MAX_STREAM_COUNT: usize = 32;
+const SLOW_SUBMISSION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
     pub id: RequestId,
     node: NodeId,
     sent_at: Duration,
-    /// The index of the delivery that owns the request.
+    /// The index of the delivery that owns the request, and those of the others in it.
     pub last_index: usize,
+    pub preceding_indices: Vec<usize>,
 }
 
 impl Pipeline {
-    /// Uploads the `queued` deliveries unless the window has room for them, and dequeues the last one.
-    pub fn start_upload(
+    /// Uploads the first of the deliveries with these `indices`, unless the window has room for them.
+    /// They are dealt to enough requests to pass a proxy in half of the time that is left.
+    pub fn start_uploads(
         context: &mut Context,
         deliveries: &mut [Delivery],
-        queued: &mut VecDeque<usize>,
+        indices: &[usize],
+    ) -> Vec<Self> {
+        let (mut preceding_count, mut size) = (0, 0);
+        while preceding_count < MAX_PRECEDING_COUNT.min(indices.len().saturating_sub(1))
+            && size < FULL_SIZE
+        {
+            size += deliveries[indices[preceding_count]]
+                .submission()
+                .bytes()
+                .len();
+            preceding_count += 1;
+        }
+        if indices.is_empty()
+            || context.state.is_closing
+            || context.state.uplink.has_room_after(size)
+        {
+            return Vec::new();
+        }
+        let Some(node) = deliveries[indices[preceding_count]].select_entry_node(context) else {
+            return Vec::new();
+        };
+        let round_trip = context.health.get_round_trip(node);
+        let round_trip_count =
+            (context.get_time_left().unwrap_or_default() / 2).div_duration_f64(round_trip);
+        let stream_count = ((size as f64 / STREAM_WINDOW / round_trip_count).ceil() as usize)
+            .clamp(1, MAX_STREAM_COUNT.min(preceding_count / 2 + 1));
+        // On a slow uplink, further streams would only delay each other.
+        let stream_count = if context.health.upload_delay > SLOW_SUBMISSION_TIME {
+            1
+        } else {
+            stream_count
+        };
+        let start_stream = |first| {
+            let indices = indices[first..=preceding_count]
+                .iter()
+                .step_by(stream_count);
+            Self::start_upload(context, deliveries, node, indices.copied().collect())
+        };
+        (0..stream_count).filter_map(start_stream).collect()
+    }
+
+    fn start_upload(
+        context: &mut Context,
+        deliveries: &mut [Delivery],
+        node: NodeId,
+        mut indices: Vec<usize>,
     ) -> Option<Self> {
-        let (mut preceding, mut size) = (Vec::new(), 0);
-        let max_count = MAX_PRECEDING_COUNT.min(queued.len().checked_sub(1)?);
-        while preceding.len() < max_count && size < FULL_REQUEST_SIZE {
-            let submission = deliveries[queued[preceding.len()]].submission();
-            size += submission.bytes().len();
-            preceding.push(submission.clone());
-        }
-        if context.state.is_closing || context.state.uplink.has_room_after(size) {
-            return None;
-        }
-        let node = deliveries[queued[preceding.len()]].select_entry_node(context)?;
-        let last_index = queued.remove(preceding.len())?;
-        for index in queued.range(..preceding.len()) {
+        let (last_index, mut preceding) = (indices.pop()?, Vec::new());
+        for index in &indices {
             deliveries[*index].record_upload(context, node);
-            deliveries[*index].is_pipelined = true;
+            deliveries[*index].waits_for_window = true;
+            preceding.push(deliveries[*index].submission().clone());
         }
         Some(Self {
             id: deliveries[last_index].start_upload(context, node, preceding),
             node,
             sent_at: context.now,
             last_index,
+            preceding_indices: indices,
         })
     }
 

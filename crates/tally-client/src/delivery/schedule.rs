@@ -34,6 +34,17 @@ impl AskSchedule {
         self.reached.insert(node);
     }
 
+    /// Forgets that `node` has responded, since it is isolated and can rescue no submission.
+    pub fn remove_reached(&mut self, node: NodeId) {
+        self.reached.remove(node);
+    }
+
+    /// Returns to short intervals, because a node has executed the closed set at `now`.
+    pub fn reset_intervals(&mut self, now: Duration) {
+        (self.proven_delay, self.ask_times) = (Duration::ZERO, Some((now, now)));
+        self.next_ask_at = self.next_ask_at.min(now + USUAL_DELAY);
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.proven_delay >= USUAL_DELAY
     }

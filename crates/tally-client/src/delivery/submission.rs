@@ -20,7 +20,7 @@ use super::schedule::{AskSchedule, USUAL_DELAY};
 use super::transfer::{Context, Pending};
 use super::{Report, Upload};
 use crate::health::{Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL};
-use crate::{Call, RequestId, Response, WARM_NODE_COUNT};
+use crate::{Call, RequestId, Response, SUBMISSION_SIZE, WARM_NODE_COUNT};
 
 /// How long a node that is asked has to fetch the batch, unless the committee is overloaded.
 const FETCH_WAIT: Duration = Duration::from_millis(1_500);
@@ -31,8 +31,10 @@ const POLL_WAIT: Duration = Duration::from_secs(20);
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long a node that has declined gets no upload. Nodes send the same value as `Retry-After`.
 const DECLINE_DELAY: Duration = Duration::from_secs(1);
-/// This close to the deadline, an upload replaces a stalled one without asking first.
-const URGENT_PERIOD: Duration = Duration::from_secs(1);
+/// With this time and two round trips left, an upload replaces a stalled one without asking first.
+const URGENT_PERIOD: Duration = Duration::from_millis(200);
+/// An upload that starts this close to the deadline leaves time for only one copy.
+const LAST_COPY_PERIOD: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug)]
 pub(super) struct Delivery {
@@ -43,14 +45,14 @@ pub(super) struct Delivery {
     pub attempts: Vec<Attempt>,
     /// Whether it has made a request.
     pub has_started: bool,
-    /// Whether only a pipeline has carried it, outside the window. A copy then waits for the window.
-    pub is_pipelined: bool,
+    /// Whether only a pipeline or an earlier transfer has carried it. A copy then waits for the window.
+    pub waits_for_window: bool,
     /// The node that gets the next upload.
     pub target: Option<NodeId>,
     /// The first node that has said that it holds the submission, and has not lost it since.
     holder: Option<NodeId>,
     batch: Option<Digest>,
-    /// Whether a node has said that a weak quorum holds it.
+    /// Whether a node has said that enough nodes hold it to keep the set open.
     is_replicated: bool,
     /// Whether the last node to say that it holds the submission had no quorum.
     is_quorum_lost: bool,
@@ -60,7 +62,9 @@ pub(super) struct Delivery {
     may_be_held: bool,
     /// The nodes that get a long poll.
     polled: NodeSet,
-    /// The nodes that were left because they lag. Beyond a weak quorum, no node is likely to be better.
+    /// Those of them that have answered `closing`, and so have not said whether they lag.
+    closing: NodeSet,
+    /// The nodes that were left because they lag.
     lagging_count: usize,
     /// The nodes that were asked, and those that got an upload, since every node was last tried.
     tried: NodeSet,
@@ -84,7 +88,7 @@ impl Delivery {
             late_check: LateCheck::default(),
             attempts: Vec::new(),
             has_started: false,
-            is_pipelined: false,
+            waits_for_window: false,
             target: None,
             holder: None,
             batch: None,
@@ -93,6 +97,7 @@ impl Delivery {
             confirming: NodeSet::default(),
             may_be_held: false,
             polled: NodeSet::default(),
+            closing: NodeSet::default(),
             lagging_count: 0,
             tried: NodeSet::default(),
             uploaded: NodeSet::default(),
@@ -108,6 +113,38 @@ impl Delivery {
 
     pub fn submission(&self) -> &Submission {
         &self.submission
+    }
+
+    /// Notes that an earlier transfer may have sent the submission to any of `nodes`, so that it asks
+    /// before it uploads.
+    pub fn mark_resent(&mut self, nodes: NodeSet) {
+        (nodes.iter()).for_each(|node| self.late_check.add_upload(node));
+        (self.may_be_held, self.waits_for_window) = (true, true);
+    }
+
+    /// Returns whether its next request is an upload that only the window delays.
+    pub fn is_unsent(&self) -> bool {
+        (self.waits_for_window || !self.has_started)
+            && (!self.may_be_held || self.target.is_some())
+            && self.attempts.is_empty()
+    }
+
+    /// Returns the nodes that it waits at, unless they can stop without a loss.
+    pub fn get_critical_holders(&self) -> NodeSet {
+        match self.is_replicated || self.tracker.is_complete() {
+            true => NodeSet::default(),
+            false => self.polled.union(self.get_queried_nodes()),
+        }
+    }
+
+    /// Cancels an unacknowledged upload to `slow_node`, so that it is repeated at `node`.
+    pub fn move_upload(&mut self, context: &mut Context, slow_node: NodeId, node: NodeId) {
+        let is_slow =
+            |attempt: &Attempt| attempt.node == slow_node && attempt.is_unacknowledged_upload();
+        if self.attempts.iter().any(is_slow) || self.target == Some(slow_node) {
+            self.cancel_attempts(context, is_slow);
+            (self.target, self.waits_for_window) = (Some(node), true);
+        }
     }
 
     pub fn into_report(self) -> Report {
@@ -133,29 +170,45 @@ impl Delivery {
             let stall_time = attempt.get_stall_time(context);
             if stall_time.is_some_and(|time| context.poll_deadline(time)) {
                 context.health.mark_silent(context.now, attempt.node);
-                stalled.insert(attempt.node);
+                waiting.remove(attempt.node);
+                // A holder that is slow to answer a check is more likely busy than one of many failed nodes.
+                if !attempt.is_waiting_query() {
+                    stalled.insert(attempt.node);
+                }
             } else if attempt.is_upload() {
                 return true;
             } else {
                 waiting.insert(attempt.node);
             }
         }
-        let is_urgent = context
-            .get_time_left()
-            .is_some_and(|time| time < URGENT_PERIOD);
+        let round_trips = self
+            .attempts
+            .iter()
+            .map(|attempt| context.health.get_round_trip(attempt.node));
+        let urgent_period = URGENT_PERIOD + 2 * round_trips.max().unwrap_or_default();
+        let is_urgent = (context.state.deadline).is_some_and(|deadline| {
+            context.poll_deadline(deadline.saturating_sub(urgent_period)) && context.now <= deadline
+        });
         let is_lost = !self.may_be_held
             || is_urgent
                 && waiting.is_empty()
                 && self
                     .attempts
                     .iter()
-                    .all(|attempt| attempt.is_unheard(context))
+                    .all(|attempt| !attempt.is_waiting_query() && attempt.is_unheard(context))
                 && self.may_upload_copy(context);
         if self.target.is_some() || is_lost && !context.state.is_closing {
-            if self.is_pipelined && !context.state.uplink.has_room_after(0) {
+            if self.waits_for_window && !context.state.uplink.has_room_after(0) {
+                return true;
+            }
+            let copy_time = self.get_last_copy_time(context);
+            if !is_urgent && copy_time.is_some_and(|time| !context.poll_deadline(time)) {
                 return true;
             }
             if let Some(node) = self.select_entry_node(context) {
+                if !is_urgent && copy_time.is_none() {
+                    self.cancel_attempts(context, Attempt::is_unacknowledged_upload);
+                }
                 self.start_upload(context, node, Vec::new());
                 // Just before the deadline, every open connection gets a copy.
                 let next = context.health.choose_node(context.now, self.tried);
@@ -181,6 +234,22 @@ impl Delivery {
         true
     }
 
+    /// Returns when to copy a stalled upload of the last moments, if there is one and nothing else to send.
+    ///
+    /// Its bytes are in the socket's buffer, and its node may only be distant. If they take under half of
+    /// the time left, a copy at half time arrives too. If not, an earlier copy would make both late.
+    fn get_last_copy_time(&self, context: &Context) -> Option<Duration> {
+        let upload = self
+            .attempts
+            .iter()
+            .find(|attempt| attempt.is_unacknowledged_upload())?;
+        let time_left = context.state.deadline?.checked_sub(upload.sent_at)?;
+        let round_trip = context.health.get_round_trip(upload.node);
+        let is_small = context.state.uplink.get_remaining_size() < 3 * SUBMISSION_SIZE;
+        (is_small && time_left < LAST_COPY_PERIOD)
+            .then(|| upload.sent_at + time_left.saturating_sub(round_trip + URGENT_PERIOD / 2) / 2)
+    }
+
     /// Returns whether one more node may get the submission unasked. In a small committee, every node
     /// has it before the limit, and [`Self::select_node`] would start over without end.
     fn may_upload_copy(&self, context: &Context) -> bool {
@@ -196,7 +265,12 @@ impl Delivery {
                 let ids = self.tracker.get_unknown_ids();
                 let wait = self.schedule.get_poll_wait(context, node);
                 let wait = wait.filter(|_| may_ask).unwrap_or(POLL_WAIT).min(POLL_WAIT);
-                self.start_query(context, node, Purpose::Poll, ids, wait);
+                let purpose = match self.closing.contains(node) {
+                    true => Purpose::FirstQuery,
+                    false => Purpose::Poll,
+                };
+                self.closing.remove(node);
+                self.start_query(context, node, purpose, ids, wait);
             }
         }
     }
@@ -304,12 +378,16 @@ impl Delivery {
     }
 
     pub fn select_entry_node(&mut self, context: &mut Context) -> Option<NodeId> {
-        (self.target.take()).or_else(|| self.select_node(context, true))
+        // While this one waited for the window, another submission may have found its target faulty.
+        let is_usable = |node: &NodeId| {
+            !self.waits_for_window || context.health.get_record(*node).is_suitable(context.now)
+        };
+        (self.target.take().filter(is_usable)).or_else(|| self.select_node(context, true))
     }
 
     /// Notes that a request to `node` has the submission.
     pub fn record_upload(&mut self, context: &Context, node: NodeId) {
-        self.may_be_held = true;
+        (self.may_be_held, self.target) = (true, None);
         self.late_check.add_upload(node);
         self.uploads.push(Upload {
             node,
@@ -328,7 +406,7 @@ impl Delivery {
         self.cancel_attempts(context, |attempt| attempt.node == node);
         (self.attempts.iter()).for_each(|attempt| context.state.uplink.remove_flight(attempt.id));
         self.polled.remove(node);
-        self.is_pipelined = false;
+        self.waits_for_window = false;
         self.record_upload(context, node);
         context.request_heartbeats(node);
         let (submission, wait) = (self.submission.clone(), context.limit_wait(USUAL_DELAY));
@@ -430,7 +508,11 @@ impl Delivery {
         if !attempt.is_upload() {
             return false;
         }
-        (context.state.uplink).handle_acknowledgement(context.now, context.health, id);
+        let time_left = context.get_time_left();
+        (context.state.uplink).handle_acknowledgement(context.now, context.health, id, time_left);
+        if time_left.is_some() {
+            self.tracker.timely_receivers.insert(attempt.node);
+        }
         let is_first = self
             .uploads
             .iter()
@@ -466,6 +548,9 @@ impl Delivery {
         self.polled.remove(node);
         self.confirming.remove(node);
         let is_declined = matches!(response, Response::Error(_));
+        if attempt.is_upload() && !matches!(response, Response::Failed(_)) {
+            self.tracker.timely_receivers.remove(node);
+        }
         let error = match response {
             Response::Answers(answers) => match self.handle_answers(context, &attempt, answers) {
                 Ok(()) => return,
@@ -491,6 +576,7 @@ impl Delivery {
         context.state.is_closing = error.code == ErrorCode::Closing;
         if context.state.is_closing {
             self.polled.insert(node);
+            self.closing.insert(node);
         } else {
             context
                 .health
@@ -511,8 +597,10 @@ impl Delivery {
         let node = attempt.node;
         let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
         self.schedule.add_reached(node);
+        let is_isolated = storage.is_some_and(|storage| storage.is_lagging && !storage.has_quorum);
         // Without a quorum, the delay shows no overload, and a third node may have one.
-        if storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
+        if !is_isolated
+            && storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
             && let Some((certificate, time)) = answers.delay.as_ref().zip(context.get_wall_time())
             && let Some(delay) = certificate.verify(&context.health.committee, time)
         {
@@ -533,27 +621,41 @@ impl Delivery {
             Refused::Items => {
                 self.may_be_held = self.holder.is_some();
                 context.state.is_closing = true;
+                self.schedule.reset_intervals(context.now);
             }
             // Another node signs this refusal only if it gets the bytes.
             Refused::Submission => (self.may_be_held, context.state.is_closing) = (false, false),
             Refused::Nothing => {
                 self.handle_storage(context, attempt, storage);
-                if storage.is_some_and(|storage| storage.is_lagging)
-                    && !self.schedule.is_overloaded()
-                    && attempt.purpose != Purpose::Poll
-                    && self.lagging_count < context.health.committee.weak_quorum()
-                {
-                    self.lagging_count += 1;
-                    self.polled.remove(node);
-                    context
-                        .health
-                        .demote_node(node, context.now + DECLINE_DELAY);
+                // The other holders may be cut off with it.
+                self.is_replicated &= !(is_isolated && self.holder == Some(node));
+                if storage.is_some_and(|storage| storage.is_lagging) {
+                    self.leave_lagging_node(context, attempt, is_isolated);
                 }
                 return Ok(());
             }
         }
         context.health.record_success();
         Ok(())
+    }
+
+    /// Stops waiting at the node of `attempt`, unless no other is likely to be better.
+    fn leave_lagging_node(&mut self, context: &mut Context, attempt: &Attempt, is_isolated: bool) {
+        let committee = &context.health.committee;
+        // Only a quorum of isolated nodes rules out a group that can keep the set open.
+        let max_count = match is_isolated {
+            true => committee.threshold(),
+            false if self.schedule.is_overloaded() || attempt.purpose == Purpose::Poll => 0,
+            false => committee.weak_quorum(),
+        };
+        if self.lagging_count < max_count {
+            self.lagging_count += 1;
+            self.polled.remove(attempt.node);
+            (context.health).demote_node(attempt.node, context.now + DECLINE_DELAY);
+            if is_isolated {
+                self.schedule.remove_reached(attempt.node);
+            }
+        }
     }
 
     /// Handles the report of a node that has answered `attempt` without a verdict.
@@ -571,13 +673,24 @@ impl Delivery {
                 context.health.record_success();
                 self.batch = storage.batch.or(self.batch);
                 self.is_quorum_lost = !storage.has_quorum;
-                self.is_replicated |= storage.state == StorageState::Replicated;
+                self.is_replicated |=
+                    storage.state == StorageState::Replicated && !storage.is_lagging;
+                if attempt.is_upload() && !storage.is_lagging {
+                    self.target = None;
+                }
             }
             return;
         };
         self.holder.take_if(|holder| *holder == node);
         context.state.is_closing &= !storage.is_admitting;
         let is_moving = |attempt: &Attempt| attempt.is_upload() && !attempt.is_stalled(context);
+        // The node may have been asked before the holder had the bytes.
+        let sent_after = context
+            .get_age()
+            .saturating_sub(context.now - attempt.sent_at);
+        let is_outdated = (self.uploads.iter()).any(|upload| {
+            Some(upload.node) == self.holder && upload.acknowledged_after > Some(sent_after)
+        });
         if !storage.is_admitting {
             self.polled.insert(node);
         } else if attempt.purpose == Purpose::FirstQuery
@@ -590,7 +703,7 @@ impl Delivery {
             self.next_poll_at = context.now + POLL_INTERVAL;
         } else if self.uploaded.contains(node) {
             context.health.penalize_node(context.now, node);
-        } else if self.target.is_some() || self.attempts.iter().any(is_moving) {
+        } else if is_outdated || self.target.is_some() || self.attempts.iter().any(is_moving) {
             self.tried.remove(node);
         } else if storage.has_quorum
             || !(self.is_replicated || storage.is_lagging && self.holder.is_some())

@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::HEARTBEAT_DURATION;
-use tally_protocol::{Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound};
+use tally_protocol::{
+    CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound,
+};
 
+use super::holder_check::{HolderCheck, check_holders};
 use super::pipeline::Pipeline;
+use super::rate_probe::RateProbe;
 use super::submission::Delivery;
 use super::uplink::Uplink;
 use super::{DeliveryOptions, ItemReport, Report};
@@ -18,8 +22,10 @@ use crate::{Call, Command, NodeHealth, Operation, RequestId, Response};
 /// The submissions, oldest first, that ask other nodes because a verdict is late, or that collect
 /// refusals. A node fetches what it is asked for at once, which a bulk upload must not use to skip the queue.
 const MAX_ASKING_COUNT: usize = 8;
-/// This close to the deadline, all of them ask, and the queued ones go in one request.
+/// This close to the deadline, all of them ask, and the queued ones are pipelined.
 const FINAL_PERIOD: Duration = Duration::from_secs(3);
+/// The shortest time between two measurements of a node's reply time.
+const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// The deadline shortens no wait below this.
 const MIN_WAIT: Duration = Duration::from_millis(200);
 
@@ -29,6 +35,8 @@ pub(super) enum Pending {
     Delivery(usize),
     /// A heartbeat stream, and when it was requested.
     Heartbeats(NodeId, Duration),
+    HolderCheck,
+    RateProbe,
 }
 
 /// What the deliveries of a transfer share.
@@ -36,6 +44,9 @@ pub(super) enum Pending {
 pub(super) struct SharedState {
     pub requests: RequestTable<Pending>,
     pub uplink: Uplink,
+    /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
+    measurement: Option<(RequestId, u32)>,
+    pub holder_check: HolderCheck,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
     created_at: Duration,
@@ -88,14 +99,21 @@ impl Context<'_> {
     }
 
     /// Opens a heartbeat stream from `node` unless one will last for a while. The request for the next
-    /// one can queue behind a window of uploads.
+    /// one can queue behind a window of uploads. It comes earlier if the uplink needs a measurement.
     pub fn request_heartbeats(&mut self, node: NodeId) {
+        let can_measure = self.state.uplink.can_measure();
+        let max_age = match can_measure && self.state.uplink.needs_measurement {
+            true => MEASUREMENT_INTERVAL,
+            false => HEARTBEAT_DURATION * 2 / 3,
+        };
         let is_recent = |pending: &Pending| {
             matches!(pending, Pending::Heartbeats(other, time)
-                if *other == node && self.now < *time + HEARTBEAT_DURATION * 2 / 3)
+                if *other == node && self.now < *time + max_age)
         };
         if !self.state.requests.pending.values().any(is_recent) {
-            self.send_request(node, Call::Heartbeats, Pending::Heartbeats(node, self.now));
+            let id = self.send_request(node, Call::Heartbeats, Pending::Heartbeats(node, self.now));
+            let round_trip_count = self.health.count_round_trips(self.now, node);
+            self.state.measurement = can_measure.then_some((id, round_trip_count));
         }
     }
 }
@@ -108,8 +126,11 @@ pub struct Transfer {
     deliveries: Vec<Delivery>,
     queued: VecDeque<usize>,
     active: Vec<usize>,
-    /// Unless it was acknowledged. One that has failed stays, so that there is no second.
-    pipeline: Option<Pipeline>,
+    /// The pipelined requests in flight. Their preceding deliveries are neither queued nor active.
+    pipelines: Vec<Pipeline>,
+    /// Whether one has failed. No further one is started then.
+    has_pipeline_failed: bool,
+    rate_probe: RateProbe,
     state: SharedState,
     /// The indices of the submission and the item of each verdict that the caller has not taken.
     new_verdicts: Vec<(usize, usize)>,
@@ -142,10 +163,14 @@ impl Transfer {
                 .map(create_delivery)
                 .collect(),
             active: Vec::new(),
-            pipeline: None,
+            pipelines: Vec::new(),
+            has_pipeline_failed: false,
+            rate_probe: RateProbe::default(),
             state: SharedState {
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
+                measurement: None,
+                holder_check: HolderCheck::default(),
                 is_closing: false,
                 created_at: now,
                 deadline: options.deadline,
@@ -167,11 +192,19 @@ impl Transfer {
         }
     }
 
-    /// Notes that an earlier transfer has sent some of these items, to nodes that are not known. All
-    /// nodes are then asked before an item is reported as `late`.
+    /// Lets the transfer check a refused duplicate without a round that has the roster. `index` is the
+    /// carrier's, from a verified roster entry.
+    pub fn set_carrier_index(&mut self, index: CarrierIndex) {
+        for delivery in &mut self.deliveries {
+            delivery.tracker.carrier_index = Some(index);
+        }
+    }
+
+    /// Notes that an earlier transfer has sent some of these items, to nodes that are not known. Only
+    /// what a node lacks is then uploaded, and all nodes are asked before an item is reported as `late`.
     pub fn mark_resent(&mut self) {
         for delivery in &mut self.deliveries {
-            (self.nodes.iter()).for_each(|node| delivery.late_check.add_upload(node));
+            delivery.mark_resent(self.nodes);
         }
     }
 
@@ -211,6 +244,66 @@ impl Transfer {
             self.state.deadline = Some(time);
         }
     }
+
+    /// Returns the indices of the deliveries that wait for the window, in order.
+    fn list_unsent(&self) -> Vec<usize> {
+        let indices = self.active.iter().chain(&self.queued).copied();
+        Vec::from_iter(indices.filter(|index| self.deliveries[*index].is_unsent()))
+    }
+
+    /// Leaves a slow entry node, checks the holders, and cancels useless pipelines.
+    fn check_nodes(&mut self, now: Duration, health: &mut HealthTable) {
+        let state = &mut self.state;
+        let context = &mut Context { now, health, state };
+        if let Some((slow_node, node)) = self.rate_probe.find_faster_node(context) {
+            context.health.penalize_node(now, slow_node);
+            context.health.prefer_node(node);
+            for delivery in &mut self.deliveries {
+                delivery.move_upload(context, slow_node, node);
+            }
+        }
+        let holders =
+            (self.active.iter()).map(|index| self.deliveries[*index].get_critical_holders());
+        let holders = holders.fold(NodeSet::default(), NodeSet::union);
+        check_holders(context, holders, self.deliveries.len());
+        for pipeline in &self.pipelines {
+            pipeline.cancel_if_useless(context, &mut self.deliveries);
+        }
+    }
+
+    fn requeue_failed_pipelines(&mut self) {
+        self.pipelines.retain(|pipeline| {
+            let is_in_flight = self.state.uplink.has_flight(pipeline.id);
+            if !is_in_flight {
+                self.has_pipeline_failed = true;
+                self.queued.extend(&pipeline.preceding_indices);
+                self.queued.make_contiguous().sort_unstable();
+            }
+            is_in_flight
+        });
+    }
+
+    /// Pipelines the unsent deliveries, unless the window keeps the uplink full. A proxy that buffers
+    /// requests would then lose all of a request that the deadline cuts off.
+    fn start_pipelines(&mut self, now: Duration, health: &mut HealthTable) {
+        if self.has_pipeline_failed
+            || !self.pipelines.is_empty()
+            || self.state.uplink.is_saturated(now)
+        {
+            return;
+        }
+        let (indices, state) = (self.list_unsent(), &mut self.state);
+        let context = &mut Context { now, health, state };
+        self.pipelines = Pipeline::start_uploads(context, &mut self.deliveries, &indices);
+        for pipeline in &self.pipelines {
+            let is_outside = |index: &usize| {
+                *index != pipeline.last_index && !pipeline.preceding_indices.contains(index)
+            };
+            self.queued.retain(is_outside);
+            self.active.retain(is_outside);
+            self.active.push(pipeline.last_index);
+        }
+    }
 }
 
 impl Operation for Transfer {
@@ -218,6 +311,10 @@ impl Operation for Transfer {
         let health = &mut *health.lock();
         self.update_deadline(health);
         self.state.next_wakeup = Some(Duration::MAX);
+        let sizes = (self.list_unsent().into_iter())
+            .map(|index| self.deliveries[index].submission().bytes().len());
+        self.state.uplink.queued_size = sizes.sum();
+        self.check_nodes(now, health);
         let state = &mut self.state;
         let context = &mut Context { now, health, state };
         let has_timed_out = context.poll_deadline(self.ends_at);
@@ -227,19 +324,18 @@ impl Operation for Transfer {
         let is_final = (context.state.deadline).is_some_and(|deadline| {
             context.poll_deadline(deadline.saturating_sub(FINAL_PERIOD)) && now < deadline
         });
-        if let Some(pipeline) = &self.pipeline {
-            pipeline.cancel_if_useless(context, &mut self.deliveries);
-        }
         // A delivery that only waits for the reason of a late item takes no other's turn.
         let (mut position, mut rank) = (0, 0);
         loop {
             // An active delivery tests the node meanwhile.
-            if position == self.active.len() && is_final && rank > 0 && self.pipeline.is_none() {
-                self.pipeline =
-                    Pipeline::start_upload(context, &mut self.deliveries, &mut self.queued);
-                self.active
-                    .extend(self.pipeline.as_ref().map(|pipeline| pipeline.last_index));
+            if position == self.active.len() && !has_timed_out {
+                self.requeue_failed_pipelines();
+                if is_final && rank > 0 {
+                    self.start_pipelines(now, health);
+                }
             }
+            let state = &mut self.state;
+            let context = &mut Context { now, health, state };
             // A delivery without a request waits for the budget, and later ones must not overtake it.
             let has_room = || match context.state.is_closing {
                 true => rank < MAX_ASKING_COUNT,
@@ -256,8 +352,10 @@ impl Operation for Transfer {
                 break;
             };
             // A question can lead to a copy, which would delay the submissions that no node has yet.
-            let may_ask =
-                rank == 0 || self.queued.is_empty() && (is_final || rank < MAX_ASKING_COUNT);
+            let may_ask = rank == 0
+                || self.queued.is_empty()
+                    && self.pipelines.is_empty()
+                    && (is_final || rank < MAX_ASKING_COUNT);
             let delivery = &mut self.deliveries[index];
             if !has_timed_out && delivery.send_requests(context, may_ask) {
                 position += 1;
@@ -270,6 +368,8 @@ impl Operation for Transfer {
             }
         }
 
+        let state = &mut self.state;
+        let context = &mut Context { now, health, state };
         let attempts = (self.active.iter()).flat_map(|index| &self.deliveries[*index].attempts);
         let (mut uploading, mut moving) = (NodeSet::default(), NodeSet::default());
         for attempt in attempts.filter(|attempt| attempt.is_upload()) {
@@ -297,17 +397,26 @@ impl Operation for Transfer {
                 if self.deliveries[index].handle_acknowledgement(context, id) {
                     self.ends_at = now.saturating_add(self.options.timeout);
                 }
-                if let Some(pipeline) = self.pipeline.take_if(|pipeline| pipeline.id == id) {
-                    while let Some(index) = self
-                        .queued
-                        .pop_front_if(|index| *index < pipeline.last_index)
-                    {
+                for pipeline in self.pipelines.extract_if(.., |pipeline| pipeline.id == id) {
+                    for index in pipeline.preceding_indices {
                         self.deliveries[index].request_answers(context);
                         self.active.push(index);
                     }
                 }
             }
-            Some(&Pending::Heartbeats(node, _)) => state.uplink.handle_heartbeat(now, health, node),
+            Some(Pending::HolderCheck) => state.requests.cancel_request(id),
+            Some(Pending::RateProbe) => {
+                let submission = self.deliveries[0].submission();
+                (self.rate_probe).handle_progress(&mut Context { now, health, state }, submission)
+            }
+            Some(&Pending::Heartbeats(node, sent_at)) => {
+                if let Some((_, count)) = state.measurement.take_if(|(other, _)| *other == id) {
+                    state
+                        .uplink
+                        .set_reply_time(now.saturating_sub(sent_at) / count);
+                }
+                state.uplink.handle_heartbeat(now, health, node)
+            }
             None => {}
         }
     }

@@ -54,6 +54,13 @@ pub(crate) struct NodeRecord {
     silent_until: Duration,
 }
 
+impl NodeRecord {
+    /// Returns whether the node has not lately failed, declined, misbehaved or been silent.
+    pub fn is_suitable(&self, now: Duration) -> bool {
+        now >= (self.retry_at.max(self.penalized_until)).max(self.silent_until)
+    }
+}
+
 /// The health of the nodes as one client sees it. Share one among all concurrent operations.
 #[derive(Debug)]
 pub struct NodeHealth(Mutex<HealthTable>);
@@ -220,10 +227,9 @@ impl HealthTable {
     /// Chooses the most suitable node that is not in `excluded`.
     pub fn choose_node(&mut self, now: Duration, excluded: NodeSet) -> Option<NodeId> {
         let candidates = (self.order.iter().copied()).filter(|node| !excluded.contains(*node));
-        let mut suitable = candidates.clone().filter(|node| {
-            let record = &self.nodes[usize::from(node.0) - 1];
-            now >= (record.retry_at.max(record.penalized_until)).max(record.silent_until)
-        });
+        let mut suitable = candidates
+            .clone()
+            .filter(|node| self.nodes[usize::from(node.0) - 1].is_suitable(now));
         let choice = match self.profile {
             Profile::Carrier => suitable.next(),
             Profile::Pooled => suitable.choose(&mut self.random),

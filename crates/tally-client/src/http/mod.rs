@@ -182,6 +182,8 @@ pub struct SubmitOptions {
     pub first_node: Option<NodeId>,
     /// The submissions' round, for [`Transfer::set_round`].
     pub round: Option<Arc<VerifiedRound>>,
+    /// The carrier's index in the roster, for [`Transfer::set_carrier_index`].
+    pub carrier_index: Option<tally_protocol::CarrierIndex>,
 }
 
 impl Default for SubmitOptions {
@@ -192,6 +194,7 @@ impl Default for SubmitOptions {
             is_resent: false,
             first_node: None,
             round: None,
+            carrier_index: None,
         }
     }
 }
@@ -353,6 +356,9 @@ impl Client {
             Transfer::new(self.committee(), submissions, self.now(), delivery_options);
         if let Some(round) = &options.round {
             transfer.set_round(round);
+        }
+        if let Some(index) = options.carrier_index {
+            transfer.set_carrier_index(index);
         }
         if options.is_resent {
             transfer.mark_resent();

@@ -22,6 +22,7 @@ fn deliver_answers(
         ..DeliveryOptions::default()
     };
     let mut transfer = Transfer::new(committee, vec![submission.clone()], now, options);
+    transfer.set_carrier_index(CarrierIndex(0));
     while transfer.next_wakeup().is_some() {
         for command in transfer.poll_commands(now, &health) {
             if let Command::Send(id, request) = command
@@ -224,6 +225,28 @@ fn duplicate_needs_the_first_receipt() {
         [None, Some(&receipts[0]), Some(&receipts[2])].map(get_reason),
         [None; 3]
     );
+}
+
+#[test]
+fn one_refusal_of_a_duplicate_suffices_with_the_receipt_of_the_first_bid_on_its_lane() {
+    let committee = create_offline_committee();
+    let first = create_receipts(&committee, ROUND, &[(ItemId([1; 32]), None)]).remove(0);
+    let submission = create_submission(&committee, 0);
+    for (id, item) in submission.items() {
+        let answers = Answers {
+            items: vec![(
+                id,
+                Answer::Duplicate {
+                    first: first.clone(),
+                },
+            )],
+            ..refuse_items(&committee, NodeId(1), &[id], Reason::Duplicate)
+        };
+        let verdicts = deliver_answers(&committee, &submission, vec![(1, answers)]);
+        let is_refused =
+            (verdicts.iter()).any(|verdict| verdict.reason() == Some(Reason::Duplicate));
+        assert_eq!(is_refused, item.lane == first.outcome.lane);
+    }
 }
 
 #[test]

@@ -335,3 +335,13 @@ fn long_certified_delay_keeps_no_client_at_lagging_nodes_after_the_deadline() {
     scenario.options.timeout = ms(200_000);
     assert_eq!(scenario.run().count_verdicts(None), 60);
 }
+
+#[test]
+fn late_bids_are_refused_soon_although_seven_nodes_are_isolated() {
+    let [_, mut scenario] = create_scenarios();
+    (scenario.close, scenario.options.deadline) = (ms(0), Some(ms(0)));
+    let run = scenario.with_fault(Fault::Isolated, 7, ms(0)).run();
+    assert_eq!(run.count_verdicts(Some(Reason::Late)), 200);
+    let latency = run.get_latencies()[199];
+    assert!(latency < ms(8_000), "{latency:?}");
+}

@@ -170,3 +170,40 @@ fn late_checks_do_not_block_queued_submissions() {
     let reasons = collect_reasons_after(Duration::from_secs(5), 20, None);
     assert_eq!(reasons, [Some(Reason::Late); 20]);
 }
+
+/// The entry node crashes before it has written anything, so it too refuses the items as `late`.
+#[test]
+fn upload_that_was_acknowledged_before_the_deadline_is_not_reported_as_late() {
+    for (deadline_ms, expected) in [(500, Reason::NotRecordedBeforeClose), (5, Reason::Late)] {
+        let committee = create_offline_committee();
+        let submission = create_submission(&committee, 0);
+        let ids = submission.header().item_ids.clone();
+        let options = DeliveryOptions {
+            deadline: Some(Duration::from_millis(deadline_ms)),
+            ..DeliveryOptions::default()
+        };
+        let (mut now, health) = (Duration::ZERO, NodeHealth::new(&committee, 1));
+        let mut transfer = Transfer::new(&committee, vec![submission], now, options);
+        while transfer.next_wakeup().is_some() {
+            let commands = transfer.poll_commands(now, &health);
+            now += Duration::from_millis(10);
+            for command in commands {
+                let Command::Send(id, request) = command else {
+                    continue;
+                };
+                transfer.handle_progress(now, &health, id, 0);
+                let response = match request.sent_at.is_zero() {
+                    true => Response::Failed("connection reset".into()),
+                    false => Response::Answers(refuse_items(
+                        &committee,
+                        request.node,
+                        &ids,
+                        Reason::Late,
+                    )),
+                };
+                transfer.handle_response(now, &health, id, response);
+            }
+        }
+        assert_eq!(transfer.get_items(0)[0].verdict.reason(), Some(expected));
+    }
+}

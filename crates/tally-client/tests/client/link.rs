@@ -58,6 +58,12 @@ impl Link {
         *ready_at + delay
     }
 
+    /// Makes the last request to `node` occupy its connection for `duration` more, and returns that.
+    pub fn delay_connection(&mut self, node: NodeId, duration: Duration) -> Duration {
+        *self.connections.entry(node).or_default() += duration;
+        duration
+    }
+
     /// Returns when a stream that needs TCP acknowledgements can continue.
     pub fn get_acknowledgement_time(&self, now: Duration) -> Duration {
         match self.uplink.map(|uplink| uplink.queueing) {

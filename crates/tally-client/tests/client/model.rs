@@ -58,6 +58,8 @@ pub enum Fault {
     CensoringSilently,
     /// It sends heartbeats, but neither acknowledges nor answers anything else.
     Unacknowledging,
+    /// The path to it carries this many kbit/s.
+    SlowPath(u32),
     /// It declines every submission with this code.
     Declining(ErrorCode),
     /// It signs that every item is late.
@@ -66,6 +68,14 @@ pub enum Fault {
     RefusingSubmissions,
     /// It sends receipts that another committee has signed.
     ForgingReceipts,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Proxy {
+    /// It passes 64 KiB of each request in a round trip.
+    FlowControlled,
+    /// It forwards a request only when it has all of it.
+    Buffering,
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +88,10 @@ pub struct Scenario {
     pub added_delay: Duration,
     /// How long each node leaves a request unread.
     pub read_delay: Duration,
+    /// What a proxy between each client and the nodes does to a request.
+    pub proxy: Option<Proxy>,
+    /// How many submissions of each carrier an earlier transfer has delivered.
+    pub delivered_count: usize,
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
     /// downloaded the round from one node, and near the close has the connections of [`WARM_UP_LEAD`].
     pub is_client_shared: bool,
@@ -103,6 +117,8 @@ impl Scenario {
             uplink: None,
             added_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
+            proxy: None,
+            delivered_count: 0,
             is_client_shared: true,
             fault: Fault::Killed,
             faulty_count: 0,
@@ -293,12 +309,15 @@ impl Model {
             &items,
         );
         let submissions = submissions.expect("the items are small");
-        self.transfers.push(Transfer::new(
-            &self.committee,
-            submissions,
-            time,
-            self.scenario.options,
-        ));
+        for submission in &submissions[..self.scenario.delivered_count] {
+            self.decided_at
+                .insert(submission.header().item_ids[0], time);
+        }
+        let mut transfer = Transfer::new(&self.committee, submissions, time, self.scenario.options);
+        if self.scenario.delivered_count > 0 {
+            transfer.mark_resent();
+        }
+        self.transfers.push(transfer);
         self.schedule(time, (index, RequestId(0)), None);
     }
 
@@ -403,7 +422,23 @@ impl Model {
             }
             _ => (None, request.get_body().map_or(0, |(_, body)| body.len())),
         };
-        let arrival_time = self.clients[client_index].1.send_request(now, node, size);
+        let mut arrival_time = self.clients[client_index].1.send_request(now, node, size);
+        if let Some(Fault::SlowPath(kbit_per_second)) = self.get_fault(now, node) {
+            arrival_time += self.clients[client_index]
+                .1
+                .delay_connection(node, ms(8 * size as u64) / kbit_per_second);
+        }
+        if self.scenario.proxy == Some(Proxy::FlowControlled) {
+            let delay = get_one_way_delay(node) + self.scenario.added_delay;
+            arrival_time = arrival_time.max(now + delay + 2 * delay * size as u32 / 65_536);
+        }
+        let is_buffering = self.scenario.proxy == Some(Proxy::Buffering);
+        if let (Call::Submit { preceding, .. }, None, true) = (&request.call, part, is_buffering) {
+            for submission in preceding {
+                let event = Event::Preceding(request.clone(), submission.header().item_ids[0]);
+                self.schedule(arrival_time + self.scenario.read_delay, key, event);
+            }
+        }
         let event = match part.map(|submission| submission.header().item_ids[0]) {
             Some(id) => {
                 let sent_at = arrival_time - get_one_way_delay(node) - self.scenario.added_delay;
@@ -412,6 +447,9 @@ impl Model {
                     key,
                     Event::Departure(request.clone(), part_index + 1),
                 );
+                if is_buffering {
+                    return;
+                }
                 Event::Preceding(request, id)
             }
             None => Event::Arrival(request),
@@ -584,7 +622,11 @@ impl Model {
             commit_delay,
             ..
         } = self.scenario;
-        if matches!(fault, None | Some(Fault::Lagging(_) | Fault::Partitioned)) && now < close {
+        if matches!(
+            fault,
+            None | Some(Fault::Lagging(_) | Fault::Partitioned | Fault::SlowPath(_))
+        ) && now < close
+        {
             let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
             self.decided_at.entry(id).or_insert_with(|| {
                 self.waits.push(now..now + delay);
@@ -617,7 +659,9 @@ impl Model {
             Some(Fault::ForgingReceipts) => {
                 accept_items(&create_committee(15, vec![String::new(); 21]), ids)
             }
-            None | Some(Fault::Partitioned) if decided_at.is_some_and(|time| now >= *time) => {
+            None | Some(Fault::Partitioned | Fault::SlowPath(_))
+                if decided_at.is_some_and(|time| now >= *time) =>
+            {
                 accept_items(committee, ids)
             }
             Some(Fault::Lagging(lag)) if decided_at.is_some_and(|time| now >= *time + lag) => {

@@ -7,7 +7,7 @@ use tally_protocol::Reason;
 use tally_protocol::api::ErrorCode;
 
 use crate::link::{Queueing, Uplink};
-use crate::model::{BID_SIZE, Fault, Scenario, ms};
+use crate::model::{BID_SIZE, Fault, Proxy, Scenario, ms};
 
 /// Returns a scenario in which each of five carriers sends `bid_count` bids at time 0, and the time
 /// that one copy of them takes.
@@ -217,4 +217,138 @@ fn last_request_that_cannot_end_in_time_leaves_no_bid_without_a_verdict() {
             2_000
         );
     }
+}
+
+#[test]
+fn flow_control_of_a_proxy_makes_no_timely_bid_late() {
+    for (scenario, _) in create_scenarios(100_000, 1_500) {
+        let scenario = Scenario {
+            proxy: Some(Proxy::FlowControlled),
+            ..scenario
+        };
+        assert_eq!(
+            set_known_close(scenario, ms(2_900)).run().count_items(None),
+            5 * 1_500
+        );
+    }
+}
+
+#[test]
+fn bids_that_have_passed_a_buffering_proxy_before_the_close_count() {
+    for (scenario, copy_time) in create_scenarios(2_000, 600) {
+        let scenario = Scenario {
+            proxy: Some(Proxy::Buffering),
+            ..scenario
+        };
+        let accepted_count = set_known_close(scenario, copy_time * 2 / 3)
+            .run()
+            .count_items(None);
+        assert!(accepted_count >= 5 * 360, "{accepted_count}");
+    }
+}
+
+#[test]
+fn slow_acknowledgements_do_not_truncate_a_long_upload() {
+    for (rate, bid_count) in [(1_000, 300), (5_000, 1_000), (5_000, 3_000)] {
+        for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+            let scenario = Scenario {
+                read_delay: ms(800),
+                ..scenario
+            };
+            let run = set_known_close(scenario, copy_time + ms(3_000)).run();
+            assert_eq!(run.count_items(None), 5 * bid_count, "{rate} kbit/s");
+        }
+    }
+}
+
+#[test]
+fn client_leaves_a_node_that_is_too_slow_for_the_deadline() {
+    for (fault, bid_count, close_ms) in [
+        (Fault::SlowPath(160), 200, 20_000),
+        (Fault::SlowPath(64), 20, 3_200),
+        (Fault::Unacknowledging, 20, 3_000),
+        (Fault::Unacknowledging, 200, 2_900),
+    ] {
+        for (scenario, _) in create_scenarios(100_000, bid_count) {
+            let scenario = Scenario {
+                start_times: vec![ms(0); 60],
+                ..scenario
+            };
+            let run = set_known_close(scenario.with_fault(fault, 1, ms(0)), ms(close_ms)).run();
+            assert_eq!(run.count_items(None), 60 * bid_count, "{fault:?}");
+            assert!(run.get_upload_count() > run.reports.len(), "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn client_whose_own_uplink_is_slow_makes_no_copy_near_the_deadline() {
+    for (rate, bid_count) in [(128, 20), (128, 200), (300, 20), (500, 200)] {
+        for (scenario, copy_time) in create_scenarios(rate, bid_count) {
+            let run = set_known_close(scenario, copy_time * 21 / 20 + ms(700)).run();
+            assert_eq!(run.count_items(None), 5 * bid_count, "{rate} kbit/s");
+            assert_eq!(run.get_upload_count(), run.reports.len(), "{rate} kbit/s");
+        }
+    }
+}
+
+#[test]
+fn resumed_transfer_uploads_only_what_is_missing() {
+    for close_ms in [2_900, 5_000] {
+        for (scenario, _) in create_scenarios(1_000, 200) {
+            let scenario = Scenario {
+                delivered_count: 16,
+                ..scenario
+            };
+            let run = set_known_close(scenario, ms(close_ms)).run();
+            assert_eq!(run.count_items(None), 5 * 200);
+            assert_eq!(run.get_upload_count(), run.reports.len() - 5 * 16);
+        }
+    }
+}
+
+/// One copy takes 0.52 s, so the uplink has no time for a third.
+#[test]
+fn stalled_upload_of_the_last_second_is_copied_only_to_a_node_that_answers() {
+    let [_, (scenario, _)] = create_scenarios(1_000, 20);
+    let scenario = Scenario {
+        start_times: vec![ms(0); 100],
+        ..scenario
+    };
+    let run = set_known_close(scenario.with_fault(Fault::Paused, 5, ms(0)), ms(1_200)).run();
+    assert_eq!(run.count_items(None), 100 * 20);
+}
+
+/// Returns the bids that 20 carriers lose to six faulty nodes, of 1.6 s of upload with 2.9 s left.
+fn count_lost_pipelined_bids(fault: Fault) -> [usize; 2] {
+    create_scenarios(2_000, 120).map(|(scenario, _)| {
+        let scenario = Scenario {
+            start_times: vec![ms(0); 20],
+            ..scenario
+        };
+        let run = set_known_close(scenario.with_fault(fault, 6, ms(0)), ms(2_900)).run();
+        20 * 120 - run.count_items(None)
+    })
+}
+
+#[test]
+fn isolated_or_declining_nodes_do_not_truncate_a_pipelined_upload() {
+    for fault in [Fault::Isolated, Fault::Declining(ErrorCode::Overloaded)] {
+        assert_eq!(count_lost_pipelined_bids(fault), [0, 0], "{fault:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: censors in a row truncate an upload")]
+fn known_issue_censors_truncate_an_upload_that_needs_half_of_the_time_left() {
+    let lost_counts = count_lost_pipelined_bids(Fault::Censoring);
+    assert!(
+        lost_counts.iter().all(|count| *count <= 80),
+        "{lost_counts:?}"
+    );
+    assert_eq!(
+        lost_counts,
+        [0, 0],
+        "known issue: censors in a row truncate an upload"
+    );
 }

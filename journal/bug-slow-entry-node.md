@@ -1,0 +1,13 @@
+# The client never left a slow entry node
+
+A model found it while testing the carrier's command against node processes, on `08fd9ab`.
+
+**How it showed.** Carriers with 160 kbit/s to one node and 100 Mbit/s to the others lost 68 of 200 bids with 20 s left. A node that sent heartbeats and no acknowledgement made bids late with 5 s left.
+
+**Cause.** A node that runs gets the time of a 128 kbit/s uplink, whatever time is left.
+
+**Fix.** If an upload is unacknowledged after 1 s and the deadline is at risk, the client times a query of 4 kB at another node, and moves if that is twice as fast. A shorter allowance or a trial copy was rejected: on a slow uplink, either makes a timely upload late.
+
+**Cost.** Up to four connections and 8 kB on a slow uplink. The probe cannot show over 200 kB/s, so a node above about 800 kbit/s is kept.
+
+**Test.** `client_leaves_a_node_that_is_too_slow_for_the_deadline` in the client's model. `client_whose_own_uplink_is_slow_makes_no_copy_near_the_deadline` guards the other side.
