@@ -299,7 +299,7 @@ define_json! {
         Received,
         /// It is on the node's disk, and the node announces it to the others.
         Stored,
-        /// It is on the disks of a weak quorum.
+        /// It is on the disks of a blocking minority, which can keep the set open.
         Replicated,
     }
 

@@ -101,6 +101,8 @@ pub(crate) struct Clock {
     run_id: u64,
     samples: BTreeMap<NodeId, Sample>,
     floor: Floor,
+    /// The value of [`Self::get_ceiling`] when the node last had a weak quorum's readings.
+    ceiling: Option<Now>,
 }
 
 impl Clock {
@@ -112,6 +114,7 @@ impl Clock {
                 origin: now,
                 is_corroborated: false,
             },
+            ceiling: None,
         }
     }
 
@@ -156,7 +159,11 @@ impl Clock {
                 sample.narrow_bounds(previous);
             }
             self.samples.insert(peer, sample);
-            let readings = self.list_readings(now, Sample::get_earliest_reading);
+            let mut readings = self.list_readings(now, Sample::get_earliest_reading);
+            readings.sort_unstable();
+            if let Some(&wall) = readings.get(committee.weak_quorum() - 1) {
+                self.ceiling = Some(Now { wall, ..now });
+            }
             self.floor.update(committee, now, readings);
         }
     }
@@ -205,6 +212,15 @@ impl Clock {
     pub fn get_time(&self, committee: &Committee, now: Now) -> Timestamp {
         let corrected_time = self.get_corrected_time(committee, now);
         corrected_time.max(self.floor.get_time(now))
+    }
+
+    /// Returns a time that the readings of a weak quorum, and so of one correct clock, have not passed,
+    /// or `None` if the node has not had that many readings in this run.
+    pub fn get_ceiling(&self, committee: &Committee, now: Now) -> Option<Timestamp> {
+        let origin = (committee.weak_quorum() == 1)
+            .then_some(now)
+            .or(self.ceiling)?;
+        Some(origin.wall + now.monotonic.saturating_sub(origin.monotonic))
     }
 
     /// Returns the latest corrected time that a quorum, this node included, has reached, or `None`

@@ -15,6 +15,8 @@ const PACING_LEAD: Duration = Duration::from_secs(8);
 pub(crate) struct CloseView {
     /// The kind of items that are admitted from clients, and for how much longer.
     pub admission: Option<(ItemKind, Duration)>,
+    /// Whether a weak quorum's clocks rule out that this node is admitting items after the deadline.
+    pub is_clock_confirmed: bool,
     /// The kind of the open set, and the monotonic time of its expiry.
     pub kind: Option<ItemKind>,
     pub expiry: Duration,

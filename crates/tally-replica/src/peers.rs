@@ -213,6 +213,18 @@ impl Peers {
             .intersection(self.select(|heartbeat| heartbeat.is_receiver_live))
     }
 
+    /// Returns whether this node and its live peers are too few to keep a set open. A peer that says
+    /// that it does not hear this node does not count.
+    pub fn is_isolated(&self, context: &Context) -> bool {
+        let unreachable = self.select(|heartbeat| !heartbeat.is_receiver_live);
+        self.live.difference(unreachable).len() + 1 < context.committee().blocking_minority()
+    }
+
+    /// Returns the monotonic time at which the latest heartbeat of `node` arrived.
+    pub fn get_heartbeat_time(&self, node: NodeId) -> Option<Duration> {
+        Some(self.peers.get(&node)?.heartbeat.as_ref()?.1)
+    }
+
     fn iterate_all_reports(&self) -> impl Iterator<Item = UptimeReport> {
         let peers = self.peers.values();
         peers.filter_map(|peer| peer.heartbeat.as_ref()?.0.uptime)

@@ -19,7 +19,7 @@ use crate::context::Context;
 use crate::decryption::Decryption;
 use crate::dkg::{Participant, Repair, Secrets, ShareMonitor};
 use crate::execution::Execution;
-use crate::ingress::{self, Ingress};
+use crate::ingress::{self, ClientRequest, Ingress, StartupQueue};
 use crate::job_output::Output;
 use crate::ledger::{Ledger, VerifiedDealing};
 use crate::mempool::Mempool;
@@ -49,6 +49,7 @@ pub struct Replica {
     pub(crate) execution: Execution,
     pub(crate) ingress: Ingress,
 
+    startup_queue: StartupQueue,
     outbox: Outbox,
     pub(crate) secrets: Secrets,
     pub(crate) approval: Approval,
@@ -121,6 +122,7 @@ impl Replica {
             ledger,
             execution,
             ingress,
+            startup_queue: StartupQueue::new(now.monotonic),
             outbox: Outbox::default(),
             secrets: Secrets::load(stored.secrets),
             approval: Approval::default(),
@@ -216,17 +218,32 @@ impl Replica {
                 reports_lag,
                 age,
             } => {
-                let close = self.close.get_past_view(&self.context, age);
-                self.serve_clients(|ingress, environment| {
-                    environment.close = close;
-                    let max_wait = match reports_lag && environment.is_lagging() {
-                        true => Duration::ZERO,
-                        false => max_wait,
-                    };
-                    ingress.handle_request(environment, id, request, max_wait)
-                });
+                let request = ClientRequest {
+                    id: Some(id),
+                    request,
+                    max_wait,
+                    reports_lag,
+                    read_at: now.monotonic.saturating_sub(age),
+                };
+                let view = self.close.get_view(&self.context);
+                if let Some(request) = self.startup_queue.defer_request(&view, request) {
+                    self.handle_request(request, age);
+                }
             }
         }
+    }
+
+    /// Handles a `request` whose last byte was read `age` ago.
+    fn handle_request(&mut self, request: ClientRequest, age: Duration) {
+        let close = self.close.get_past_view(&self.context, age);
+        self.serve_clients(|ingress, environment| {
+            environment.close = close;
+            let max_wait = match request.reports_lag && environment.is_lagging() {
+                true => Duration::ZERO,
+                false => request.max_wait,
+            };
+            ingress.handle_request(environment, request.id, request.request, max_wait)
+        });
     }
 
     fn handle_envelope(&mut self, peer: NodeId, Envelope { round, message }: Envelope) {
@@ -392,6 +409,12 @@ impl Replica {
             let reconnected = self.peers.update_liveness(&self.context);
             self.take_stored_batches();
             self.advance_log(reconnected);
+            let view = self.close.get_view(&self.context);
+            for mut request in self.startup_queue.take_requests(&mut self.context, &view) {
+                let age = now.monotonic - request.read_at;
+                request.max_wait = request.max_wait.saturating_sub(age);
+                self.handle_request(request, age);
+            }
             self.serve_clients(Ingress::publish_batches);
             self.advance_round();
             self.serve_clients(Ingress::process_requests);
@@ -400,8 +423,14 @@ impl Replica {
                 let status = self.get_round_status();
                 self.status_certifier.update_status(&self.context, status);
             }
-            let delay = self.mempool.get_ordering_delay(now.monotonic)
-                + self.execution.get_delay(now.monotonic);
+            // The delay of an isolated node says nothing about the receipts of the others.
+            let delay = match self.peers.is_isolated(&self.context) {
+                true => Duration::ZERO,
+                false => {
+                    self.mempool.get_ordering_delay(now.monotonic)
+                        + self.execution.get_delay(now.monotonic)
+                }
+            };
             let state = OwnState {
                 receipt_delay: (self.ingress.delay_certifier).report_delay(&self.context, delay),
                 height: self.consensus.height(),

@@ -157,6 +157,12 @@ impl Simulation<'_> {
                 min_extra_delay_ms += max_delay_ms / 2;
                 max_extra_delay_ms += max_delay_ms;
             }
+            if let Fault::AddedLatency(nodes, delay_ms) = *fault
+                && nodes.contains(recipient)
+            {
+                min_extra_delay_ms += delay_ms;
+                max_extra_delay_ms += delay_ms;
+            }
             if let Fault::UnreliableLinks {
                 nodes,
                 probability,

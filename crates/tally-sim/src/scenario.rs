@@ -221,6 +221,8 @@ pub enum Fault {
     /// Batches of submissions reach the nodes later than other messages, by between half of this
     /// many milliseconds and all of them.
     SlowBulkLinks(NodeSet, u64),
+    /// Every message of a peer reaches the nodes this many milliseconds later.
+    AddedLatency(NodeSet, u64),
     /// Everything that one of the nodes receives, from peers and clients, shares one inbound link.
     LimitedBandwidth {
         /// The nodes.

@@ -10,6 +10,7 @@
 //! The ledger closes the set at the 14th seal, so any 8 nodes can keep it open until their batches
 //! are in. Other parts learn what is admitted and what is timely from a [`CloseView`].
 
+mod drain_clock;
 mod outage;
 mod state;
 mod timing;
@@ -21,6 +22,7 @@ use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp, VerifiedRound};
 
+use self::drain_clock::DrainClock;
 pub(crate) use self::outage::Hold;
 use self::outage::OutageMonitor;
 use self::state::{Observation, State};
@@ -37,6 +39,8 @@ use crate::{BatchId, Deadline, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
+/// From this long after the adoption of a manifest, the time without the round's keys is downtime.
+const KEY_GENERATION_ALLOWANCE: Duration = Duration::from_secs(15);
 
 /// The parts of the replica that the close depends on.
 pub(crate) struct Environment<'a> {
@@ -60,6 +64,10 @@ struct OpenSet {
     timing: CloseTiming,
     state: State,
     monitor: OutageMonitor,
+    drain_clock: DrainClock,
+    has_quorum: bool,
+    /// Whether the node awaits a batch without a quorum, which stops `drain_clock`.
+    is_drain_suspended: bool,
     /// See [`Observation::connected_since`].
     connected_since: Option<Duration>,
     /// The peers that have been live since before the expiry, and so have heard what was announced.
@@ -71,6 +79,9 @@ struct OpenSet {
     was_held: bool,
     /// The batches that must be ordered before this node's seal.
     frozen_batches: Vec<BatchId>,
+    /// Whether they are listed again once they are ordered. Without a limit, malicious nodes could
+    /// keep the set open by releasing announced batches one at a time.
+    may_list_again: bool,
     relay: Relay,
 }
 
@@ -85,6 +96,8 @@ pub(crate) struct Close {
     is_synchronized: bool,
     /// The latest time at which that held.
     synchronized_at: Timestamp,
+    /// The same while the log had no manifest, and so a lower bound on the time of its adoption.
+    unadopted_at: Timestamp,
     claim_deadline: Option<Timestamp>,
 }
 
@@ -167,14 +180,24 @@ impl Close {
             has_quorum && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
         if self.is_synchronized {
             self.synchronized_at = context.get_time();
+            if ledger.terms.is_none() {
+                self.unadopted_at = self.synchronized_at;
+            }
         }
 
         let Some(set) = &mut self.set else { return };
         let silent_peers = context.peers().difference(peers.live());
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
+        let elapsed = (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
+        set.has_quorum = has_quorum;
+        let elapsed = if set.is_drain_suspended {
+            Duration::ZERO
+        } else {
+            elapsed
+        };
+        (set.drain_clock).advance_time(context, environment.mempool, elapsed);
         set.connected_since =
-            is_connected.then(|| set.connected_since.unwrap_or(context.now.monotonic));
-        (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
+            is_connected.then(|| set.connected_since.unwrap_or(set.drain_clock.now));
         if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
         }
@@ -209,7 +232,12 @@ impl Close {
     }
 
     fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {
-        let mut uptime = Uptime::new(deadline, self.synchronized_at);
+        let is_first = self.set.is_none() && self.synchronized_at < deadline.time;
+        let start = match is_first {
+            true => (self.synchronized_at).min(self.unadopted_at + KEY_GENERATION_ALLOWANCE),
+            false => self.synchronized_at,
+        };
+        let mut uptime = Uptime::new(deadline, start);
         let had_outage = self
             .set
             .as_ref()
@@ -233,11 +261,15 @@ impl Close {
                 stored.copied().unwrap_or(uptime),
                 Duration::from_millis(period_ms),
             ),
+            drain_clock: DrainClock::default(),
+            has_quorum: false,
+            is_drain_suspended: false,
             connected_since: None,
             steady_peers: NodeSet::default(),
             recent_peers: NodeSet::default(),
             was_held: false,
             frozen_batches: Vec::new(),
+            may_list_again: false,
             relay: Relay::default(),
         }
     }
@@ -273,29 +305,35 @@ impl OpenSet {
                 self.state,
                 State::Drained | State::Frozen | State::Sealed { .. }
             );
+        let time = context.get_time();
+        // A clock that is slow by more than `grace` is of no harm until the true deadline.
+        let limit = (self.monitor.effective_deadline()).max(time + self.timing.grace);
+        let ceiling = context.clock.get_ceiling(context.committee(), context.now);
         CloseView {
-            admission: self.get_admission(context.get_time()),
+            admission: self.get_admission(time),
+            is_clock_confirmed: ceiling.is_some_and(|ceiling| ceiling <= limit),
             is_cut_off,
             ..create_view(context, self.deadline().kind, expiry)
         }
     }
 
     fn observe(&self, context: &Context, environment: &Environment) -> Observation {
+        let clock = &self.drain_clock;
         // The search takes time in proportion to the backlog, so it waits until it can matter.
-        let is_quiet = matches!(self.state, State::Draining { .. })
-            && context.now.monotonic
-                >= environment.mempool.last_timely_sync() + self.timing.quiet_period;
+        let is_quiet = clock.now >= clock.last_timely_sync.reading + self.timing.quiet_period;
         Observation {
-            now: context.now.monotonic,
+            now: clock.now,
             deadline: self.monitor.effective_deadline(),
             time: context.get_time(),
             quorum_time: context.get_quorum_time(),
             is_current: environment.is_ready && environment.ledger.is_idle(),
-            last_timely_sync: environment.mempool.last_timely_sync(),
-            last_quorum_delivery: environment.mempool.last_quorum_delivery(context),
+            last_timely_sync: clock.last_timely_sync.reading,
+            last_certification: clock.last_certification.reading,
+            last_quorum_delivery: Some(clock.last_quorum_delivery.reading),
             connected_since: self.connected_since,
             may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind),
-            is_awaiting_batch: is_quiet
+            is_awaiting_batch: matches!(self.state, State::Draining { .. })
+                && (is_quiet || !self.has_quorum)
                 && (environment.mempool).is_awaiting_batch(
                     context,
                     &self.get_view(context),
@@ -328,6 +366,8 @@ impl OpenSet {
         let is_early = context.get_time() + self.timing.grace < self.monitor.effective_deadline();
         self.recent_peers = match is_early {
             true => peers.live(),
+            // Without a quorum, the clients of a silent peer may have found no better node.
+            false if !self.has_quorum && environment.is_ready => context.peers(),
             false => self.recent_peers.union(peers.live()),
         };
         let observation = loop {
@@ -337,6 +377,10 @@ impl OpenSet {
                 .pop_if(|id| mempool.availability.is_settled(id) || !mempool.contains(id))
                 .is_some()
             {}
+            // Further batches may have got their weak certificates meanwhile.
+            if self.frozen_batches.is_empty() && std::mem::take(&mut self.may_list_again) {
+                self.frozen_batches = mempool.find_weakly_certified(context, kind);
+            }
             let observation = self.observe(context, environment);
             let state = self.state.get_next(&self.timing, &observation);
             if std::mem::replace(&mut self.state, state) == state {
@@ -345,7 +389,8 @@ impl OpenSet {
             tracing::debug!(node = %context.node, ?kind, ?state, "the close has advanced");
             match (state, observation.quorum_time) {
                 (State::Frozen, _) => {
-                    self.frozen_batches = mempool.find_weakly_certified(context, kind)
+                    self.frozen_batches = mempool.find_weakly_certified(context, kind);
+                    self.may_list_again = true;
                 }
                 (State::Sealed { .. }, Some(time))
                     if !ledger.get_sealers().contains(context.node) =>
@@ -359,6 +404,7 @@ impl OpenSet {
                 _ => {}
             }
         };
+        self.is_drain_suspended = observation.is_awaiting_batch && !self.has_quorum;
         // Heartbeats and blocks cause the polls that the other transitions need.
         let get_delay = |time| get_interval(observation.time, time);
         match self.state {
@@ -378,8 +424,10 @@ impl OpenSet {
                 &self.frozen_batches,
             ),
             state => {
-                if let Some(end) = state.get_drain_end(&self.timing, &observation) {
-                    context.poll_deadline(Timer::Drain, end);
+                if let Some(end) = state.get_drain_end(&self.timing, &observation)
+                    && !self.is_drain_suspended
+                {
+                    context.schedule(Timer::Drain, end.saturating_sub(observation.now));
                 }
             }
         }

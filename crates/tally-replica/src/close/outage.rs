@@ -51,6 +51,8 @@ pub(super) struct OutageMonitor {
     /// Whether there was a quorum then. An interval counts only with one at both ends.
     had_quorum: bool,
     last_available: Option<Duration>,
+    /// The last result of [`find_contact_time`].
+    last_contact: Option<Duration>,
     /// The monotonic time and the content of the last write.
     last_write: Option<(Duration, Uptime)>,
 }
@@ -67,6 +69,7 @@ impl OutageMonitor {
             last_update: None,
             had_quorum: false,
             last_available: None,
+            last_contact: None,
             last_write: None,
         }
     }
@@ -79,7 +82,8 @@ impl OutageMonitor {
         self.hold
     }
 
-    /// `has_sealed` is whether this node has published its seal in this run.
+    /// `has_sealed` is whether this node has published its seal in this run. Returns the time since the
+    /// last call if the node has run for all of it, and zero after a pause.
     pub fn update(
         &mut self,
         context: &mut Context,
@@ -91,7 +95,7 @@ impl OutageMonitor {
         }: &Environment,
         has_quorum: bool,
         has_sealed: bool,
-    ) {
+    ) -> Duration {
         let (now, time) = (context.now.monotonic, context.get_time());
         let deadline = self.uptime.deadline;
         let max_gap = MAX_SHORT_INTERRUPTION + context.limits().heartbeat_interval();
@@ -114,17 +118,7 @@ impl OutageMonitor {
 
         let is_measuring = match deadline.kind {
             ItemKind::Bid => {
-                // Trouble that starts after the deadline has cost no bid.
-                if (*is_serving || time >= deadline.time) && can_take_bids(context, peers) {
-                    let gap = self.last_available.replace(now).map(|time| now - time);
-                    // A running node is polled once per heartbeat interval at least.
-                    let interval_count = match gap == Some(elapsed) {
-                        true => 1,
-                        false => HANDSHAKE_INTERVAL_COUNT,
-                    };
-                    let tolerance = context.limits().heartbeat_interval() * interval_count;
-                    self.uptime.mark_available(time, gap, tolerance);
-                }
+                self.update_availability(context, peers, *is_serving, elapsed);
                 // The ledger of a restarted node may still be at an earlier deadline.
                 if ledger.deadline() == Some(deadline) {
                     self.update_hold(context, ledger, peers, has_sealed);
@@ -141,6 +135,54 @@ impl OutageMonitor {
             }
         };
         self.write_uptime(context, is_measuring);
+        if elapsed <= max_gap {
+            elapsed
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Measures whether the node can take bids. `elapsed` is the time since the last call.
+    ///
+    /// Peers look live for a timeout after their last heartbeat. That time counts only if they are heard
+    /// again, and so the deadline passes only with heartbeats that arrive after it.
+    fn update_availability(
+        &mut self,
+        context: &Context,
+        peers: &Peers,
+        is_serving: bool,
+        elapsed: Duration,
+    ) {
+        let (now, time) = (context.now.monotonic, context.get_time());
+        let deadline = self.uptime.deadline.time;
+        let has_report = self.uptime.get_report().had_outage.is_some();
+        let Some(contact_time) = find_contact_time(context, peers) else {
+            if let Some((available_at, contact_time)) =
+                self.last_available.zip(self.last_contact.take())
+                && !has_report
+            {
+                self.uptime
+                    .revoke_availability(available_at.saturating_sub(contact_time));
+                self.last_available = Some(available_at.min(contact_time));
+            }
+            return;
+        };
+        self.last_contact = Some(contact_time);
+        // A node that stops serving clients after the deadline has turned no bid away.
+        let is_available = match time < deadline {
+            true => is_serving,
+            false => subtract_duration(time, now - contact_time) >= deadline,
+        };
+        if is_available {
+            let gap = self.last_available.replace(now).map(|time| now - time);
+            // A running node is polled once per heartbeat interval at least.
+            let interval_count = match gap == Some(elapsed) {
+                true => 1,
+                false => HANDSHAKE_INTERVAL_COUNT,
+            };
+            let tolerance = context.limits().heartbeat_interval() * interval_count;
+            self.uptime.mark_available(time, gap, tolerance);
+        }
     }
 
     fn get_remaining(&self) -> Duration {
@@ -232,14 +274,18 @@ impl OutageMonitor {
     }
 }
 
-/// Returns whether this node and the peers that it reaches can keep the set open until their
-/// batches are ordered, so that a bid which it admits is counted.
-fn can_take_bids(context: &Context, peers: &Peers) -> bool {
-    let committee = context.committee();
+/// Returns the latest monotonic time since which this node has had heartbeats from enough peers to keep
+/// the set open until their batches are ordered, or `None` if it does not reach that many.
+fn find_contact_time(context: &Context, peers: &Peers) -> Option<Duration> {
     // Batches that were queued before a split make their senders look reachable.
-    let peer_count = context
+    let reachable = context
         .get_fresh_peers()
-        .intersection(peers.get_reachable())
-        .len();
-    peer_count >= committee.node_count() - committee.threshold()
+        .intersection(peers.get_reachable());
+    let times = reachable
+        .iter()
+        .filter_map(|peer| peers.get_heartbeat_time(peer));
+    find_nth_highest(
+        times.chain([context.now.monotonic]),
+        context.committee().blocking_minority(),
+    )
 }

@@ -25,7 +25,7 @@ pub(super) enum State {
     Sealed { is_after_hold: bool },
 }
 
-/// What a transition depends on. Durations are monotonic times.
+/// What a transition depends on. Durations are readings of the [`DrainClock`](super::DrainClock).
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Observation {
     pub now: Duration,
@@ -37,6 +37,8 @@ pub(super) struct Observation {
     /// Whether the node has caught up after its start, and applied every committed block.
     pub is_current: bool,
     pub last_timely_sync: Duration,
+    /// When a batch that this node holds last got its weak certificate.
+    pub last_certification: Duration,
     /// The latest time since which a weak quorum of origins has delivered a timely batch.
     pub last_quorum_delivery: Option<Duration>,
     /// Since when the node has had a quorum and its clocks without interruption, and has missed too
@@ -102,7 +104,12 @@ impl State {
         let Self::Draining { start: Some(start) } = self else {
             return None;
         };
-        let limit = start.max(observation.last_quorum_delivery.unwrap_or(start)) + timing.max_drain;
+        let last_delivery = start
+            .max(observation.last_timely_sync)
+            .max(observation.last_certification);
+        let last_quorum_delivery = start.max(observation.last_quorum_delivery.unwrap_or(start));
+        let limit = (last_delivery.max(last_quorum_delivery) + timing.max_drain)
+            .min(last_quorum_delivery + timing.max_extended_drain);
         // A full link can be silent for longer than the quiet period.
         if observation.is_awaiting_batch {
             return Some(limit);

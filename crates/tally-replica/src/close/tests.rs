@@ -27,7 +27,7 @@ const START: Duration = Duration::from_secs(100);
 fn find_seal_time(grace_ms: u64, disturb: impl Fn(u64, &mut Observation)) -> Option<u64> {
     let timing = CloseTiming::new(Duration::from_millis(grace_ms));
     let mut state = State::Open;
-    (0..200_000).step_by(10).find(|elapsed_ms| {
+    (0..400_000).step_by(10).find(|elapsed_ms| {
         let time = Timestamp(CLOSE_MS + elapsed_ms);
         let mut observation = Observation {
             now: START + Duration::from_millis(*elapsed_ms),
@@ -88,7 +88,7 @@ fn short_grace_period_still_leaves_time_to_fetch_a_lost_batch() {
 }
 
 #[test]
-fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
+fn arriving_batches_prolong_the_drain_up_to_thirty_grace_periods() {
     for grace_ms in GRACE_PERIODS_MS {
         let sync_until = |end_ms: u64| {
             find_seal_time(grace_ms, |elapsed_ms, observation| {
@@ -97,7 +97,7 @@ fn arriving_batches_prolong_the_drain_up_to_ten_grace_periods() {
             })
         };
         assert_eq!(sync_until(3 * grace_ms), Some(4 * grace_ms));
-        assert_eq!(sync_until(u64::MAX), Some(11 * grace_ms));
+        assert_eq!(sync_until(u64::MAX), Some(31 * grace_ms));
     }
 }
 

@@ -82,6 +82,11 @@ impl Uptime {
         self.available_at = time;
     }
 
+    /// Takes back the last `duration` of availability.
+    pub fn revoke_availability(&mut self, duration: Duration) {
+        self.available_at = subtract_duration(self.available_at, duration);
+    }
+
     pub fn has_outage(&self) -> bool {
         self.was_down_at_deadline || Duration::from_millis(self.downtime_ms) >= OUTAGE_DOWNTIME
     }

@@ -24,6 +24,7 @@ use crate::resolver::Resolver;
 use crate::timer::Timer;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT_EXPONENT: u32 = 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Outlasts the attempts in which the other silent helpers are found.
 const TIMEOUT_BACKOFF: Duration = Duration::from_secs(3600);
@@ -44,6 +45,7 @@ pub(crate) struct Repair {
     attempt: Option<Attempt>,
     is_combining: bool,
     next_attempt: Duration,
+    timeout_exponent: u32,
     pub culprits: NodeSet,
     disputes: Vec<(u8, u8)>,
     resolver: Resolver<()>,
@@ -179,7 +181,13 @@ impl Repair {
                 transport_key,
             },
         );
-        let timeout = BASE_TIMEOUT + peers.quorum_round_trip() * 4;
+        // A helper that has timed out is chosen again only if it is needed, and then gets more time.
+        let has_slow_helper = (nodes.iter()).any(|node| self.resolver.get_backoff_end(node) > now);
+        self.timeout_exponent = match has_slow_helper {
+            true => MAX_TIMEOUT_EXPONENT.min(self.timeout_exponent + 1),
+            false => 0,
+        };
+        let timeout = BASE_TIMEOUT * (1 << self.timeout_exponent) + peers.quorum_round_trip() * 4;
         let deadline = context.schedule(Timer::ShareRepairTimeout, timeout);
         for helper in nodes.iter() {
             self.resolver.start_request(helper, (), deadline);

@@ -10,6 +10,7 @@ mod duplicates;
 mod queue;
 mod screening;
 mod service;
+mod startup;
 #[cfg(test)]
 mod tests;
 mod uncounted;
@@ -31,6 +32,7 @@ use self::queue::Admitted;
 use self::screening::Omission;
 pub(crate) use self::screening::Screened;
 use self::service::Service;
+pub(crate) use self::startup::{ClientRequest, StartupQueue};
 use self::uncounted::UncountedItems;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -61,9 +63,7 @@ pub(crate) struct Environment<'a> {
 impl Environment<'_> {
     /// See [`Storage::is_lagging`]. The lack of a quorum alone is common to all nodes that can be reached.
     pub fn is_lagging(&self) -> bool {
-        let committee = self.context.committee();
-        self.peers.live().len() < committee.node_count() - committee.threshold()
-            || self.is_ready && self.is_resuming
+        self.peers.is_isolated(self.context) || self.is_ready && self.is_resuming
     }
 }
 
@@ -91,6 +91,7 @@ pub(crate) struct Ingress {
     /// What the waiters have last been checked against, besides receipts.
     completeness: [bool; 4],
     was_admitting: bool,
+    was_isolated: bool,
     live_peers: NodeSet,
 }
 
@@ -109,10 +110,11 @@ impl Ingress {
         self.batcher.handle_screened(environment, screened);
     }
 
+    /// Without an `id`, a submission is admitted and nothing is answered.
     pub fn handle_request(
         &mut self,
         environment: &mut Environment,
-        id: RequestId,
+        id: Option<RequestId>,
         request: Request,
         max_wait: Duration,
     ) {
@@ -136,7 +138,9 @@ impl Ingress {
                 digest,
             }),
         };
-        let response = match self.start_request(environment, request, round, kind, &waiter.ids) {
+        let response = self.start_request(environment, request, round, kind, &waiter.ids);
+        let Some(id) = id else { return };
+        let response = match response {
             Ok(None) => self.start_wait(environment, id, waiter),
             response => response,
         };
@@ -153,8 +157,10 @@ impl Ingress {
         mut waiter: Waiter,
     ) -> Result<Option<Answers>, ApiError> {
         let is_resolved = waiter.resolve(environment, &self.uncounted, &self.batcher);
-        let is_fetching = (waiter.batch)
-            .is_some_and(|batch| (environment.mempool).expedite_batch(environment.context, batch));
+        let is_fetching = waiter.batch.is_some_and(|batch| {
+            (environment.mempool).expedite_batch(environment.context, batch)
+                && !(environment.mempool).is_stranded(&batch, environment.peers.live())
+        });
         if is_resolved || !is_fetching && self.needs_upload(environment, &waiter) {
             return Ok(Some(self.get_answers(environment, &waiter)));
         }
@@ -184,9 +190,11 @@ impl Ingress {
         let submission_id = waiter.submission_id?;
         let batch = self.batcher.find_batch(mempool, &submission_id);
         let is_executed = |id| environment.execution.outcomes.find(id).is_some();
+        // A quorum can seal without a weak quorum of holders, but not without a blocking minority.
         let is_replicated = |id: BatchId| {
+            let holder_count = mempool.availability.get_acknowledgers(&id).len();
             mempool.availability.is_ordered(&id)
-                || mempool.availability.has_weak_certificate(context, &id)
+                || holder_count >= context.committee().blocking_minority()
         };
         let state = if waiter.ids.iter().all(is_executed) || batch.is_some_and(is_replicated) {
             StorageState::Replicated
@@ -367,6 +375,10 @@ impl Ingress {
             };
         }
         if !is_in_flight {
+            if !close.is_clock_confirmed {
+                self.uncounted.add_declined(&submission.header().item_ids);
+                return Err(create_unconfirmed_error());
+            }
             let lane_count = round.manifest().lanes.len() as u32;
             let refused_count = execution.outcomes.get_refused_count(carrier);
             self.admission.release_decided(carrier, |kind, id| {
@@ -394,6 +406,7 @@ impl Ingress {
     pub fn process_requests(&mut self, environment: &mut Environment) {
         self.uncounted
             .read_closed_batches(environment.context, environment.ledger);
+        (self.uncounted.declined_log).flush_omissions(environment.context);
         let completeness = [
             is_complete(environment, &self.uncounted, ItemKind::Bid),
             is_complete(environment, &self.uncounted, ItemKind::Claim),
@@ -410,23 +423,23 @@ impl Ingress {
             }));
         }
         // A client that waits should upload after an extension, and once every holder of its batch is silent.
+        // It should use another node once this one is isolated.
         let (is_admitting, live) = (
             environment.close.admission.is_some(),
             environment.peers.live(),
         );
         let is_reopened = !std::mem::replace(&mut self.was_admitting, is_admitting) && is_admitting;
         let lost_peers = std::mem::replace(&mut self.live_peers, live).difference(live);
-        if is_reopened || is_admitting && !lost_peers.is_empty() {
-            let is_stranded = |batch: BatchId| {
-                let holders = environment.mempool.availability.get_acknowledgers(&batch);
-                !holders.intersection(lost_peers).is_empty()
-                    && holders.intersection(live).is_empty()
-                    && !environment.mempool.contains(&batch)
-            };
+        let is_isolated = environment.peers.is_isolated(environment.context);
+        let has_become_isolated =
+            !std::mem::replace(&mut self.was_isolated, is_isolated) && is_isolated;
+        if is_reopened || has_become_isolated || is_admitting && !lost_peers.is_empty() {
+            let is_stranded = |batch: BatchId| environment.mempool.is_stranded(&batch, live);
             let waiters = std::mem::take(&mut self.waiters).into_iter();
             let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {
-                (is_reopened || waiter.batch.is_some_and(is_stranded))
-                    && self.needs_upload(environment, waiter)
+                has_become_isolated && waiter.submission_id.is_some()
+                    || (is_reopened || waiter.batch.is_some_and(is_stranded))
+                        && self.needs_upload(environment, waiter)
             });
             self.waiters = others;
             finished.extend(uploading);
@@ -475,6 +488,7 @@ impl Ingress {
             context,
             ledger,
             execution,
+            peers,
             ..
         } = environment;
         let mut get_answer = |id: &ItemId| {
@@ -521,7 +535,8 @@ impl Ingress {
             storage.filter(|_| items.iter().any(|(_, answer)| *answer == Answer::Unknown));
         Answers {
             storage,
-            delay: storage.and_then(|_| self.delay_certifier.get_certificate(context)),
+            delay: (storage.filter(|_| !peers.is_isolated(context)))
+                .and_then(|_| self.delay_certifier.get_certificate(context)),
             ..sign_answers(context, context.round, waiter.kind, items)
         }
     }
@@ -570,6 +585,13 @@ impl Waiter {
 /// Returns whether an item of `kind` that has no outcome can be refused, with its reason.
 fn is_complete(environment: &Environment, uncounted: &UncountedItems, kind: ItemKind) -> bool {
     environment.execution.is_complete(kind) && uncounted.is_complete(kind)
+}
+
+fn create_unconfirmed_error() -> ApiError {
+    ApiError::new(
+        ErrorCode::Recovering,
+        "too few peers' clocks confirm that the deadline has not passed",
+    )
 }
 
 fn create_recovering_error() -> ApiError {

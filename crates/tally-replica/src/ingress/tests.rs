@@ -12,7 +12,7 @@ use tally_protocol::{
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::ledger::Stage;
-use crate::{BatchId, BatchSource, Deadline, Event, Message, Write};
+use crate::{BatchId, BatchSource, Deadline, Event, Heartbeat, Message, Write};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
 const LANE_COUNT: u32 = 600;
@@ -82,6 +82,35 @@ struct EntryNode {
 
 impl EntryNode {
     fn start() -> Self {
+        let mut entry = Self::start_unconfirmed();
+        entry.receive_heartbeats(2..=7, entry.node.now.wall);
+        entry
+    }
+
+    /// Delivers a fresh heartbeat of each of `peers`, whose clocks show `time`.
+    fn receive_heartbeats(&mut self, peers: std::ops::RangeInclusive<u8>, time: Timestamp) {
+        let heartbeat = Heartbeat {
+            echo: Some((self.node.replica.context.clock).get_monotonic_time(self.node.now)),
+            time,
+            corrected_time: time,
+            is_receiver_live: true,
+            ..Heartbeat::default()
+        };
+        peers.for_each(|peer| {
+            self.node
+                .receive(peer, Message::Heartbeat(heartbeat.clone()))
+        });
+    }
+
+    fn disconnect_peers(&mut self, peers: std::ops::RangeInclusive<u8>) {
+        for peer in peers.map(NodeId) {
+            (self.node.replica).handle_event(self.node.now, Event::Disconnected(peer));
+        }
+        self.node.poll();
+    }
+
+    /// Returns a node that has had no heartbeat.
+    fn start_unconfirmed() -> Self {
         let (mut node, _) = Harness::start_voting();
         let round = node.create_round();
         node.replica.checkpointer.round = Some(round.clone());
@@ -356,6 +385,7 @@ fn query_gets_missing_at_once_unless_the_batch_is_announced_and_arrives() {
     entry.node.advance_time(5_000);
     assert_eq!(entry.take_states(), [StorageState::Missing; 2]);
 
+    entry.node.acknowledge(2..=2, batch.id());
     entry.query_submission(&submission, Some(batch.id()));
     entry.node.receive(2, Message::Batch(batch));
     entry.node.advance_time(5_000);
@@ -370,11 +400,82 @@ fn query_gets_missing_once_the_last_holder_of_its_batch_is_silent() {
     entry.node.acknowledge(2..=3, id);
     entry.query_submission(&submission, Some(id));
     for (peer, expected) in [(2, &[][..]), (3, &[StorageState::Missing])] {
-        let event = Event::Disconnected(NodeId(peer));
-        entry.node.replica.handle_event(entry.node.now, event);
-        entry.node.poll();
+        entry.disconnect_peers(peer..=peer);
         assert_eq!(entry.take_states(), expected);
     }
+}
+
+#[test]
+fn query_gets_missing_at_once_if_the_holders_of_its_batch_are_already_silent() {
+    let mut entry = EntryNode::start();
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    let id = Batch::from_submissions(ItemKind::Bid, vec![submission.clone()]).id();
+    entry.node.acknowledge(2..=2, id);
+    entry.disconnect_peers(2..=2);
+    entry.query_submission(&submission, Some(id));
+    assert_eq!(entry.take_states(), [StorageState::Missing]);
+}
+
+#[test]
+fn submission_is_replicated_at_eight_holders() {
+    for (last_holder, expected) in [(7, StorageState::Stored), (8, StorageState::Replicated)] {
+        let mut entry = EntryNode::start();
+        entry.submit_valid_bids(0, 0..1);
+        entry.finish_jobs();
+        entry.node.advance_time(200);
+        let id = entry.take_batches()[0].id();
+        entry.node.acknowledge(2..=last_holder, id);
+        entry.node.advance_time(5_000);
+        assert_eq!(entry.take_states(), [expected]);
+    }
+}
+
+#[test]
+fn waiting_client_is_told_once_the_node_has_fewer_than_seven_peers() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..1);
+    entry.disconnect_peers(9..=14);
+    assert!(entry.node.responses.is_empty());
+    entry.disconnect_peers(8..=8);
+    let answers = entry.node.responses.pop().expect("the request is answered");
+    assert!(answers.unwrap().storage.unwrap().is_lagging);
+}
+
+#[test]
+fn submission_just_after_a_start_is_judged_by_its_arrival_once_peers_confirm_the_time() {
+    // The node's own clock is 1,000 s slow.
+    for (delay_ms, batch_count) in [(99, 0), (101, 1)] {
+        let mut entry = EntryNode::start_unconfirmed();
+        entry.submit_valid_bids(0, 0..1);
+        entry.node.advance_time(delay_ms);
+        entry.receive_heartbeats(2..=14, CLOSE_TIME + Duration::from_millis(100));
+        entry.finish_jobs();
+        assert_eq!(entry.take_batches().len(), batch_count);
+    }
+}
+
+#[test]
+fn node_that_has_heard_too_few_clocks_declines_submissions() {
+    let mut entry = EntryNode::start_unconfirmed();
+    entry.receive_heartbeats(2..=6, entry.node.now.wall);
+    entry.node.advance_time(2_000);
+    assert_eq!(
+        entry.submit_malformed_bids(0, 1),
+        Some(ErrorCode::Recovering)
+    );
+}
+
+#[test]
+fn slow_clock_that_has_lost_its_correction_admits_only_until_the_true_deadline() {
+    let mut entry = EntryNode::start_unconfirmed();
+    entry.receive_heartbeats(2..=14, Timestamp(CLOSE_TIME.0 - 10_000));
+    entry.node.advance_time(9_900);
+    assert_eq!(entry.submit_malformed_bids(0, 1), None);
+    entry.node.advance_time(200);
+    assert_eq!(
+        entry.submit_malformed_bids(0, 1),
+        Some(ErrorCode::Recovering)
+    );
 }
 
 #[test]
@@ -386,6 +487,8 @@ fn node_without_a_quorum_after_its_start_keeps_a_query_waiting() {
     let mut restarted = entry.node.restart();
     restarted.replica.ingress = std::mem::take(&mut entry.node.replica.ingress);
     entry.node = restarted;
+    entry.node.poll();
+    entry.node.responses.clear();
     entry.query_submission(&submission, None);
     assert!(entry.node.replica.get_status().is_recovering && entry.node.responses.is_empty());
 }

@@ -19,6 +19,8 @@ use crate::{BatchId, Write};
 
 /// The ids that are omitted within this time share one write, so that a flood adds few syncs.
 const OMISSION_WRITE_INTERVAL: Duration = Duration::from_millis(200);
+/// Declined items count against no quota, so no further ones are remembered at this many ids.
+const MAX_ITEM_COUNT: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct OmissionLog {
@@ -48,6 +50,7 @@ pub(crate) struct UncountedItems {
     batches: BTreeSet<BatchId>,
     is_reading: bool,
     items: HashSet<ItemId>,
+    pub(super) declined_log: OmissionLog,
 }
 
 impl UncountedItems {
@@ -61,6 +64,15 @@ impl UncountedItems {
             .iter()
             .filter_map(|bytes| decode_versioned::<Vec<ItemId>>(bytes).ok());
         self.items.extend(lists.flatten());
+    }
+
+    /// Notes items that were on time by this node's clock, and were declined because it was unconfirmed.
+    pub fn add_declined(&mut self, ids: &[ItemId]) {
+        for id in ids {
+            if self.items.len() < MAX_ITEM_COUNT && self.items.insert(*id) {
+                self.declined_log.push(*id);
+            }
+        }
     }
 
     pub fn mark_counted(&mut self, ids: &[BatchId]) {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use tally_protocol::{Digest, NodeId, NodeSet};
 
-use super::window::{QUEUE_DELAY, Window, get_period};
+use super::queue_detector::QueueDetector;
+use super::window::{Window, get_period};
 use crate::context::Context;
 use crate::peers::Peers;
 use crate::timer::Timer;
@@ -26,6 +27,13 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 const CREDIT_DIVISOR: usize = 8;
 /// A transfer has failed after this time and four round trips.
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A request to a peer is repeated only after this multiple of its reply time, up to the maximum.
+const REPLY_TIME_FACTOR: u32 = 3;
+const MAX_REPEAT_TIMEOUT: Duration = Duration::from_secs(16);
+/// The requests of each peer that are remembered after their timeout, to measure late replies.
+const MAX_EXPIRED_REQUESTS: usize = 64;
+/// After the deadline, a node picks among this many of the first batches in a holder's queue.
+const SHUFFLE_RANGE: usize = 32;
 
 /// Returns the time after which a batch that was sent or requested counts as lost.
 pub(super) fn get_transfer_timeout(peers: &Peers) -> Duration {
@@ -79,6 +87,9 @@ struct Request {
     id: BatchId,
     size: usize,
     sent_at: Duration,
+    /// Whether the transfer timeout has passed, so that other holders are asked. The reply may still
+    /// be on its way, so the peer gets no further request.
+    is_overdue: bool,
 }
 
 /// What one peer is asked.
@@ -87,6 +98,10 @@ struct Source {
     queue: BTreeSet<Rank>,
     requests: VecDeque<Request>,
     in_flight_size: usize,
+    /// The requests that ended without a reply, oldest first.
+    expired_requests: VecDeque<Request>,
+    /// The decayed maximum of the times from a request to its batch.
+    reply_time: Duration,
     window: Window,
     /// Whether a deferrable batch goes next, because the peer has just lacked one that is not.
     prefers_deferrable: bool,
@@ -130,6 +145,7 @@ pub(super) struct Fetcher {
     is_link_full: bool,
     is_deferring: bool,
     pacing: Option<Pacing>,
+    queue_detector: QueueDetector,
 }
 
 impl Fetcher {
@@ -290,10 +306,12 @@ impl Fetcher {
         let (now, id, size) = (context.now.monotonic, batch.id(), batch.bytes().len());
         (self.window).add_arrival(now, get_period(self.base_round_trip), size);
         let period = get_period(peers.get_round_trip(peer).unwrap_or_default());
-        (self.sources.entry(peer).or_default().window).add_arrival(now, period, size);
+        let source = self.sources.entry(peer).or_default();
+        source.window.add_arrival(now, period, size);
+        source.measure_reply(now, &id);
         self.mean_size = (15 * self.mean_size + size.min(2 * Batch::FULL_SIZE)) / 16;
         let offer = self.batches.get(&id).and_then(|batch| batch.offer);
-        self.end_request(context, peers, peer, &id)
+        self.end_request(context, peers, peer, &id).is_some()
             && offer.is_none_or(|(origin, _)| origin != peer)
     }
 
@@ -306,7 +324,7 @@ impl Fetcher {
         peer: NodeId,
         id: BatchId,
     ) {
-        if !self.end_request(context, peers, peer, &id) {
+        if self.end_request(context, peers, peer, &id).is_none() {
             return;
         }
         self.sources.entry(peer).or_default().prefers_deferrable =
@@ -320,7 +338,7 @@ impl Fetcher {
         });
     }
 
-    /// Ends the request to `peer` for `id`, and returns whether there was one. Unless the batch is
+    /// Ends the request to `peer` for `id`, and returns it if there was one. Unless the batch is
     /// removed, it is requested elsewhere.
     fn end_request(
         &mut self,
@@ -328,17 +346,20 @@ impl Fetcher {
         peers: &Peers,
         peer: NodeId,
         id: &BatchId,
-    ) -> bool {
+    ) -> Option<Request> {
         let source = self.sources.entry(peer).or_default();
         let index = source.requests.iter().position(|request| request.id == *id);
-        let Some(request) = index.and_then(|index| source.requests.remove(index)) else {
-            return false;
-        };
+        let request = source.requests.remove(index?)?;
         source.in_flight_size -= request.size;
-        if (self.batches.get(id)).is_some_and(|batch| batch.state == State::Requested(peer)) {
-            self.retry_batch(context, peers, *id, |batch| _ = batch.tried.insert(peer));
+        self.release_batch(context, peers, peer, *id);
+        Some(request)
+    }
+
+    /// Lets other holders be asked for batch `id`, if it waits for the reply of `peer`.
+    fn release_batch(&mut self, context: &mut Context, peers: &Peers, peer: NodeId, id: BatchId) {
+        if (self.batches.get(&id)).is_some_and(|batch| batch.state == State::Requested(peer)) {
+            self.retry_batch(context, peers, id, |batch| _ = batch.tried.insert(peer));
         }
-        true
     }
 
     /// Applies `exclude_holder` to batch `id`, and queues it at the others, after a pause if none is left.
@@ -401,7 +422,11 @@ impl Fetcher {
         self.is_deferring = environment.are_workers_busy && environment.may_defer;
         self.pacing = environment.requires_pacing.then(|| Pacing {
             latest_echo: context.clock.get_latest_echo(),
-            has_queue: context.clock.get_queue_delay(peers.live()) > QUEUE_DELAY,
+            has_queue: self.queue_detector.detect_queue(
+                context.now.monotonic,
+                context.clock.get_queue_delay(peers.live()),
+                get_period(peers.quorum_round_trip()),
+            ),
         });
         let has_queued_batch = self.iterate_first_ranks(peers).next().is_some();
         self.is_link_full &= has_queued_batch;
@@ -412,7 +437,10 @@ impl Fetcher {
             return;
         }
         let mut messages = BTreeMap::<NodeId, Vec<BatchId>>::new();
-        while let Some((peer, id)) = self.select_request(peers) {
+        while let Some((peer, mut id)) = self.select_request(peers) {
+            if !environment.may_defer && self.batches[&id].rank.is_deferrable {
+                id = self.find_unrelayed_batch(context, peer).unwrap_or(id);
+            }
             let offer = self.batches[&id].offer;
             let is_offered = offer.is_some_and(|(origin, _)| origin == peer);
             if !(environment.would_store)(context, &id, peer, is_offered) {
@@ -423,7 +451,12 @@ impl Fetcher {
             self.update_batch(id, |batch| batch.state = State::Requested(peer));
             let size = self.estimate_size(&id);
             let (source, sent_at) = (self.sources.entry(peer).or_default(), context.now.monotonic);
-            source.requests.push_back(Request { id, size, sent_at });
+            source.requests.push_back(Request {
+                id,
+                size,
+                sent_at,
+                is_overdue: false,
+            });
             source.in_flight_size += size;
             source.prefers_deferrable = false;
             messages.entry(peer).or_default().push(id);
@@ -459,13 +492,22 @@ impl Fetcher {
 
     /// Ends the requests that have timed out, and moves on from the peers that have fallen silent.
     fn expire_requests(&mut self, context: &mut Context, peers: &Peers) {
-        let (timeout, mut expired, mut stranded) = (get_transfer_timeout(peers), vec![], vec![]);
+        let (mut overdue, mut expired, mut stranded) = (vec![], vec![], vec![]);
+        let timeout = get_transfer_timeout(peers);
         for (peer, source) in &mut self.sources {
             let is_live = peers.live().contains(*peer);
-            let requests = source.requests.iter().take_while(|request| {
-                !is_live || context.poll_deadline(Timer::Fetch, request.sent_at + timeout)
-            });
-            expired.extend(requests.map(|request| (*peer, request.id)));
+            let repeat_timeout =
+                timeout.max(MAX_REPEAT_TIMEOUT.min(source.reply_time * REPLY_TIME_FACTOR));
+            for request in &mut source.requests {
+                if !is_live || context.poll_deadline(Timer::Fetch, request.sent_at + repeat_timeout)
+                {
+                    expired.push((*peer, request.id));
+                } else if !context.poll_deadline(Timer::Fetch, request.sent_at + timeout) {
+                    break;
+                } else if !std::mem::replace(&mut request.is_overdue, true) {
+                    overdue.push((*peer, request.id));
+                }
+            }
             if self.live.contains(*peer) && !is_live {
                 stranded.extend(source.queue.iter().map(|rank| rank.id));
             }
@@ -473,8 +515,14 @@ impl Fetcher {
         self.live = peers.live();
         stranded.retain(|id| !self.batches[id].has_candidate(peers));
         (stranded.into_iter()).for_each(|id| self.queue_batch(peers, id));
+        for (peer, id) in overdue {
+            self.release_batch(context, peers, peer, id);
+        }
         for (peer, id) in expired {
-            self.end_request(context, peers, peer, &id);
+            let request = self.end_request(context, peers, peer, &id);
+            let requests = &mut self.sources.entry(peer).or_default().expired_requests;
+            requests.extend(request);
+            requests.drain(..requests.len().saturating_sub(MAX_EXPIRED_REQUESTS));
         }
     }
 
@@ -524,8 +572,11 @@ impl Fetcher {
         let paced_size = self.get_paced_size();
         let is_window_full = self.is_window_full();
         let has_room = |source: &Source| {
-            source.requests.is_empty()
-                || source.in_flight_size < source.window.size() && !is_window_full
+            source.requests.front().is_none_or(|oldest| {
+                !oldest.is_overdue
+                    && source.in_flight_size < source.window.size()
+                    && !is_window_full
+            })
         };
         let candidates = (self.iterate_first_ranks(peers)).filter(|(_, source, rank)| {
             has_room(source)
@@ -537,6 +588,36 @@ impl Fetcher {
             (*rank, source.in_flight_size, tiebreak)
         })?;
         Some((peer, rank.id))
+    }
+
+    /// Returns one of the first batches that only `peer` holds. Each node picks another, so that the
+    /// nodes relay a backlog to each other, and its origin sends about one copy.
+    fn find_unrelayed_batch(&self, context: &Context, peer: NodeId) -> Option<BatchId> {
+        let paced_size = self.get_paced_size();
+        let is_unrelayed = |id: &BatchId| {
+            let batch = &self.batches[id];
+            batch.holders.intersection(self.live) == peer.into()
+                && batch.lacking.is_empty()
+                && self.estimate_size(id) <= paced_size
+        };
+        let get_priority = |id: &BatchId| {
+            let (bytes, number) = (&id.digest.0, usize::from(context.node.0));
+            bytes[number % 32] ^ bytes[(number + 1 + number / 32) % 32]
+        };
+        let ranks = self.sources[&peer].queue.range(Rank::FIRST_DEFERRABLE..);
+        let ids = ranks.take(SHUFFLE_RANGE).map(|rank| rank.id);
+        ids.filter(is_unrelayed).max_by_key(get_priority)
+    }
+}
+
+impl Source {
+    /// Updates `reply_time` at the arrival of batch `id`. The reply to a repeated request counts from
+    /// the repetition, so that a lost message does not look like a slow link. A further copy does not.
+    fn measure_reply(&mut self, now: Duration, id: &BatchId) {
+        let mut requests = self.requests.iter().chain(&self.expired_requests);
+        if let Some(request) = requests.find(|request| request.id == *id) {
+            self.reply_time = (now - request.sent_at).max(self.reply_time * 3 / 4);
+        }
     }
 }
 

@@ -401,3 +401,41 @@ fn holder_that_lacks_a_batch_does_not_delay_it_at_another() {
     node.receive(2, Message::Batch(batches[0].clone()));
     assert_eq!(take_requests(&mut node)[0], (2, batches[1].id()));
 }
+
+/// The link delivers one reply in 5 s, in the order of the requests.
+#[test]
+fn slow_holder_is_not_asked_again_for_batches_that_are_on_their_way() {
+    let mut node = start_node();
+    let batches = Vec::from_iter((0..20).map(|number| offer_batch(&mut node, 2, number, 0)));
+    let (mut replies, mut reply_count) = (std::collections::VecDeque::new(), 0);
+    while reply_count < 30 && !batches.iter().all(|batch| node.has_stored(batch.id())) {
+        run_for(&mut node, 5_000);
+        replies.extend(take_requests(&mut node));
+        let (_, id) = replies.pop_front().expect("the link is not idle");
+        let batch = batches.iter().find(|batch| batch.id() == id).unwrap();
+        node.receive(2, Message::Batch(batch.clone()));
+        reply_count += 1;
+    }
+    assert!(reply_count <= 24, "{reply_count} replies");
+}
+
+/// If all nodes took the same order, the origin would send every copy itself.
+#[test]
+fn backlog_after_the_deadline_is_shuffled_and_its_origin_sends_only_what_no_other_peer_has() {
+    let mut node = start_node();
+    let batches =
+        Vec::from_iter((0..20).map(|number| offer_batch(&mut node, 2, number, number as u16)));
+    assert_eq!(take_requests(&mut node), [(2, batches[0].id())]);
+    node.now.wall = CLOSE_TIME + Duration::from_millis(1);
+    batches[1..6]
+        .iter()
+        .for_each(|batch| node.acknowledge(3..=3, batch.id()));
+    node.receive(2, Message::Batch(batches[0].clone()));
+    let get_index = |(peer, id): (u8, BatchId)| {
+        batches
+            .iter()
+            .position(|batch| peer == 2 && batch.id() == id)
+    };
+    let indices = Vec::from_iter(take_requests(&mut node).into_iter().filter_map(get_index));
+    assert!(matches!(indices[..], [7..20]), "{indices:?}");
+}

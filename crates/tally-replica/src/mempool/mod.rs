@@ -19,6 +19,7 @@
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
 //! | `relay` | When other nodes' acknowledgements are passed on |
 //! | `fetch`, `window` | When a missing batch is requested, and from whom; the credit for pushes |
+//! | `queue_detector` | Whether this node's link has a queue |
 //! | `announcements` | Which missing batches stay in time across a restart |
 //! | `certificate_log` | Which weak certificates outlast a restart |
 //! | `quota` | How much one peer can make this node store |
@@ -32,6 +33,7 @@ mod fetch;
 #[cfg(test)]
 mod flow_tests;
 mod push;
+mod queue_detector;
 mod quota;
 mod relay;
 mod store;
@@ -79,6 +81,7 @@ pub(crate) struct Mempool {
     last_timely_sync: Duration,
     /// The same for the batches of each origin.
     last_deliveries: BTreeMap<NodeId, Duration>,
+    last_certification: Duration,
     /// The kind of the last timely batch of submissions for which there was no capacity.
     dropped_kind: Option<ItemKind>,
     last_block_item_count: usize,
@@ -143,6 +146,11 @@ impl Mempool {
     /// When this node last synced an unordered batch of submissions that was in time.
     pub fn last_timely_sync(&self) -> Duration {
         self.last_timely_sync
+    }
+
+    /// When a stored batch of submissions last got its weak certificate.
+    pub fn last_certification(&self) -> Duration {
+        self.last_certification
     }
 
     /// The latest time since which a weak quorum of origins, and so an honest one, has delivered a
@@ -378,6 +386,9 @@ impl Mempool {
             .count_acknowledgement(context, id, acknowledgement)
         {
             self.quotas.release(&id);
+            if id.kind.is_some() && self.store.contains(&id) {
+                self.last_certification = context.now.monotonic;
+            }
         }
     }
 
@@ -429,6 +440,12 @@ impl Mempool {
             false => self.fetcher.prioritize_batch(context, id),
         }
         self.fetcher.is_missing(&id) || self.contains(&id) && !self.is_synced(context, &id)
+    }
+
+    /// Returns whether batch `id` is unordered, and neither this node nor a `live` peer holds it.
+    pub fn is_stranded(&self, id: &BatchId, live: NodeSet) -> bool {
+        let live_holders = self.availability.get_acknowledgers(id).intersection(live);
+        live_holders.is_empty() && !self.contains(id) && !self.availability.is_ordered(id)
     }
 
     /// Returns whether the synced batch `id` is ahead of its turn. Verifying it before it is ordered

@@ -95,7 +95,9 @@ impl Checker<'_> {
                     state.jitter_ms = state.jitter_ms.max(max_delay_ms as u32);
                 }
                 // A limited link adds no delay: the queue in its buffer is the nodes' own.
-                Fault::SlowBulkLinks(nodes, delay_ms) if nodes.contains(node) => {
+                Fault::SlowBulkLinks(nodes, delay_ms) | Fault::AddedLatency(nodes, delay_ms)
+                    if nodes.contains(node) =>
+                {
                     added_delay_ms += delay_ms;
                 }
                 Fault::SlowDisk(nodes, ..) if nodes.contains(node) => {

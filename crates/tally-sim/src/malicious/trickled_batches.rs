@@ -7,7 +7,7 @@ use tally_replica::{Batch, Message};
 use super::{Behaviour, Context};
 
 /// At two per grace period, these last twice as long as a node may wait.
-const BATCH_COUNT: usize = 40;
+const BATCH_COUNT: usize = 120;
 
 #[derive(Default)]
 pub(super) struct TrickledBatches {

@@ -118,3 +118,15 @@ fn node_with_a_wrong_clock_keeps_the_close_while_the_links_are_full() {
         assert_eq!(report.timely_refused_as_late_count, 0);
     }
 }
+
+#[test]
+fn nodes_that_start_with_slow_clocks_in_a_split_admit_no_late_bid() {
+    for seed in 0..12 {
+        let (nodes, start) = (select_nodes(1..=2), Close.offset_by(-5_000));
+        let scenario = Scenario::new(seed, 7, 5)
+            .with_outage(start, [(nodes, Close.offset_by(-4_000))])
+            .with_fault(start, FaultEnd::After(6_600), Fault::Partition(nodes));
+        let report = run_to_result(&step_clocks_back(scenario, &[(&[1, 2], -4_500, 5_000)]));
+        assert_eq!(report.counted_late_bid_count, 0);
+    }
+}

@@ -5,7 +5,7 @@ use tally_sim::{
     select_nodes,
 };
 
-use crate::{create_full_committee, end_at, run_scenario, run_to_result};
+use crate::{create_full_committee, end_at, lose_both_directories, run_scenario, run_to_result};
 
 #[test]
 fn key_generation_restarts_when_one_of_fourteen_recipients_dies() {
@@ -125,4 +125,28 @@ fn holders_are_in_the_log_before_the_first_seal_of_a_healthy_round() {
         );
         assert!(time < seal, "{time:?} is not before {seal:?}");
     }
+}
+
+/// Node 4 needs all three holders for its repair, and must have its shares when node 2 stops.
+#[test]
+fn repair_ends_although_a_needed_helper_is_slow() {
+    let (start, end) = (Milestone::Open.offset_by(1_000), end_at(Milestone::Result));
+    let mut scenario = Scenario::new(1, 4, 3)
+        .with_fault(
+            start,
+            end_at(Milestone::Close),
+            Fault::SlowWorkers(select_nodes([1]), 3_000),
+        )
+        .with_fault(
+            start,
+            FaultEnd::After(100),
+            lose_both_directories(select_nodes([4])),
+        )
+        .with_fault(
+            Milestone::Close.offset_by(-1_000),
+            end,
+            Fault::crash(select_nodes([2])),
+        );
+    scenario.rounds[0].bidding_period_ms = 30_000;
+    assert!(run_to_result(&scenario).repair_request_count > 1);
 }

@@ -19,6 +19,7 @@ mod regressions;
 mod restarts;
 mod rounds;
 mod seeds;
+mod timely_bids;
 mod verdicts;
 mod withdrawals;
 

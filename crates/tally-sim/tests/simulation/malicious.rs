@@ -83,7 +83,7 @@ fn repair_succeeds_in_spite_of_bad_helpers() {
     assert!(report.repair_request_count > 1, "{report:?}");
 }
 
-/// A node expires one grace period after the close, and then waits for at most ten more.
+/// A node expires one grace period after the close, and then waits for at most 30 more.
 #[test]
 fn trickled_batches_delay_the_close_by_a_bounded_time() {
     let scenario = create_scenario(MaliciousBehaviour::TrickledBatches);
@@ -94,7 +94,7 @@ fn trickled_batches_delay_the_close_by_a_bounded_time() {
             .expect("the round has a result")
             .as_millis()
     });
-    assert_eq!((shares_ms - close_ms) / u128::from(scenario.grace_ms), 11);
+    assert_eq!((shares_ms - close_ms) / u128::from(scenario.grace_ms), 31);
 }
 
 /// The paused nodes handle the late acknowledgement before their first poll after the deadline.

@@ -155,6 +155,28 @@ fn split_into_three_parts_holds_the_result() {
 }
 
 #[test]
+fn outage_that_starts_within_a_liveness_timeout_of_the_close_holds_the_result() {
+    let pause = Fault::Pause(select_nodes(8..=21));
+    let scenario =
+        create_round_with_hold(22).with_fault(Close.offset_by(-200), FaultEnd::After(5_200), pause);
+    assert_sealed_after(&run_to_result(&scenario), Close, 4_500 + HOLD_MS);
+}
+
+#[test]
+fn outage_that_starts_in_key_generation_holds_the_result() {
+    for create_fault in [Fault::crash, Fault::Pause] {
+        let mut scenario = Scenario::new(23, 4, 3);
+        (
+            scenario.rounds[0].outage_hold_ms,
+            scenario.rounds[0].bidding_period_ms,
+        ) = (HOLD_MS, 45_000);
+        let (end, fault) = (FaultEnd::After(39_000), create_fault(scenario.nodes()));
+        let scenario = scenario.with_fault(Milestone::Dealing.offset_by(0), end, fault);
+        assert_sealed_after(&run_to_result(&scenario), Close, HOLD_MS - 200);
+    }
+}
+
+#[test]
 fn batches_that_arrive_during_a_split_do_not_hide_the_outage() {
     let mut scenario = Scenario::new(16, 6, 4);
     (

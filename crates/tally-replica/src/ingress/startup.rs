@@ -1,0 +1,73 @@
+//! Keeps the submissions that arrive just after a start until peers have confirmed the node's clock
+//! (replication.md, section 5.1). Each is then judged by the monotonic time of its arrival.
+
+use std::time::Duration;
+
+use super::create_unconfirmed_error;
+use crate::close_view::CloseView;
+use crate::context::Context;
+use crate::timer::Timer;
+use crate::{Action, Request, RequestId};
+
+/// A node whose clock is unconfirmed this long after its start declines submissions at once.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An [`Event::Request`](crate::Event::Request), with the monotonic time at which it was read.
+pub(crate) struct ClientRequest {
+    /// `None` once the request has been answered.
+    pub id: Option<RequestId>,
+    pub request: Request,
+    pub max_wait: Duration,
+    pub reports_lag: bool,
+    pub read_at: Duration,
+}
+
+pub(crate) struct StartupQueue {
+    requests: Vec<ClientRequest>,
+    ends_at: Duration,
+}
+
+impl StartupQueue {
+    pub fn new(now: Duration) -> Self {
+        Self {
+            requests: Vec::new(),
+            ends_at: now + CONFIRMATION_TIMEOUT,
+        }
+    }
+
+    fn is_waiting(&self, view: &CloseView) -> bool {
+        view.kind.is_some() && !view.is_clock_confirmed && view.now < self.ends_at
+    }
+
+    /// Queues `request` if it has to wait, and otherwise returns it.
+    pub fn defer_request(
+        &mut self,
+        view: &CloseView,
+        request: ClientRequest,
+    ) -> Option<ClientRequest> {
+        if self.is_waiting(view)
+            && matches!(&request.request, Request::Submit(submission) if view.is_admitting(submission.header().kind))
+        {
+            self.requests.push(request);
+            return None;
+        }
+        Some(request)
+    }
+
+    /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
+    /// answered with an error, so that its client tries another node too, and stays queued.
+    pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
+        if !self.is_waiting(view) {
+            return std::mem::take(&mut self.requests);
+        }
+        for request in &mut self.requests {
+            let deadline = self.ends_at.min(request.read_at + request.max_wait);
+            if let Some(id) =
+                (request.id).take_if(|_| context.poll_deadline(Timer::ClientRequest, deadline))
+            {
+                context.push_action(Action::Respond(id, Err(create_unconfirmed_error())));
+            }
+        }
+        Vec::new()
+    }
+}

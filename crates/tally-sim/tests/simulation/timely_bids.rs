@@ -1,0 +1,158 @@
+//! Faults around the close that leave clients and nodes the time to get every bid counted.
+
+use std::time::Duration;
+
+use tally_sim::Milestone::{Close, Open, Result, Shares};
+use tally_sim::{Fault, FaultEnd, RoundPlan, Scenario, select_nodes};
+
+use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
+
+/// Gives `scenario` 150 carriers without faults of their own. Over half bid in the last `burst_period_ms`.
+fn add_carriers(mut scenario: Scenario, lane_count: u32, burst_period_ms: u64) -> Scenario {
+    scenario.enlarge_first_round();
+    scenario.rounds[0] = RoundPlan {
+        bidding_period_ms: burst_period_ms + 4_000,
+        burst_period_ms,
+        lane_count,
+        has_late_bids: false,
+        has_faulty_carriers: false,
+        ..scenario.rounds[0]
+    };
+    scenario
+}
+
+/// Asserts that every bid is accepted that was sent at least `lead_ms` before the close.
+#[track_caller]
+fn assert_timely_bids_count(scenario: &Scenario, lead_ms: u64) {
+    let report = run_to_result(scenario);
+    let close_time = report.get_time(Close).expect("the round opens");
+    let lead = (report.first_unaccepted_bid_time).map(|time| close_time.saturating_sub(time));
+    assert!(
+        lead < Some(Duration::from_millis(lead_ms)),
+        "a bid that was sent {lead:?} before the close is lost"
+    );
+}
+
+#[test]
+fn seven_nodes_that_are_cut_off_keep_no_client_with_a_delay_certificate() {
+    let split = Fault::Partition(select_nodes(1..=7));
+    let scenario = add_carriers(create_full_committee(1), 3, 16_000).with_fault(
+        Open.offset_by(300),
+        end_at(Result),
+        split,
+    );
+    assert_timely_bids_count(&scenario, 3_000);
+}
+
+#[test]
+fn bids_on_seven_nodes_are_copied_to_the_thirteen_without_a_quorum() {
+    let (start, split) = (
+        Close.offset_by(-8_000),
+        Fault::Partition(select_nodes(1..=7)),
+    );
+    let scenario = add_carriers(create_full_committee(2), 3, 8_000)
+        .with_fault(start, end_at(Result), split)
+        .with_outage(start, [(select_nodes([21]), Close.offset_by(3_000))]);
+    assert_timely_bids_count(&scenario, 3_000);
+}
+
+/// Busy nodes leave a batch at its entry node and at the one other node that its client asks.
+#[test]
+fn clients_replace_holders_that_stop_or_are_cut_off_during_a_backlog() {
+    for create_fault in [Fault::Pause, Fault::Partition] {
+        let scenario = add_carriers(Scenario::new(3, 10, 7), 33, 16_000);
+        let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+        let scenario = scenario
+            .with_fault(Open.offset_by(0), end_at(Shares), workers)
+            .with_fault(
+                Close.offset_by(-6_000),
+                end_at(Result),
+                create_fault(select_nodes(1..=3)),
+            );
+        assert_timely_bids_count(&scenario, 3_000);
+    }
+}
+
+#[test]
+fn rise_in_latency_does_not_leave_batches_at_nodes_that_stop_after_the_close() {
+    let scenario = add_carriers(Scenario::new(4, 7, 5), 3, 16_000);
+    let latency = Fault::AddedLatency(scenario.nodes(), 200);
+    let scenario = scenario
+        .with_fault(Close.offset_by(-14_000), end_at(Result), latency)
+        .with_outage(
+            Close.offset_by(1_000),
+            [(select_nodes(6..=7), Result.offset_by(0))],
+        );
+    assert_timely_bids_count(&scenario, 1_000);
+}
+
+/// Returns a round of four nodes with one carrier, whose 1,500 bids need over ten grace periods on the
+/// links after the close.
+fn create_bulk_upload() -> Scenario {
+    let mut scenario = add_carriers(Scenario::new(5, 4, 3), 1_500, 25_000);
+    (scenario.rounds[0].carrier_count, scenario.grace_ms) = (2, 1_000);
+    let links = Fault::LimitedBandwidth {
+        nodes: scenario.nodes(),
+        bytes_per_second: 80_000,
+        buffer_ms: 100,
+    };
+    scenario.with_fault(Close.offset_by(0), end_at(Shares), links)
+}
+
+/// Leaves all bids at node 1 until the close.
+fn create_backlog() -> Scenario {
+    create_bulk_upload().with_outage(
+        Open.offset_by(500),
+        [(select_nodes(2..=4), Close.offset_by(0))],
+    )
+}
+
+#[test]
+fn drain_waits_for_the_backlog_of_one_origin() {
+    // The links are idle when ten grace periods have passed, so seals would be ordered at once.
+    let split = Fault::BulkPartition(select_nodes([1]));
+    let report = run_to_result(&create_backlog().with_fault(
+        Close.offset_by(7_000),
+        FaultEnd::After(8_000),
+        split,
+    ));
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+    assert!(
+        get_interval_ms(&report, Close, Shares) > 14_000,
+        "{report:?}"
+    );
+}
+
+#[test]
+fn pause_of_all_nodes_does_not_use_up_the_drain() {
+    let pause = Fault::Pause(select_nodes(1..=4));
+    let scenario = create_backlog()
+        .with_fault(Close.offset_by(3_000), FaultEnd::After(40_000), pause)
+        .with_fault(
+            Close.offset_by(0),
+            FaultEnd::After(46_000),
+            Fault::BulkPartition(select_nodes([1])),
+        );
+    let report = run_to_result(&scenario);
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+}
+
+#[test]
+fn held_round_counts_the_backlog_that_was_announced_before_a_split() {
+    let mut scenario = create_bulk_upload();
+    scenario.rounds[0].outage_hold_ms = 20_000;
+    for nodes in (1..=3).map(|node| select_nodes([node])) {
+        scenario = scenario
+            .with_fault(
+                Open.offset_by(0),
+                end_at(Close),
+                Fault::BulkPartition(nodes),
+            )
+            .with_fault(
+                Close.offset_by(-3_000),
+                FaultEnd::After(10_000),
+                Fault::Partition(nodes),
+            );
+    }
+    assert_timely_bids_count(&scenario, 4_000);
+}
