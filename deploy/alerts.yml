@@ -28,7 +28,7 @@ groups:
         for: 1h
         labels: { severity: warning }
         annotations:
-          summary: The node has not restored {{ $value }} archives from its peers; read its log.
+          summary: The node has not restored the archive, receipts or documents of {{ $value }} rounds; read its log.
 
       - alert: TallyAwardsMissing
         expr: tally_missing_awards > 0
@@ -88,6 +88,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A full disk stops the node. Export ended rounds with `tally node export`.
+
+      - alert: TallyDiskStalled
+        expr: tally_disk_stalled == 1
+        labels: { severity: critical }
+        annotations:
+          summary: A write has waited over 5 s for a disk, so this node signs no receipt.
 
       - alert: TallySyncSlow
         expr: histogram_quantile(0.99, rate(tally_sync_seconds_bucket[5m])) > 0.25

@@ -118,22 +118,33 @@ async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static
         let message = format!("{live_count} nodes are live; the threshold is {threshold}");
         return Err(HttpError::new(ErrorCode::NotAvailable, message));
     }
-    let needs_share = (Phase::Bidding..=Phase::Closing).contains(&status.phase);
-    let message = if status.is_recovering {
-        "the node is catching up".to_owned()
-    } else if status.is_resuming {
-        format!(
-            "the node is restoring the round's bids; {} are queued",
-            status.verification_backlog
-        )
-    } else if needs_share && !status.has_key_share {
-        "the node has no key shares yet".to_owned()
-    } else if let Some(subject) = admin.api.inventory.find_pending() {
-        format!("the node is restoring {subject}")
-    } else {
-        return Ok("ready\n");
+    let describe_restoration = || {
+        Some(format!(
+            "the node is restoring {}",
+            admin.api.inventory.find_pending()?
+        ))
     };
-    Err(HttpError::new(ErrorCode::Recovering, message))
+    match find_round_obstacle(&status).or_else(describe_restoration) {
+        Some(message) => Err(HttpError::new(ErrorCode::Recovering, message)),
+        None => Ok("ready\n"),
+    }
+}
+
+/// Returns why the node cannot do its part in the current round.
+fn find_round_obstacle(status: &NodeStatus) -> Option<String> {
+    let needs_share = (Phase::Bidding..=Phase::Decrypting).contains(&status.phase);
+    if status.is_disk_stalled {
+        Some("a write has waited over 5 s for a disk".to_owned())
+    } else if status.is_recovering {
+        Some("the node is catching up".to_owned())
+    } else if status.is_resuming {
+        let count = status.verification_backlog;
+        Some(format!(
+            "the node is restoring the round's bids; {count} are queued"
+        ))
+    } else {
+        (needs_share && !status.has_key_share).then(|| "the node has no key shares yet".to_owned())
+    }
 }
 
 async fn get_status(State(admin): State<Arc<Admin>>) -> HttpResult<Json<AdminStatus>> {
@@ -237,4 +248,40 @@ async fn post_command(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_replica::{Backend, Config, Limits, Now, Policy, Replica, StoredState};
+
+    use super::*;
+    use crate::test_support::{create_committee, create_key};
+
+    #[test]
+    fn node_is_not_ready_with_a_stalled_disk_or_without_a_needed_share() {
+        let config = Config {
+            committee: create_committee(&[1, 2], 1),
+            identity: create_key(1),
+            policy: Policy::default(),
+            limits: Limits::default(),
+            worker_count: 1,
+            backend: Backend::PORTABLE,
+        };
+        let rng = Box::new(crate::workers::SYSTEM_RNG);
+        let mut status =
+            Replica::new(config, StoredState::default(), rng, Now::default()).get_status();
+        (status.is_recovering, status.is_resuming) = (false, false);
+        for (phase, is_disk_stalled, is_ready) in [
+            (Phase::Claiming, false, true),
+            (Phase::Claiming, true, false),
+            (Phase::Decrypting, false, false),
+        ] {
+            (status.phase, status.is_disk_stalled) = (phase, is_disk_stalled);
+            assert_eq!(
+                find_round_obstacle(&status).is_none(),
+                is_ready,
+                "{phase:?}"
+            );
+        }
+    }
 }

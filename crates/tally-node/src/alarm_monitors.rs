@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tally_protocol::NodeId;
+use tally_protocol::PublicKey;
 use tally_protocol::api::{Alarm, AlarmKind, Phase};
 
 use crate::NodeConfig;
@@ -17,14 +17,16 @@ use crate::network::run_blocking;
 pub(crate) async fn monitor_certificate(
     certificate: Arc<ApiCertificate>,
     config: NodeConfig,
-    node: NodeId,
+    public_key: PublicKey,
     alarms: Alarms,
 ) {
     loop {
         let (certificate, config) = (certificate.clone(), config.clone());
         let alarm = run_blocking(move || {
+            // A successor's file can give this node another number.
+            let committee = config.load_committee().ok()?;
             certificate.find_alarm(
-                config.load_committee().ok()?.get_member(node)?,
+                committee.get_member(committee.find_node(&public_key)?)?,
                 get_wall_time(),
             )
         });

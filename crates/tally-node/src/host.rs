@@ -106,6 +106,7 @@ impl Host {
             };
             inbox.push_local(round, event);
         };
+        let store = self.metrics.write_timers[directory as usize].wrap_store(store);
         let group_seconds = self.metrics.get_sync_histogram(directory);
         Writer::start(|writes| {
             spawn_thread(name, &self.inbox, move || {

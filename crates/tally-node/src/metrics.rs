@@ -16,7 +16,7 @@ use tally_replica::Directory;
 
 use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
-use crate::storage::DiskStatus;
+use crate::storage::{DiskStatus, WriteTimer};
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -32,6 +32,8 @@ pub(crate) struct LinkMetrics {
 #[derive(Clone)]
 pub(crate) struct Metrics {
     pub alarms: Alarms,
+    /// One for each [`Directory`].
+    pub write_timers: [WriteTimer; 2],
     pub http: HttpMetrics,
     pub step_seconds: Histogram,
     pub failed_handshakes: Counter,
@@ -71,6 +73,7 @@ impl Metrics {
         }
         Self {
             alarms: Alarms::default(),
+            write_timers: Default::default(),
             http: HttpMetrics::register(&mut registry),
             step_seconds: add!(
                 "replica_step_seconds",
@@ -225,6 +228,11 @@ fn list_node_gauges(status: &NodeStatus, threshold: usize) -> Vec<GaugeSample> {
             "key_share_alarm",
             "Whether too few live nodes hold key shares to decrypt the round",
             status.has_alarm(AlarmKind::KeyShareShortage).into(),
+        ),
+        (
+            "disk_stalled",
+            "Whether a write has waited over 5 s for a disk",
+            status.is_disk_stalled.into(),
         ),
         (
             "missing_archives",

@@ -118,7 +118,7 @@ fn start_api_tasks(
         tokio::spawn(monitor_certificate(
             certificate,
             config.clone(),
-            node,
+            api.identity.public_key(),
             api.metrics.alarms.clone(),
         ));
     }

@@ -28,13 +28,7 @@ impl SuccessionProgress {
             if succession.signatures.iter().any(|entry| entry.0 == node) {
                 return Ok(());
             }
-            let key = match config.committee.get_succession_key(node) {
-                Some(public_key) if public_key != config.identity.public_key() => {
-                    storage.get_succession_keys().find_key(&public_key)?
-                }
-                _ => Some(config.identity.clone()),
-            };
-            match key {
+            match storage.find_succession_key(node, &config.identity)? {
                 Some(key) => replica.add_successor_signature(key.sign(&digest)),
                 None => tracing::warn!("cannot sign the successor without the succession key"),
             }

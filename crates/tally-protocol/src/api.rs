@@ -261,12 +261,18 @@ define_json! {
         pub proposals: Vec<ProposalStatus>,
         /// The most recent rounds that this node knows to have ended, oldest first.
         pub ended_rounds: Vec<EndedRound>,
-        /// The ended rounds whose archive the node should serve, but does not have.
+        /// The ended rounds whose archive, receipts or documents the node should serve, but does not have.
         #[serde(default)]
         pub missing_archives: Vec<RoundId>,
         /// The ended rounds whose awards were published, but are not on the node.
         #[serde(default)]
         pub missing_awards: Vec<RoundId>,
+        /// Whether a write has waited over 5 s for a disk. The node then signs no receipt.
+        #[serde(default)]
+        pub is_disk_stalled: bool,
+        /// Whether the node has lost the key with which it would sign a successor.
+        #[serde(default)]
+        pub lacks_succession_key: bool,
     }
 
     /// The reply to a proposal that the node has passed to the log.

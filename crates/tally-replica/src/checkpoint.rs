@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, Checkpoint, Conclusion, ItemKind, Record, RecordBody, Signed, VerifiedRound,
+    Certificate, Checkpoint, Conclusion, ItemKind, PublishedResult, Record, RecordBody, Signed,
+    VerifiedRound,
 };
 
 use crate::context::{Context, WriteTicket};
@@ -31,6 +32,8 @@ pub(crate) struct FinalPlan(pub Result<(Box<Conclusion>, Bytes), BatchId>);
 pub(crate) struct Checkpointer {
     /// The certified round, once it is in the stored plan.
     pub round: Option<Arc<VerifiedRound>>,
+    /// The certified result, and the write of the first plan that has it.
+    result: Option<(Arc<PublishedResult>, WriteTicket)>,
     /// The archive up to the result. It is stored, so that a restarted node serves it without a
     /// quorum. The whole one replaces it when the round ends.
     pub plan: Option<Arc<ArchivePlan>>,
@@ -58,13 +61,21 @@ impl Checkpointer {
             result: plan.result,
             ..ArchivePlan::default()
         };
-        let plan = stored_plan.filter(|plan| plan.result.is_some());
+        let result = stored_plan.as_ref().and_then(|plan| plan.result.clone());
+        let plan = stored_plan.filter(|plan| plan.result.is_some() && !plan.records.is_empty());
         Self {
+            result: result.map(|result| (result, WriteTicket::default())),
             round: round.map(|round| Arc::new(round.with_backend(context.config.backend))),
             stored_conclusion: plan.as_ref().and_then(ArchivePlan::get_conclusion),
             plan: plan.map(truncate).map(Arc::new),
             ..Self::default()
         }
+    }
+
+    /// Returns the result once it is synced, so that a restarted node still serves it.
+    pub fn get_result(&self, context: &Context) -> Option<Arc<PublishedResult>> {
+        let (result, ticket) = self.result.as_ref()?;
+        context.is_synced(*ticket).then(|| result.clone())
     }
 
     /// Takes an authentic, synced record.
@@ -114,8 +125,16 @@ impl Checkpointer {
                 result: Some(result.clone()),
                 ..create_plan()
             };
-            context.write(Write::ArchivePlan(encode_versioned(&plan).into()));
+            self.store_result(context, &plan);
             self.plan = Some(Arc::new(plan));
+        } else if let (None, Some(result)) = (&self.result, &decryption.result) {
+            // The shares of the chunks that peers decrypted are not verified yet.
+            let plan = ArchivePlan {
+                result: Some(result.clone()),
+                records: Vec::new(),
+                ..create_plan()
+            };
+            self.store_result(context, &plan);
         }
         match (ledger.stage, &self.plan) {
             _ if self.is_planned => {}
@@ -138,6 +157,11 @@ impl Checkpointer {
                 signature,
             });
         }
+    }
+
+    fn store_result(&mut self, context: &mut Context, plan: &ArchivePlan) {
+        let ticket = context.write(Write::ArchivePlan(encode_versioned(plan).into()));
+        self.result = (self.result.take()).or(plan.result.clone().zip(Some(ticket)));
     }
 
     fn store_plan(&mut self, context: &mut Context, conclusion: Conclusion, plan: Bytes) {

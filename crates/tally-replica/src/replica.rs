@@ -157,10 +157,9 @@ impl Replica {
         self.checkpointer.round.clone()
     }
 
-    /// Returns the result, once this node has decrypted it, in any run, and a quorum has signed it.
+    /// Returns the result, once a quorum has signed it and this node has stored it.
     pub fn get_result(&self) -> Option<Arc<PublishedResult>> {
-        let stored = || self.get_archive_plan()?.result.clone();
-        self.decryption.result.clone().or_else(stored)
+        self.checkpointer.get_result(&self.context)
     }
 
     /// Returns the layout of the archive up to the result, once that is certified and this node has

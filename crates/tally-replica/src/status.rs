@@ -75,6 +75,8 @@ impl Replica {
             is_resuming: self.is_resuming,
             missing_archives: Vec::new(),
             missing_awards: Vec::new(),
+            is_disk_stalled: false,
+            lacks_succession_key: false,
             alarms: (self.get_halt_alarm().into_iter())
                 .chain(self.share_monitor.get_alarm(context))
                 .collect(),

@@ -92,7 +92,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             threshold,
             first_round,
             previous,
-            output,
+            output: output_path,
         } => {
             let mut members = members
                 .iter()
@@ -111,14 +111,28 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             })?;
             if let Some(path) = previous {
                 let previous = read_committee(&path)?;
+                let same = previous.find_committee(committee.id());
                 ensure!(
-                    previous.id() == committee.id() || previous.file().first_round.0 < first_round,
-                    "--previous has another fingerprint, so --first-round must be after its first_round {}",
+                    same.is_some() || previous.file().first_round.0 <= first_round,
+                    "--previous has another fingerprint, so --first-round must be at least its first_round {}",
                     previous.file().first_round
                 );
+                if let Some(same) = same {
+                    // The fingerprint does not cover these keys, and clients keep those of their file.
+                    let mut file = committee.file().clone();
+                    for (member, earlier) in file.members.iter_mut().zip(&same.file().members) {
+                        member.succession_key = earlier.succession_key;
+                    }
+                    committee = Committee::new(file)?;
+                } else if previous.file().first_round.0 == first_round {
+                    output.print_message(&format!(
+                        "warning: this committee takes the place of --previous, which has another fingerprint \
+                         and the same first round; nodes refuse it if round {first_round} has been opened"
+                    ));
+                }
                 committee = committee.continue_chain(&previous);
             }
-            write_file(&output, |file| {
+            write_file(&output_path, |file| {
                 file.write_all(committee.to_toml().as_bytes())
             })?;
             committee

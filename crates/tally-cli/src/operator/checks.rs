@@ -261,13 +261,50 @@ impl NodeReports {
         Check::new("versions", severity, Vec::from_iter(versions).join(", "))
     }
 
+    /// Explains why `committee` cannot certify a successor, if too many nodes have lost their key for it.
+    pub fn find_signer_shortage(&self, committee: &Committee) -> Option<String> {
+        let (lacking, threshold) = (
+            self.list_nodes_without_succession_key(),
+            committee.threshold(),
+        );
+        let count = committee.node_count() - lacking.len();
+        let nodes = format_nodes(lacking).filter(|_| count < threshold)?;
+        Some(format!(
+            "at most {count} nodes can sign a successor, and {threshold} are needed, so every firm and client \
+             must install its file; the succession key is lost on: {nodes}"
+        ))
+    }
+
+    fn list_nodes_without_succession_key(&self) -> Vec<NodeId> {
+        let lacking = self.statuses().filter(|status| status.lacks_succession_key);
+        lacking.map(|status| status.node).collect()
+    }
+
+    fn check_succession_keys(&self, committee: &Committee, median: &NodeStatus) -> Check {
+        // Before a manifest, only a successor can have been adopted.
+        let has_successor = median.phase == Phase::AwaitingManifest
+            && median.proposals.iter().any(|proposal| proposal.is_adopted);
+        let lacking = format_nodes(self.list_nodes_without_succession_key());
+        let (severity, detail) = match (self.find_signer_shortage(committee), lacking) {
+            (Some(detail), _) if has_successor => (Severity::Failure, detail),
+            (Some(detail), _) => (Severity::Warning, detail),
+            (None, Some(nodes)) => (Severity::Ok, format!("enough are left; lost on: {nodes}")),
+            (None, None) => (
+                Severity::Ok,
+                "no answering node has lost its key".to_owned(),
+            ),
+        };
+        Check::new("succession keys", severity, detail)
+    }
+
     pub fn run_checks(&self, committee: &Committee) -> Vec<Check> {
         let Some(median) = self.get_median_status() else {
             return vec![Check::judge_margin("ready nodes", 0, committee)];
         };
         let ready = || {
-            self.statuses()
-                .filter(|status| !status.is_recovering && status.round >= median.round)
+            self.statuses().filter(|status| {
+                !status.is_recovering && !status.is_disk_stalled && status.round >= median.round
+            })
         };
         let group = Group::find(ready());
         let mut checks = vec![Check::judge_margin(
@@ -282,6 +319,14 @@ impl NodeReports {
             checks.push(Check::judge_margin("key shares", holder_count, committee));
         }
 
+        let stalled = self.statuses().filter(|status| status.is_disk_stalled);
+        checks.push(Check::warn_about(
+            "disks",
+            stalled.map(|status| status.node),
+            "a write has stalled on",
+            "no write has stalled",
+        ));
+        checks.push(self.check_succession_keys(committee, median));
         let restoring = self
             .statuses()
             .filter(|status| status.is_resuming || !status.missing_archives.is_empty());

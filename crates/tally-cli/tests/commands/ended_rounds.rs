@@ -196,3 +196,43 @@ fn node_that_missed_the_last_refusal_does_not_call_it_late() {
         json!(["duplicate"])
     );
 }
+
+#[test]
+fn damage_that_a_read_finds_is_repaired_from_peers() {
+    let mut workspace = run_first_round();
+    workspace.run_command("exchange award --round 1", 0);
+    let ids = list_field(
+        &workspace.run_json("carrier status --round 1 --directory A", 0)["lanes"],
+        "id",
+    );
+    let directory = workspace.get_path("data-1/round-1");
+    let read_answers = |workspace: &Workspace| {
+        let download = |name| workspace.send_api_request(1, &format!("/v1/rounds/1/{name}"), "");
+        let standings = fs::read(directory.join("standings")).unwrap();
+        (
+            download("result").0,
+            download("awards"),
+            workspace.query_verdicts(1, 1, &ids),
+            standings,
+        )
+    };
+    wait_until(|| directory.join("lane-openings").exists().then_some(()));
+    let expected = read_answers(&workspace);
+    for name in [
+        "archive-plan",
+        "outcomes",
+        "certificates",
+        "lane-openings",
+        "standings",
+    ] {
+        workspace.restart_nodes(&[1]);
+        let mut bytes = fs::read(directory.join(name)).unwrap();
+        bytes.iter_mut().step_by(50).for_each(|byte| *byte ^= 1);
+        fs::write(directory.join(name), bytes).unwrap();
+        if name == "standings" {
+            // No request of this test reads that file, so the check after a start must find it.
+            workspace.restart_nodes(&[1]);
+        }
+        wait_until(|| (read_answers(&workspace) == expected).then_some(()));
+    }
+}

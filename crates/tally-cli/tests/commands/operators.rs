@@ -470,3 +470,18 @@ fn node_exits_with_the_cause_when_a_write_fails() {
         "{log}"
     );
 }
+
+#[test]
+fn start_on_a_full_disk_has_an_exit_code_that_the_unit_retries() {
+    let firms = Firms::new(&["a", "b"]);
+    firms.assemble_committee(&["a", "b"], "--first-round 1");
+    let script = "trap '' XFSZ; ulimit -f 0; exec \"$0\" node --config a.toml";
+    let mut command = Command::new("sh");
+    let output = command
+        .current_dir(firms.get_path(""))
+        .args(["-c", script, TALLY])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("File too large"));
+    assert_eq!(output.status.code(), Some(1));
+}

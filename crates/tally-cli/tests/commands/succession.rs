@@ -399,6 +399,7 @@ fn committee_without_succession_keys_certifies_with_its_identities() {
     let mut workspace = cancel_first_round();
     for node in 1..=4 {
         fs::remove_file(workspace.get_path(&format!("keys-{node}/succession-0"))).unwrap();
+        fs::remove_file(workspace.get_path(&format!("keys-{node}/committees.toml"))).unwrap();
         workspace.write_public_part("export", node);
     }
     workspace.assemble_firms(&[1, 2, 3, 4], "exchange.key", "--first-round 1");
@@ -492,4 +493,63 @@ fn uncertified_successor_cannot_start_over_an_open_round_unless_that_is_abandone
     );
     workspace.restart_node(1);
     wait_until(|| (!key_path.exists()).then_some(()));
+}
+
+#[test]
+fn reassembled_file_keeps_the_succession_keys_that_clients_have() {
+    let workspace = cancel_first_round();
+    workspace.copy_file("committee.toml", "old.toml");
+    workspace.write_public_part("renew", 1);
+    fs::remove_file(workspace.get_path("keys-2/succession-0")).unwrap();
+    workspace.write_public_part("export", 2);
+    workspace.assemble_firms(&[1, 2, 3, 4], "exchange.key", "--previous old.toml");
+    assert_eq!(
+        workspace.read_text("committee.toml"),
+        workspace.read_text("old.toml")
+    );
+    workspace.assemble_firms(&[1, 2, 3, 4], "exchange.key", "--first-round 1");
+    workspace.assert_output(
+        "node check --config node-3.toml",
+        2,
+        "other succession keys",
+    );
+}
+
+#[test]
+fn successor_that_cannot_be_signed_or_cannot_serve_earlier_rounds_is_not_approved() {
+    let mut workspace = cancel_first_round();
+    (5..=6).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    let (_, approve) = workspace.prepare_successor(&[5, 6], "exchange.key", 2);
+    workspace.assert_output(
+        &format!("{approve} --config node-3.toml"),
+        1,
+        "no node of this committee",
+    );
+
+    for node in [1, 2] {
+        fs::remove_file(workspace.get_path(&format!("keys-{node}/succession-0"))).unwrap();
+    }
+    workspace.restart_nodes(&[1, 2]);
+    let (_, approve) = workspace.prepare_successor(&[1, 2, 3], "exchange.key", 2);
+    for line in [
+        &format!("{approve} --config node-3.toml"),
+        "status --strict",
+    ] {
+        workspace.assert_output(line, 1, "at most 2 nodes can sign a successor");
+    }
+}
+
+#[test]
+fn firm_is_replaced_before_the_first_round() {
+    let mut workspace = Workspace::new();
+    workspace.start_committee(|_, _| ());
+    workspace.stop_node(1);
+    workspace.assemble_firms(
+        &[2, 3, 4],
+        "exchange.key",
+        "--first-round 1 --previous committee.toml",
+    );
+    workspace.restart_nodes(&[2, 3, 4]);
+    workspace.run_command("exchange cancel --round 1 --reason test", 0);
+    workspace.wait_for_round_everywhere(2);
 }

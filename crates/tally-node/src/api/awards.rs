@@ -11,7 +11,7 @@ use axum::body::{Body, HttpBody};
 use axum::extract::State;
 use axum::http::Uri;
 use tally_protocol::api::ErrorCode;
-use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned, encode, encode_versioned};
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
     Certificate, Checkpoint, Committee, Digest, ExchangeSigned, LaneIndex, LaneOpenings, Notice,
     PublicKey, PublishedDeclarations, ReadToken, RoundId, SelectionRequest, Statement,
@@ -156,12 +156,10 @@ pub(super) async fn get_standing(
 ) -> HttpResult<Confidential<Vec<u8>>> {
     api.authorize(round, &uri, Reader::Carrier(key)).await?;
     let awards = api.get_awards(round).await?;
-    let carrier = find_carrier(&api.get_round(round).await?.0, &key)?;
-    let checkpoint = encode(&awards.checkpoint);
-    let standing = api.read_disk(move || awards.store.read_standing(carrier));
-    Ok(Confidential(
-        [vec![PROTOCOL_VERSION], standing.await?, checkpoint].concat(),
-    ))
+    let round = api.get_round(round).await?.0.clone();
+    let carrier = find_carrier(&round, &key)?;
+    let read = move || (awards.store).read_standing(&round, carrier, awards.checkpoint.clone());
+    Ok(Confidential(encode_versioned(&api.read_disk(read).await?)))
 }
 
 /// Get the exchange's sealed notice to a carrier that declared, once the awards are published.

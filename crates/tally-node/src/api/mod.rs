@@ -44,7 +44,7 @@ use crate::storage::Storage;
 /// What the handlers share.
 pub(crate) struct Api {
     pub committee: Committee,
-    identity: SigningKey,
+    pub identity: SigningKey,
     pub inbox: Arc<Inbox>,
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,

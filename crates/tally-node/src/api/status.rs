@@ -19,6 +19,7 @@ use super::representation::{accepts_gzip, compress, describe_encoding};
 use super::requests::{WaitParameters, WaitQuery, get_max_wait};
 use crate::http::{HttpError, HttpResult};
 use crate::inbox::Priority;
+use crate::storage::WriteTimer;
 
 /// How long one snapshot is served. It bounds what any number of clients cost the replica's thread.
 const MAX_AGE: Duration = Duration::from_millis(25);
@@ -64,6 +65,8 @@ impl Api {
         status
             .ended_rounds
             .retain(|ended| ended.round < status.round);
+        status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled);
+        status.lacks_succession_key = self.storage.lacks_succession_key;
         status.alarms.extend(self.metrics.alarms.list_active());
         let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
         let snapshot = Snapshot {

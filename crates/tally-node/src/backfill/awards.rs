@@ -1,22 +1,18 @@
 //! Restores the exchange's notices and openings, which outlast a round's retention period.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use tally_protocol::api::EndedRound;
-use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{
-    CarrierIndex, Checkpoint, Digest, ExchangeSigned, LaneOpenings, NodeId, NodeSet, RoundId,
-    Statement, VerifiedRound,
-};
+use tally_protocol::{CarrierIndex, Checkpoint, NodeId, NodeSet, RoundId};
 use tally_replica::MAX_ENDED_ROUNDS;
 
 use super::Inventory;
 use super::attempts::{Offers, Part};
 use super::client::{Client, STATE_TIMEOUT};
+use super::inspection::MIN_INSPECTION_INTERVAL;
 use super::protocol::{Query, REPLY_SIZE, Reply};
-use crate::storage::AwardStore;
 
 /// What this node knows of the awards that it lacks.
 #[derive(Default)]
@@ -25,6 +21,9 @@ pub(super) struct AwardStates {
     published: BTreeSet<RoundId>,
     /// The rounds whose awards this node has had at any time.
     received: BTreeSet<RoundId>,
+    /// The rounds whose award files this run has checked, and whether it could read them.
+    checked: BTreeMap<RoundId, bool>,
+    last_check_time: Option<Instant>,
 }
 
 impl Inventory {
@@ -47,9 +46,17 @@ impl Inventory {
 
     /// Returns the rounds whose awards were published, and are not on this node.
     pub fn list_missing_awards(&self) -> Vec<RoundId> {
-        let published = &mut self.awards.lock().published;
-        published.retain(|round| !self.storage.has_awards(*round));
-        published.iter().copied().collect()
+        let states = &mut *self.awards.lock();
+        states
+            .published
+            .retain(|round| !self.storage.has_awards(*round));
+        let unreadable = (states.checked.iter())
+            .filter(|(round, is_readable)| !**is_readable && states.received.contains(round));
+        let rounds = states
+            .published
+            .iter()
+            .chain(unreadable.map(|(round, _)| round));
+        Vec::from_iter(BTreeSet::from_iter(rounds.copied()))
     }
 
     /// Returns whether `round` is neither cancelled nor awarded, as far as this node knows.
@@ -64,6 +71,46 @@ impl Inventory {
         (self.list_rounds()).find(|round| {
             !self.attempts.is_lost(*round, Part::Awards) && self.can_lack_awards(*round)
         })
+    }
+
+    /// Checks the award files in which a read has failed, and if `is_idle` those of one more round.
+    /// Returns whether it has found damage.
+    pub(super) fn check_award_files(&self, is_idle: impl FnOnce() -> bool) -> bool {
+        let last_check_time = self.awards.lock().last_check_time;
+        if last_check_time.is_some_and(|time| time.elapsed() < MIN_INSPECTION_INTERVAL) {
+            return false;
+        }
+        let (mut rounds, is_idle) = (self.storage.take_suspect_awards(), is_idle());
+        let states = self.awards.lock();
+        rounds.extend(
+            states
+                .checked
+                .iter()
+                .filter_map(|(round, is_readable)| (!is_readable).then_some(round)),
+        );
+        rounds.extend(
+            (states.received.iter()).rfind(|round| is_idle && !states.checked.contains_key(round)),
+        );
+        drop(states);
+        let mut has_damage = false;
+        for round in rounds {
+            let result = self.storage.check_awards(round);
+            self.awards.lock().checked.insert(round, result.is_ok());
+            match result {
+                Ok(false) => {}
+                Ok(true) => {
+                    tracing::warn!(%round, "found damage in a round's standings or awards");
+                    self.attempts.clear_part(round, Part::Awards);
+                    self.report_change();
+                    has_damage = true;
+                }
+                Err(error) => {
+                    tracing::warn!(%round, error = format!("{error:#}"), "cannot check a round's awards")
+                }
+            }
+        }
+        self.awards.lock().last_check_time = Some(Instant::now());
+        has_damage
     }
 
     /// Records the rounds whose awards this node has had at any time.
@@ -138,8 +185,11 @@ impl Client {
     }
 
     fn restore_awards(&self, id: RoundId, peer: NodeId) -> Result<()> {
-        let (round, checkpoint, store) = self.open_award_store(id)?;
-        let committee = round.committee();
+        let storage = &self.inventory.storage;
+        let (round, declarations) = storage.read_declared_round(id)?;
+        storage.write_standings(&round, &declarations)?;
+        let store = (storage.open_award_store(id)?).context("the standings are missing")?;
+        let verifier = storage.create_award_verifier(id)?;
         let mut start = CarrierIndex(0);
         loop {
             let Reply::Notices(notices) = self.fetch_part(peer, id, Query::Notices(start))? else {
@@ -148,9 +198,7 @@ impl Client {
             for notice in &notices {
                 let carrier = notice.statement.carrier;
                 ensure!(
-                    notice.statement.checkpoint == checkpoint
-                        && carrier >= start
-                        && notice.verify_signature(committee).is_ok(),
+                    carrier >= start && verifier.is_authentic(notice),
                     "the notice for the carrier with index {carrier} is invalid or out of order"
                 );
                 start = CarrierIndex(carrier.0.saturating_add(1));
@@ -163,27 +211,10 @@ impl Client {
         let Reply::Openings(body) = self.fetch_part(peer, id, Query::Openings)? else {
             bail!("the peer no longer has the awards");
         };
-        let openings: ExchangeSigned<LaneOpenings> = decode_versioned(&body)?;
-        ensure!(
-            openings.statement.checkpoint == checkpoint
-                && openings.verify_signature(committee).is_ok(),
-            "the exchange has not signed the openings for this round"
-        );
+        verifier.verify_openings(&body)?;
         self.inventory.record_awards(id);
-        Ok(store.publish_openings(&body)??)
-    }
-
-    /// Returns round `id`, the digest of its checkpoint and its store.
-    fn open_award_store(&self, id: RoundId) -> Result<(VerifiedRound, Digest, Arc<AwardStore>)> {
-        let storage = &self.inventory.storage;
-        let (plan, checkpoint) =
-            (storage.read_final_plan(id)?).context("the round's documents are missing")?;
-        let (certified, (_, declarations)) =
-            (plan.round.zip(plan.declarations)).context("the round has no declarations")?;
-        let round = VerifiedRound::new(&storage.get_chain(), certified)?;
-        storage.write_standings(&round, &declarations)?;
-        let store = storage.open_award_store(id)?;
-        let digest = checkpoint.statement.get_digest(round.committee());
-        Ok((round, digest, store.context("the standings are missing")?))
+        store.publish_openings(&body)??;
+        self.inventory.report_change();
+        Ok(())
     }
 }

@@ -55,7 +55,9 @@ impl Client {
         let (mut next_pass, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
         let mut last_round = None;
         loop {
-            let has_changed = inventory.inspect_suspect_rounds();
+            let is_idle = || !self.is_close_near() && inventory.find_pending().is_none();
+            let has_changed =
+                inventory.inspect_suspect_rounds() | inventory.check_award_files(is_idle);
             if std::mem::replace(&mut last_round, inventory.list_rounds().next()) != last_round
                 || has_changed
             {

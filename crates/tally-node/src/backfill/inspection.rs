@@ -13,7 +13,7 @@ use super::protocol::{ArchiveState, RoundSummary};
 use crate::clock::get_wall_time;
 
 /// It bounds the work that requests for a missing part can cause.
-const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
+pub(super) const MIN_INSPECTION_INTERVAL: Duration = Duration::from_secs(10);
 const PARTS: [Part; 3] = [Part::Archive, Part::Outcomes, Part::Documents];
 
 #[derive(Clone, Copy)]

@@ -7,8 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use tally_protocol::{Certificate, Checkpoint, NodeId, NodeSet, RoundId, Timestamp};
-use tally_replica::{ArchivePlan, Batch, BatchSource};
+use tally_protocol::{
+    Certificate, CertifiedRound, Checkpoint, Committee, NodeId, NodeSet, PublishedResult, RoundId,
+    Timestamp, VerifiedRound,
+};
+use tally_replica::{AcceptedItems, ArchivePlan, Batch, BatchId, BatchSource};
 
 use super::attempts::Part;
 use super::client::Client;
@@ -17,7 +20,31 @@ use super::protocol::{ArchiveState, MAX_REQUESTED_BATCHES, Query, REPLY_SIZE, Re
 use super::reports::Reports;
 use crate::storage::{BatchIndex, Restoration};
 
+/// The size of a plan up to its result, and so until its number of bids is known.
 const MAX_PLAN_SIZE: usize = 256 << 20;
+/// What a bid can add after the result: its declaration, in a batch of its own.
+const MAX_PLAN_SIZE_PER_BID: usize = 128;
+
+/// Returns the largest size of the plan that starts with `prefix`, from its certified number of bids.
+fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
+    type Ids = Vec<BatchId>;
+    let (round, _, _, _, result): (
+        Option<CertifiedRound>,
+        Ids,
+        Vec<AcceptedItems>,
+        Ids,
+        Option<PublishedResult>,
+    ) = borsh::BorshDeserialize::deserialize(&mut prefix)
+        .context("the plan is too large before its result")?;
+    let (round, result) = round
+        .zip(result)
+        .context("the plan is too large for one without a result")?;
+    result.verify(&VerifiedRound::new(chain, round)?)?;
+    let bid_count: usize = (result.lanes.iter())
+        .map(|lane| lane.bids.bid_count as usize)
+        .sum();
+    Ok((MAX_PLAN_SIZE + bid_count * MAX_PLAN_SIZE_PER_BID).min(u32::MAX as usize))
+}
 
 impl Client {
     /// Restores the archive of `round`, unless it has expired and a weak quorum has exported it.
@@ -77,8 +104,8 @@ impl Client {
         peer: NodeId,
         create_query: fn(u32) -> Query,
     ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
-        let mut bytes = Vec::new();
-        while bytes.len() < MAX_PLAN_SIZE {
+        let (mut bytes, mut max_size) = (Vec::new(), MAX_PLAN_SIZE);
+        while bytes.len() < max_size {
             let Reply::Plan(part) =
                 self.fetch_part(peer, round, create_query(bytes.len() as u32))?
             else {
@@ -95,9 +122,11 @@ impl Client {
                     "the plan does not match the checkpoint of round {round}"
                 );
                 return Ok((plan, checkpoint));
+            } else if max_size == MAX_PLAN_SIZE && bytes.len() >= max_size {
+                max_size = get_max_plan_size(&self.inventory.storage.get_chain(), &bytes)?;
             }
         }
-        bail!("the plan has more than {MAX_PLAN_SIZE} bytes")
+        bail!("the plan has more than {max_size} bytes")
     }
 
     /// Fetches the missing and damaged batches, from each of `sources` until it supplies no more.

@@ -18,6 +18,80 @@ use super::*;
 const ROUND: RoundId = RoundId(1);
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
+fn copy_directory(source: &Path, target: &Path) {
+    let mut command = std::process::Command::new("cp");
+    assert!(
+        command
+            .arg("-r")
+            .args([source, target])
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+fn open_inventory(root: &Path, committee: &Committee, identity: &SigningKey) -> Arc<Inventory> {
+    let storage = Storage::open(&root.join("keys"), &root.join("data"), committee, identity);
+    Arc::new(Inventory::new(
+        Arc::new(storage.unwrap()),
+        committee.clone(),
+        identity.clone(),
+        CENTURY,
+    ))
+}
+
+/// Opens a copy at `root` of the fixture of `version`.
+fn open_fixture(version: &str, root: &Path) -> Arc<Inventory> {
+    copy_directory(
+        &Path::new(env!("CARGO_MANIFEST_DIR"))
+            .join("../../fixtures")
+            .join(version),
+        root,
+    );
+    std::fs::set_permissions(root.join("keys/identity"), PermissionsExt::from_mode(0o600)).unwrap();
+    let committee =
+        Committee::from_toml(&std::fs::read_to_string(root.join("committee.toml")).unwrap());
+    open_inventory(
+        root,
+        &committee.unwrap(),
+        &read_key_file(&root.join("keys/identity")).unwrap(),
+    )
+}
+
+/// Starts the backfill of `target`, whose peers all answer from `source` through `alter_reply`.
+fn start_backfill(
+    source: Arc<Inventory>,
+    target: &Arc<Inventory>,
+    alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
+) -> Arc<Backfill> {
+    let receiver = Arc::new(OnceLock::<std::sync::Weak<Backfill>>::new());
+    let send_message = {
+        let receiver = receiver.clone();
+        move |peers: NodeSet, message| {
+            let Message::BackfillRequest(bytes) = message else {
+                panic!("nobody sends the target a request")
+            };
+            let request: Request = borsh::from_slice(&bytes).unwrap();
+            for peer in peers.iter() {
+                let mut reply = Server::default().answer_request(&source, &request).unwrap();
+                alter_reply(&mut reply);
+                if let Some(backfill) = receiver.wait().upgrade() {
+                    backfill.handle_reply(peer, encode(&(request.nonce, reply)));
+                }
+            }
+        }
+    };
+    let node = target
+        .committee
+        .find_node(&target.identity.public_key())
+        .unwrap();
+    let backfill = Arc::new(
+        Backfill::start(target, node, 2, &Arc::default(), Arc::new(send_message)).unwrap(),
+    );
+    receiver.set(Arc::downgrade(&backfill)).unwrap();
+    backfill
+}
+
 /// Runs backfill until it settles, while all peers answer from the fixture through `alter_reply`.
 /// Returns the final state, and whether the plan, and whether the standings with their notices, equal
 /// the fixture's.
@@ -36,45 +110,13 @@ fn run_backfill_without(
 ) -> (ArchiveState, bool, bool) {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path().join("fixture");
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
-        .join("../../fixtures")
-        .join(version);
-    let copy_directory = |source: &Path, target: &Path| {
-        let mut command = std::process::Command::new("cp");
-        assert!(
-            command
-                .arg("-r")
-                .args([source, target])
-                .status()
-                .unwrap()
-                .success()
-        );
-    };
-    copy_directory(&fixture, &root);
+    let source = open_fixture(version, &root);
     if let Some(name) = lost_file {
-        copy_directory(&fixture.join("data"), directory.path());
+        copy_directory(&root.join("data"), directory.path());
         std::fs::remove_file(directory.path().join("data/round-1").join(name)).unwrap();
     }
-    std::fs::set_permissions(root.join("keys/identity"), PermissionsExt::from_mode(0o600)).unwrap();
-    let committee =
-        Committee::from_toml(&std::fs::read_to_string(root.join("committee.toml")).unwrap())
-            .unwrap();
-    let identity = read_key_file(&root.join("keys/identity")).unwrap();
-    let open_inventory = |root: &Path| {
-        let storage = Storage::open(
-            &root.join("keys"),
-            &root.join("data"),
-            &committee,
-            &identity,
-        );
-        Arc::new(Inventory::new(
-            Arc::new(storage.unwrap()),
-            committee.clone(),
-            identity.clone(),
-            CENTURY,
-        ))
-    };
-    let (source, target) = (open_inventory(&root), open_inventory(directory.path()));
+    let (committee, identity) = (source.committee.clone(), source.identity.clone());
+    let target = open_inventory(directory.path(), &committee, &identity);
     source.inspect_round(ROUND);
     let (expected_plan, checkpoint) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
     target
@@ -82,28 +124,7 @@ fn run_backfill_without(
         .end_round(checkpoint, crate::get_wall_time())
         .unwrap();
 
-    let receiver = Arc::new(OnceLock::<std::sync::Weak<Backfill>>::new());
-    let send_message = {
-        let receiver = receiver.clone();
-        move |peers: NodeSet, message| {
-            let Message::BackfillRequest(bytes) = message else {
-                panic!("nobody sends the target a request")
-            };
-            let request: Request = borsh::from_slice(&bytes).unwrap();
-            for peer in peers.iter() {
-                let mut reply = Server::default().answer_request(&source, &request).unwrap();
-                alter_reply(&mut reply);
-                if let Some(backfill) = receiver.wait().upgrade() {
-                    backfill.handle_reply(peer, encode(&(request.nonce, reply)));
-                }
-            }
-        }
-    };
-    let node = committee.find_node(&identity.public_key()).unwrap();
-    let backfill = Arc::new(
-        Backfill::start(&target, node, 2, &Arc::default(), Arc::new(send_message)).unwrap(),
-    );
-    receiver.set(Arc::downgrade(&backfill)).unwrap();
+    let _backfill = start_backfill(source, &target, alter_reply);
     let deadline = Instant::now() + Duration::from_secs(120);
     while target.find_pending().is_some() {
         assert!(Instant::now() < deadline, "backfill does not settle");
@@ -213,4 +234,66 @@ fn forged_or_incomplete_awards_of_an_expired_round_are_discarded() {
     });
     assert_eq!(result, (ArchiveState::Expired, false, true));
     assert!(has_valid_openings.load(Ordering::Relaxed));
+}
+
+#[test]
+fn documents_do_not_replace_a_plan_that_cannot_be_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] =
+        ["source", "target"].map(|name| open_fixture("0.3.0", &directory.path().join(name)));
+    source.inspect_round(ROUND);
+    let path = directory.path().join("target/data/round-1/archive-plan");
+    for path in [&path, &path.with_file_name("lane-openings")] {
+        std::fs::remove_file(path).unwrap();
+    }
+    // Opening this fails with another error than "not found".
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let (sender, plans) = unbounded();
+    let _backfill = start_backfill(source, &target, move |reply| match reply {
+        Reply::State(state) => *state = ArchiveState::Missing,
+        Reply::Plan(_) => _ = sender.send(()),
+        _ => {}
+    });
+    // A second transfer shows that the first has failed.
+    (0..2).for_each(|_| plans.recv_timeout(Duration::from_secs(120)).unwrap());
+    assert!(path.is_symlink());
+    assert_eq!(target.list_missing(), [ROUND]);
+}
+
+#[test]
+fn torn_notice_is_not_published() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("fixture");
+    let storage = &open_fixture("0.3.0", &root).storage;
+    let open_store = || storage.open_award_store(ROUND).unwrap().unwrap();
+    let body = storage.read_openings(ROUND).unwrap().unwrap();
+    let read_notice = |index| {
+        open_store()
+            .read_notice(tally_protocol::CarrierIndex(index))
+            .unwrap()
+    };
+    let (sealed, _) = (0..open_store().carrier_count)
+        .find_map(read_notice)
+        .unwrap();
+    let path = root.join("data/round-1/standings");
+    let mut bytes = std::fs::read(&path).unwrap();
+    let offset = bytes
+        .windows(sealed.len())
+        .position(|part| part == sealed)
+        .unwrap();
+    bytes[offset..offset + sealed.len()].fill(0);
+    std::fs::write(&path, bytes).unwrap();
+    std::fs::remove_file(path.with_file_name("lane-openings")).unwrap();
+    assert!(open_store().publish_openings(&body).unwrap().is_err());
+}
+
+/// Such peers know no summary.
+#[test]
+fn peers_of_the_previous_release_supply_the_outcomes() {
+    let (_, is_restored, has_awards) = run_backfill_without(Some("outcomes"), "0.3.0", |reply| {
+        if matches!(reply, Reply::Summary(_)) {
+            *reply = Reply::Awarded(Vec::new());
+        }
+    });
+    assert!(is_restored && has_awards);
 }

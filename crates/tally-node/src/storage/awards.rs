@@ -2,26 +2,31 @@
 //!
 //! The file `standings` has a table of offsets, then two sections per carrier: its standing with
 //! the Merkle path, and room for its notice. A notice's size follows from the standing, so posting
-//! cannot grow the file. Clients verify both, so the sections have no checksums.
+//! cannot grow the file. Both are verified when they are read, so the sections have no checksums.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use anyhow::Result;
-use parking_lot::RwLock;
-use tally_protocol::encoding::encode;
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, RwLock};
+use tally_protocol::encoding::{decode, encode};
 use tally_protocol::{
-    CarrierIndex, Declarations, ExchangeSigned, Notice, Ranking, RoundId, Signature, VerifiedRound,
+    CarrierIndex, Certificate, Checkpoint, Declarations, ExchangeSigned, Notice, PublishedStanding,
+    Ranking, RoundId, Signature, VerifiedRound,
 };
 
 use super::Storage;
-use super::files::{PathContext, Series, allow_missing, open_or_create, replace_file, sync_parent};
+use super::award_checks::AwardVerifier;
+use super::files::{
+    PathContext, Series, allow_missing, check_existence, open_or_create, replace_file, sync_parent,
+};
 
-const STANDINGS_FILE_NAME: &str = "standings";
+pub(super) const STANDINGS_FILE_NAME: &str = "standings";
 const OPENINGS_FILE_NAME: &str = "lane-openings";
 /// The openings while the notices that they vouch for are missing.
 const DETACHED_OPENINGS_FILE_NAME: &str = "detached-lane-openings";
@@ -52,10 +57,14 @@ pub(crate) struct AwardStore {
     pub max_notice_size: usize,
     /// Whether the openings are stored. From then on the notices are served, and never change.
     is_published: RwLock<bool>,
+    verifier: AwardVerifier,
+    /// The carriers whose notice this store has written since its last sync. A power loss or a failed
+    /// sync may have dropped a part of any other.
+    written: Mutex<BTreeSet<CarrierIndex>>,
 }
 
 impl Storage {
-    fn get_award_path(&self, round: RoundId, name: &str) -> PathBuf {
+    pub(super) fn get_award_path(&self, round: RoundId, name: &str) -> PathBuf {
         self.data_rounds.get_path(round.0).join(name)
     }
 
@@ -75,17 +84,19 @@ impl Storage {
     /// remember that.
     pub(crate) fn reconcile_award_marker(&self, round: RoundId) -> Result<bool> {
         let path = self.get_award_marker_path(round);
-        if !path.exists() && self.read_openings(round)?.is_some() {
+        if !check_existence(&path)?
+            && (self.has_awards(round) || self.read_openings(round)?.is_some())
+        {
             replace_file(&path, &[])?;
         }
-        Ok(path.exists())
+        check_existence(&path)
     }
 
     /// Opens the store of `round`, if [`Self::write_standings`] has made it. All callers share it.
     pub(crate) fn open_award_store(&self, round: RoundId) -> Result<Option<Arc<AwardStore>>> {
         let mut stores = self.award_stores.lock();
         let path = self.get_award_path(round, STANDINGS_FILE_NAME);
-        if !path.exists() {
+        if !check_existence(&path)? {
             stores.remove(&round);
             return Ok(None);
         }
@@ -93,13 +104,16 @@ impl Storage {
             return Ok(Some(store));
         }
         let (file, mut table_size) = (open_or_create(&path)?, [0; OFFSET_SIZE]);
-        (file.read_exact_at(&mut table_size, 0)).with_path("read", &path)?;
+        let verifier = self.create_award_verifier(round)?;
+        verifier.report_error((file.read_exact_at(&mut table_size, 0)).with_path("read", &path))?;
         let mut store = AwardStore {
             file,
             marker_path: self.get_award_marker_path(round),
             max_notice_size: 0,
             carrier_count: (u64::from_le_bytes(table_size) / (2 * OFFSET_SIZE as u64)) as u32,
             is_published: RwLock::new(self.has_awards(round)),
+            verifier,
+            written: Mutex::default(),
             path,
         };
         for carrier in (0..store.carrier_count).map(CarrierIndex) {
@@ -121,16 +135,12 @@ impl Storage {
     ) -> Result<()> {
         let mut stores = self.award_stores.lock();
         let path = self.get_award_path(round.id(), STANDINGS_FILE_NAME);
-        if path.exists() {
+        if check_existence(&path)? {
             return Ok(());
         }
         stores.remove(&round.id());
         // Openings vouch for notices that went with an earlier file.
-        let openings_path = path.with_file_name(OPENINGS_FILE_NAME);
-        let detached_path = path.with_file_name(DETACHED_OPENINGS_FILE_NAME);
-        allow_missing(fs::rename(&openings_path, detached_path))
-            .with_path("rename", &openings_path)?;
-        sync_parent(&path)?;
+        detach_openings(&path)?;
         let temporary_path = path.with_extension("tmp");
         write_sections(&open_or_create(&temporary_path)?, round, declarations)
             .with_path("write", &temporary_path)?;
@@ -138,17 +148,65 @@ impl Storage {
         sync_parent(&path)
     }
 
-    /// Returns the body that [`AwardStore::publish_openings`] has stored for `round`.
+    /// Returns the body that [`AwardStore::publish_openings`] has stored for `round`, unless it is damaged.
     pub(crate) fn read_openings(&self, round: RoundId) -> Result<Option<Vec<u8>>> {
         let read_file = |name| {
             let path = self.get_award_path(round, name);
             allow_missing(fs::read(&path)).with_path("read", &path)
         };
-        match read_file(OPENINGS_FILE_NAME)? {
-            None => read_file(DETACHED_OPENINGS_FILE_NAME),
-            body => Ok(body),
+        let body = match read_file(OPENINGS_FILE_NAME)? {
+            None => read_file(DETACHED_OPENINGS_FILE_NAME)?,
+            body => body,
+        };
+        let Some(body) = body else {
+            return Ok(None);
+        };
+        let verifier = self.create_award_verifier(round)?;
+        Ok((verifier
+            .report_error(verifier.verify_openings(&body))
+            .is_ok())
+        .then_some(body))
+    }
+}
+
+fn detach_openings(standings_path: &Path) -> Result<()> {
+    let path = standings_path.with_file_name(OPENINGS_FILE_NAME);
+    allow_missing(fs::rename(
+        &path,
+        path.with_file_name(DETACHED_OPENINGS_FILE_NAME),
+    ))
+    .with_path("rename", &path)?;
+    sync_parent(&path)
+}
+
+fn get_table_size(round: &VerifiedRound) -> u64 {
+    ((2 * round.manifest().carriers.len() + 1) * OFFSET_SIZE) as u64
+}
+
+/// Calls `visit` with the offset and content of each carrier's standing, and the size of its notice.
+/// Returns the table of offsets and the file's size.
+pub(super) fn lay_out_sections(
+    round: &VerifiedRound,
+    declarations: &Declarations,
+    mut visit: impl FnMut(u64, &[u8], usize) -> io::Result<()>,
+) -> io::Result<(Vec<u8>, u64)> {
+    let ranking = Ranking::new(round, declarations);
+    let (tree, mut end) = (ranking.build_tree(), get_table_size(round));
+    let mut table = end.to_le_bytes().to_vec();
+    for standing in ranking.list_standings() {
+        let notice_size = match standing.list_notice_sizes(round).sum() {
+            0 => 0,
+            sealed_size => sealed_size + SIGNATURE_SIZE,
+        };
+        let path = tree.get_path(standing.carrier.0);
+        let section = encode(&(standing, path));
+        visit(end, &section, notice_size)?;
+        for size in [section.len(), notice_size] {
+            end += size as u64;
+            table.extend(end.to_le_bytes());
         }
     }
+    Ok((table, end))
 }
 
 fn write_sections(
@@ -156,29 +214,15 @@ fn write_sections(
     round: &VerifiedRound,
     declarations: &Declarations,
 ) -> io::Result<()> {
-    let ranking = Ranking::new(round, declarations);
-    let tree = ranking.build_tree();
-    let mut end = ((2 * round.manifest().carriers.len() + 1) * OFFSET_SIZE) as u64;
-    let (mut offsets, mut writer) = (
-        vec![end.to_le_bytes()],
-        BufWriter::with_capacity(1 << 20, file),
-    );
+    let mut writer = BufWriter::with_capacity(1 << 20, file);
     file.set_len(0)?;
-    writer.seek(SeekFrom::Start(end))?;
-    for standing in ranking.list_standings() {
-        let notice_size = match standing.list_notice_sizes(round).sum() {
-            0 => 0,
-            sealed_size => sealed_size + SIGNATURE_SIZE,
-        };
-        let path = tree.get_path(standing.carrier.0);
-        for section in [encode(&(standing, path)), vec![0; notice_size]] {
-            writer.write_all(&section)?;
-            end += section.len() as u64;
-            offsets.push(end.to_le_bytes());
-        }
-    }
+    writer.seek(SeekFrom::Start(get_table_size(round)))?;
+    let (table, _) = lay_out_sections(round, declarations, |_, standing, notice_size| {
+        writer.write_all(standing)?;
+        writer.write_all(&vec![0; notice_size])
+    })?;
     writer.flush()?;
-    file.write_all_at(offsets.as_flattened(), 0)?;
+    file.write_all_at(&table, 0)?;
     file.sync_data()
 }
 
@@ -189,6 +233,10 @@ fn encode_section(notice: &ExchangeSigned<Notice>) -> Vec<u8> {
 impl AwardStore {
     /// Returns the ranges of the standing and of the notice of `carrier`, who is on the roster.
     fn locate_sections(&self, carrier: CarrierIndex) -> Result<[Range<u64>; 2]> {
+        self.verifier.report_error(self.read_offsets(carrier))
+    }
+
+    fn read_offsets(&self, carrier: CarrierIndex) -> Result<[Range<u64>; 2]> {
         let mut offsets = [[0; OFFSET_SIZE]; 3];
         let table_offset = 2 * OFFSET_SIZE as u64 * u64::from(carrier.0);
         let metadata = (self
@@ -197,9 +245,9 @@ impl AwardStore {
         .and_then(|()| self.file.metadata())
         .with_path("read", &self.path)?;
         let [start, middle, end] = offsets.map(u64::from_le_bytes);
-        anyhow::ensure!(
+        ensure!(
             [start, middle, end, metadata.len()].is_sorted(),
-            "{} is corrupt: delete it and restart the node, which then restores it from its peers",
+            "{} has a damaged table of offsets",
             self.path.display()
         );
         Ok([start..middle, middle..end])
@@ -211,10 +259,26 @@ impl AwardStore {
         Ok(bytes)
     }
 
-    /// Returns the encoded standing of `carrier`, followed by its Merkle path.
-    pub fn read_standing(&self, carrier: CarrierIndex) -> Result<Vec<u8>> {
+    /// Returns the standing of `carrier`, which is checked against `checkpoint`.
+    pub fn read_standing(
+        &self,
+        round: &VerifiedRound,
+        carrier: CarrierIndex,
+        checkpoint: Certificate<Checkpoint>,
+    ) -> Result<PublishedStanding> {
         let [range, _] = self.locate_sections(carrier)?;
-        self.read_range(range)
+        let result = self.read_range(range).and_then(|bytes| {
+            let (standing, path) = decode(&bytes)?;
+            let published = PublishedStanding {
+                standing,
+                path,
+                checkpoint,
+            };
+            published.verify(round)?;
+            Ok(published)
+        });
+        (self.verifier.report_error(result))
+            .with_context(|| format!("{} has a damaged standing", self.path.display()))
     }
 
     /// Returns the sealed bytes and the signature of the notice to `carrier`, once it is published.
@@ -223,9 +287,32 @@ impl AwardStore {
             return Ok(None);
         }
         let [_, range] = self.locate_sections(carrier)?;
-        let section = self.read_range(range)?;
+        let section = self.verifier.report_error(self.read_range(range))?;
+        (self.verifier).report_error(self.verifier.verify_notice(carrier, &section))?;
         let parts = section.split_last_chunk();
         Ok(parts.map(|(sealed, signature)| (sealed.to_vec(), Signature(*signature))))
+    }
+
+    /// Returns whether every declarer has a notice that the exchange signed.
+    pub(super) fn has_valid_notices(&self) -> Result<bool> {
+        for carrier in (0..self.carrier_count).map(CarrierIndex) {
+            let [_, range] = self.locate_sections(carrier)?;
+            if self
+                .verifier
+                .verify_notice(carrier, &self.read_range(range)?)
+                .is_err()
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Stops serving the notices, so that a peer or the exchange can replace damaged ones.
+    pub(super) fn unpublish_notices(&self) -> Result<()> {
+        let mut is_published = self.is_published.write();
+        *is_published = false;
+        detach_openings(&self.path)
     }
 
     /// Returns whether exactly `notice` is stored.
@@ -255,7 +342,9 @@ impl AwardStore {
                 return Ok(Err(PostError::NoticeSize(carrier)));
             } else if !*is_published {
                 (self.file.write_all_at(&section, range.start)).with_path("write", &self.path)?;
+                self.written.lock().insert(carrier);
             } else if self.read_range(range)? != section {
+                self.verifier.report_suspect();
                 return Ok(Err(PostError::Conflict));
             }
         }
@@ -268,14 +357,25 @@ impl AwardStore {
         let path = self.path.with_file_name(OPENINGS_FILE_NAME);
         if *is_published {
             let is_same = fs::read(&path).with_path("read", &path)? == body;
+            if !is_same {
+                self.verifier.report_suspect();
+            }
             return Ok(is_same.then_some(()).ok_or(PostError::Conflict));
         }
+        let mut written = self.written.lock();
         for carrier in (0..self.carrier_count).map(CarrierIndex) {
-            let [_, range] = self.locate_sections(carrier)?;
-            if self.read_range(range)?.ends_with(&[0; SIGNATURE_SIZE]) {
-                return Ok(Err(PostError::MissingNotice(carrier)));
+            if !written.contains(&carrier) {
+                let [_, range] = self.locate_sections(carrier)?;
+                let section = self.read_range(range.clone())?;
+                if self.verifier.verify_notice(carrier, &section).is_err() {
+                    return Ok(Err(PostError::MissingNotice(carrier)));
+                }
+                // After a failed sync, Linux keeps clean pages that never reached the disk.
+                (self.file.write_all_at(&section, range.start)).with_path("write", &self.path)?;
+                written.insert(carrier);
             }
         }
+        written.clear();
         self.file.sync_data().with_path("sync", &self.path)?;
         replace_file(&self.marker_path, &[])?;
         replace_file(&path, &[body])?;

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parking_lot::RwLock;
 use tally_protocol::{Digest, ItemKind};
 use tally_replica::{Batch, BatchId, BatchSource};
@@ -164,7 +164,7 @@ fn scan_segment(
 pub(super) struct Segment {
     pub(super) appender: Appender,
     /// A separate handle, whose reads need no alignment.
-    reader: Arc<File>,
+    pub(super) reader: Arc<File>,
     path: PathBuf,
     index: IndexWriter,
     /// The records after the last entry of `index`.
@@ -264,6 +264,14 @@ impl BatchWriter {
             && unindexed.len() >= INDEX_INTERVAL
         {
             index.append(last, std::mem::take(unindexed))?;
+        }
+        // A batch is stored again because a read failed. That must not repeat until the disk is full.
+        for (id, location) in locations.iter().filter(|(id, _)| self.index.contains(id)) {
+            ensure!(
+                location.read_batch(id).is_some(),
+                "cannot read a batch that was just written to {}",
+                path.display()
+            );
         }
         self.index.0.write().extend(locations);
         self.pending.clear();

@@ -8,7 +8,7 @@ use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Committee, RoundId, SigningKey};
 
 use super::files::{PathContext, Series, allow_missing, check_existence, sync_directory};
-use super::keys::erase_round;
+use super::keys::{erase_round, has_key_share};
 use super::owner::Owner;
 use super::record::RecordCodec;
 use super::{
@@ -29,12 +29,17 @@ impl Storage {
             Owner::new(committee, identity.public_key()),
             RecordCodec::new(identity),
         );
-        owner.check_directory(key_directory)?;
-        let Some(previous) = owner.check_directory(data_directory)? else {
+        let in_keys = owner.check_directory(key_directory)?;
+        let in_data = owner.check_directory(data_directory)?;
+        let next_round = read_next_round([key_directory, data_directory], codec)?;
+        Self::check_chain(key_directory, committee, next_round)?;
+        let Some(previous) = in_data.or(in_keys) else {
             return Ok(());
         };
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
-        check_first_round(&owner, &data_rounds, codec)?;
+        if in_data.is_some() {
+            check_first_round(&owner, &data_rounds, codec)?;
+        }
         let is_certified_successor = |link: &Committee| {
             link.succession().is_some()
                 && link.predecessor().map(Committee::id) == Some(&previous.committee)
@@ -42,22 +47,15 @@ impl Storage {
         if committee.list_chain().any(is_certified_successor) {
             return Ok(());
         }
-        let mut round = previous.first_round;
-        for path in [
-            key_directory.join(LAST_ENDING_FILE_NAME),
-            data_directory.join(CHECKPOINTS_FILE_NAME),
-        ] {
-            let bytes = allow_missing(fs::read(&path)).with_path("read", &path)?;
-            for record in codec
-                .parse_records(&bytes.unwrap_or_default().into(), 0, &path)
-                .0
-            {
-                round = round.max(decode_versioned::<Ending>(&record)?.round().next());
-            }
-        }
+        let round = next_round.max(previous.first_round);
         let directory = data_rounds.get_path(round.0);
-        let is_open =
-            check_existence(&directory.join(PLAN_FILE_NAME))? || has_items(&directory, codec)?;
+        let is_open = in_data.is_some()
+            && (check_existence(&directory.join(PLAN_FILE_NAME))? || has_items(&directory, codec)?)
+            || in_keys.is_some()
+                && has_key_share(
+                    &Series::new(key_directory, ROUND_PREFIX).get_path(round.0),
+                    codec,
+                )?;
         ensure!(
             !is_open || abandoned_round == Some(round),
             "round {round} of committee {} has not ended on this node, and the committee file has no \
@@ -68,6 +66,25 @@ impl Storage {
         );
         Ok(())
     }
+}
+
+/// Returns the round after the last checkpoint of either directory.
+fn read_next_round(
+    [key_directory, data_directory]: [&Path; 2],
+    codec: RecordCodec,
+) -> Result<RoundId> {
+    let mut round = RoundId::default();
+    for path in [
+        key_directory.join(LAST_ENDING_FILE_NAME),
+        data_directory.join(CHECKPOINTS_FILE_NAME),
+    ] {
+        let bytes = allow_missing(fs::read(&path)).with_path("read", &path)?;
+        let (records, _) = codec.parse_records(&bytes.unwrap_or_default().into(), 0, &path);
+        for record in records {
+            round = round.max(decode_versioned::<Ending>(&record)?.round().next());
+        }
+    }
+    Ok(round)
 }
 
 /// Returns whether a round's `directory` has bids or claims.

@@ -108,6 +108,20 @@ fn erase_secrets(secrets: &Series, kept_number: Option<u64>) -> Result<()> {
     sync_directory(&secrets.directory)
 }
 
+/// Returns whether a round's `directory` has a key share.
+pub(super) fn has_key_share(directory: &Path, codec: RecordCodec) -> Result<bool> {
+    let mut paths = Series::new(directory, SECRETS_PREFIX)
+        .list_paths()?
+        .into_iter();
+    paths.try_fold(false, |has_share, path| {
+        let state = StoredState {
+            secrets: codec.read_single_record(&path)?.map(Zeroizing::new),
+            ..StoredState::default()
+        };
+        Ok(has_share || state.has_key_share())
+    })
+}
+
 /// Overwrites the secrets in a round's `directory`, and deletes it.
 pub(super) fn erase_round(directory: &Path) -> Result<()> {
     erase_secrets(&Series::new(directory, SECRETS_PREFIX), None)?;

@@ -1,6 +1,7 @@
 //! The key directory and the data directory, as specified in `docs/spec/storage.md`.
 
 mod appender;
+mod award_checks;
 mod awards;
 mod batches;
 mod cache;
@@ -17,6 +18,7 @@ mod owner;
 mod record;
 mod retention;
 mod selection;
+mod stalls;
 mod succession_keys;
 #[cfg(test)]
 mod tests;
@@ -46,6 +48,7 @@ use self::log::Log;
 use self::owner::{DirectoryLock, Owner, lock_directory};
 use self::record::RecordCodec;
 pub use self::retention::{DiskStatus, StoredRound, get_available_bytes};
+pub(crate) use self::stalls::WriteTimer;
 pub use self::succession_keys::SuccessionKeys;
 use self::writer::DataStore;
 pub(crate) use self::writer::{Store, Writer, run_writer};
@@ -81,6 +84,8 @@ pub(crate) struct OpenRound {
 /// Both directories of one node, locked against other processes.
 pub(crate) struct Storage {
     committee: Committee,
+    /// Whether this node can sign no successor, and has not stored a certified one.
+    pub lacks_succession_key: bool,
     /// The known committees, and their stored text.
     chain: RwLock<(Committee, Bytes)>,
     /// Locked while a file of standings is written or opened.
@@ -95,6 +100,7 @@ pub(crate) struct Storage {
     damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
     /// The rounds of which a read has found a part missing since their last inspection.
     suspect_rounds: Mutex<BTreeSet<RoundId>>,
+    suspect_awards: Arc<Mutex<BTreeSet<RoundId>>>,
     _locks: [DirectoryLock; 2],
 }
 
@@ -127,7 +133,8 @@ impl Storage {
             .collect::<Result<_, _>>()
             .context("cannot read a stored checkpoint")?;
         endings.sort_by_key(Ending::round);
-        let storage = Self {
+        let mut storage = Self {
+            lacks_succession_key: false,
             committee: committee.clone(),
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
@@ -139,10 +146,15 @@ impl Storage {
             ending_lock: Mutex::default(),
             damaged_rounds: Arc::default(),
             suspect_rounds: Mutex::default(),
+            suspect_awards: Arc::default(),
             _locks: locks,
         };
         storage.reconcile_endings()?;
         storage.update_chain(Committee::clone)?;
+        if let Some(node) = committee.find_node(&identity.public_key()) {
+            storage.lacks_succession_key = storage.get_chain().id() == committee.id()
+                && storage.find_succession_key(node, identity)?.is_none();
+        }
         Ok(storage)
     }
 

@@ -57,10 +57,7 @@ impl Owner {
         if stored.committee == self.committee {
             return Ok(None);
         }
-        let lowest_round = stored
-            .first_round
-            .next()
-            .max(RoundId(last_round.unwrap_or(0)));
+        let lowest_round = stored.first_round.max(RoundId(last_round.unwrap_or(0)));
         ensure!(
             self.first_round >= lowest_round,
             "{name} belongs to committee {}, but the committee file has fingerprint {}; a \

@@ -1,5 +1,6 @@
 //! The keys with which a node signs its committee's successor.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -19,14 +20,22 @@ impl SuccessionKeys {
 
     /// Returns the keys, oldest first. An interrupted erasure leaves a file that is no key.
     fn read_keys(&self) -> Result<impl DoubleEndedIterator<Item = (PathBuf, SigningKey)>> {
-        let paths = self.0.list_paths()?.into_iter();
-        Ok(paths.filter_map(|path| match read_key_file(&path) {
-            Ok(key) => Some((path, key)),
-            Err(error) => {
-                tracing::warn!(%error, "ignored a succession key");
-                None
+        let mut keys = Vec::new();
+        for path in self.0.list_paths()? {
+            match read_key_file(&path) {
+                Ok(key) => keys.push((path, key)),
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::InvalidData | ErrorKind::PermissionDenied
+                    ) =>
+                {
+                    tracing::warn!(%error, "ignored a succession key")
+                }
+                Err(error) => return Err(error.into()),
             }
-        }))
+        }
+        Ok(keys.into_iter())
     }
 
     /// Durably stores `key` as the latest one.

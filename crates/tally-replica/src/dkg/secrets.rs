@@ -35,6 +35,13 @@ type Stored = (
     bool,
 );
 
+impl crate::StoredState {
+    /// Returns whether [`Self::secrets`] include a key share.
+    pub fn has_key_share(&self) -> bool {
+        Secrets::load(self.secrets.clone()).key_share.is_some()
+    }
+}
+
 impl Secrets {
     /// Unreadable secrets count as lost: the node's shares are then repaired.
     pub fn load(bytes: Option<Zeroizing<Vec<u8>>>) -> Self {

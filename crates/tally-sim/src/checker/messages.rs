@@ -58,6 +58,13 @@ impl Checker<'_> {
             let is_equal = known.certificate.statement == result.certificate.statement
                 && known.lanes == result.lanes;
             require!(Promise::P5, is_equal, "node {node} serves a second result");
+            let is_first = self.rounds[round_index].result_servers.insert(node);
+            let read_result = || host.disk.current_files().read_archive_plan()?.result;
+            require!(
+                Promise::P7,
+                !is_first || read_result().is_some(),
+                "node {node} serves the result without storing it for a restart"
+            );
             self.check_erasure(observed, round_id)?;
             self.set_milestone(round_index, Milestone::Result, now);
             let period = Duration::from_millis(self.scenario.rounds[round_index].claim_period_ms);

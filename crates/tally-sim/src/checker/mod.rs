@@ -86,6 +86,8 @@ pub(crate) struct RoundRecord {
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
     /// The nodes that have the certified round on their disks, or are writing it.
     plan_writers: NodeSet,
+    /// The nodes that have served the result.
+    result_servers: NodeSet,
     /// The latest close that each honest node has learned of.
     known_close_times: BTreeMap<NodeId, Timestamp>,
     /// When a node first committed the block that closes the set.

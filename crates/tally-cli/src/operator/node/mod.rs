@@ -33,7 +33,7 @@ Examples:
   tally node check --config node.toml
   tally node --config node.toml
 
-Exit codes: 0 stopped by a signal, 1 a write or sync failed, 2 the node cannot start, 3 a port \
+Exit codes: 0 stopped by a signal, 1 a disk is full or has failed, 2 the node cannot start, 3 a port \
 or address is not available yet."
 )]
 pub struct Arguments {
@@ -104,19 +104,36 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     }
 }
 
-/// A port that is busy, or an address that is not up yet, can become available without an operator.
+/// A busy port, an address that is not up yet, or a full or failing disk can recover without a change
+/// of the configuration.
 fn classify_start_error(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast_ref().map(std::io::Error::kind) {
+    let cause = error
+        .chain()
+        .find_map(|cause| cause.downcast_ref::<std::io::Error>());
+    match cause.map(std::io::Error::kind) {
         Some(ErrorKind::AddrInUse | ErrorKind::AddrNotAvailable) => {
             ExitStatus::Unavailable.attach(error)
         }
-        _ => error,
+        None
+        | Some(
+            ErrorKind::NotFound
+            | ErrorKind::PermissionDenied
+            | ErrorKind::AlreadyExists
+            | ErrorKind::NotADirectory
+            | ErrorKind::IsADirectory
+            | ErrorKind::InvalidFilename
+            | ErrorKind::InvalidInput
+            | ErrorKind::InvalidData
+            | ErrorKind::Unsupported,
+        ) => error,
+        Some(_) => ExitStatus::Failed.attach(error),
     }
 }
 
 fn run_node(config_path: &Path, filter: Targets, output: &Output) -> anyhow::Result<ExitStatus> {
     Node::defer_hangups()?;
-    let setup = NodeSetup::load(NodeConfig::load(config_path)?)?;
+    let setup =
+        (NodeConfig::load(config_path).and_then(NodeSetup::load)).map_err(classify_start_error)?;
     let _log_guard = start_logging(filter, output.is_json())?;
     let result = Node::start(setup)
         .map_err(classify_start_error)

@@ -2,15 +2,16 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tally_node::NodeSetup;
 use tally_node::admin::Command;
 use tally_protocol::api::decode_base64;
-use tally_protocol::{Candidate, Certificate, Committee, Endorsement, Signed};
+use tally_protocol::{Candidate, Certificate, Committee, Endorsement, Member, Signed};
 
 use super::admin_client::AdminClient;
 use crate::exit::ExitStatus;
 use crate::files::{read_committee, read_file};
+use crate::operator::checks::NodeReports;
 use crate::output::Output;
 
 /// Approve the committee that is to run the current round and all later ones. An approval cannot be
@@ -19,7 +20,8 @@ use crate::output::Output;
 #[command(after_help = "Example:
   tally node approve-successor next.toml endorsements/* --expect FINGERPRINT --config node.toml
 
-Exit codes: 0 approved, 1 the fingerprint differs or the round is already open.")]
+Exit codes: 0 approved, 1 the fingerprint differs, the round is already open, too few nodes can sign,
+or no node stays.")]
 pub struct Arguments {
     /// The successor's committee file.
     #[arg(value_name = "FILE")]
@@ -30,6 +32,9 @@ pub struct Arguments {
     /// The successor's fingerprint, as the other firms have confirmed it.
     #[arg(long, value_name = "FINGERPRINT")]
     expect: tally_protocol::Digest,
+    /// Approve a successor without any node of this committee. It serves no earlier round.
+    #[arg(long)]
+    discard_earlier_rounds: bool,
 }
 
 fn read_endorsement(
@@ -69,6 +74,17 @@ pub async fn run(
             format!("expected the endorsements of {threshold} distinct nodes of the successor")
         })?,
     };
+    let is_staying = |member: &Member| setup.committee.find_node(&member.public_key).is_some();
+    let obstacle = match successor.file().members.iter().any(is_staying) || arguments.discard_earlier_rounds {
+        true => (NodeReports::collect(&setup.committee).await?).find_signer_shortage(&setup.committee),
+        false => Some(
+            "no node of this committee is in the successor, which therefore could not serve or award the \
+             earlier rounds; replace the nodes in two steps, or give --discard-earlier-rounds".to_owned(),
+        ),
+    };
+    if let Some(message) = obstacle {
+        return Err(ExitStatus::Failed.attach(anyhow!(message)));
+    }
     let command = Command::ApproveSuccessor(candidate);
     AdminClient::new(setup)?.send_command(command).await?;
     let changes = (successor.without_chain()).list_trust_changes(&setup.committee);

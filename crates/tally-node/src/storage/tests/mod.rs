@@ -411,6 +411,11 @@ fn directories_in_use_or_of_another_owner_are_refused() {
     assert!(get_error(disk.open_as(1, &committee)).contains("in use by another node"));
     drop(storage);
     assert!(get_error(disk.open_as(2, &committee)).contains("belongs to the node with public key"));
+    (disk
+        .open_storage()
+        .end_round(create_checkpoint(1), Timestamp(0)))
+    .unwrap();
+    drop(disk.open_round());
     assert!(
         get_error(disk.open_as(1, &create_committee(&[1, 2, 4], 1)))
             .contains("first_round of at least 2")
@@ -499,6 +504,72 @@ fn retention_needs_both_the_period_and_an_export() {
     assert_eq!(get_sizes_at(1999), [segment_size, segment_size]);
     assert_eq!(get_sizes_at(2000), [segment_size, 0]);
     assert_eq!(storage.open_round().unwrap().state.batches.len(), 1);
+}
+
+#[test]
+fn batch_that_is_unreadable_after_it_was_stored_again_fails_the_writer() {
+    let (disk, (batches, _)) = (Disk::new(), create_batches(1));
+    let mut store = disk.open_round().data_store;
+    let write = || Write::Batch(batches[0].clone());
+    write_group(&mut store, [write()]);
+    write_group(&mut store, [write()]);
+    let write_only = File::options().write(true).open(disk.get_path(SEGMENT));
+    store.batches.segment.as_mut().unwrap().reader = Arc::new(write_only.unwrap());
+    store.apply(write()).unwrap();
+    assert!(get_error(store.sync()).contains("cannot read a batch that was just written"));
+}
+
+#[test]
+fn committee_file_cannot_omit_a_committee_that_has_ended_a_round() {
+    let (disk, first) = (Disk::new(), create_committee(&[1, 2, 3], 1));
+    let second = create_committee(&[1, 2, 4], 2).continue_chain(&first);
+    let storage = disk.open_as(1, &second).unwrap();
+    storage
+        .end_round(create_checkpoint(2), Timestamp(0))
+        .unwrap();
+    let check_third = |previous| {
+        let third = create_committee(&[1, 2, 5], 3).continue_chain(previous);
+        Storage::check_owner(
+            [&disk.get_path("keys"), &disk.get_path("data")],
+            &third,
+            &create_key(1),
+            None,
+        )
+    };
+    assert!(get_error(check_third(&first)).contains("omits committee"));
+    check_third(&second).unwrap();
+}
+
+#[test]
+fn stored_chain_with_a_changed_digit_is_ignored() {
+    let (disk, second) = (Disk::new(), create_committee(&[1, 2, 4], 5));
+    drop(
+        disk.open_as(1, &second.continue_chain(&create_committee(&[1, 2, 3], 1)))
+            .unwrap(),
+    );
+    let read_earliest_round = || {
+        Storage::read_chain(&disk.get_path("keys"), &second)
+            .unwrap()
+            .get_earliest_round()
+    };
+    assert_eq!(read_earliest_round(), RoundId(1));
+    let path = disk.get_path("keys/committees.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("first_round = 1", "first_round = 3")).unwrap();
+    assert_eq!(read_earliest_round(), RoundId(5));
+}
+
+#[test]
+fn write_that_is_not_synced_becomes_a_stall() {
+    let (disk, timer) = (Disk::new(), WriteTimer::default());
+    let mut store = timer.wrap_store(disk.open_round().data_store);
+    store.apply(Write::Commit("a".into())).unwrap();
+    let has_stalled = (0..1200).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        timer.is_stalled()
+    });
+    store.sync().unwrap();
+    assert!(has_stalled && !timer.is_stalled());
 }
 
 proptest! {
