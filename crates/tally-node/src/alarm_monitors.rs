@@ -54,3 +54,41 @@ pub(crate) async fn monitor_key_generation(api: Arc<Api>, phase_timeout_ms: u64)
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_committee, create_key};
+
+    /// Only the second member has a pin, and the alarm says whether a pin was checked.
+    #[tokio::test]
+    async fn member_is_found_by_its_key_in_a_renumbered_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let tls = rcgen::generate_simple_self_signed(["other.example".to_owned()]).unwrap();
+        let mut file = create_committee(&[2, 1], 1).file().clone();
+        file.members[1].api_certificate = Some(tls.cert.pem());
+        let committee = tally_protocol::Committee::new(file).unwrap();
+        let texts = [
+            ("committee", committee.to_toml()),
+            ("certificate", tls.cert.pem()),
+            ("key", tls.signing_key.serialize_pem()),
+        ];
+        let [committee_path, certificate_path, key_path] = texts.map(|(name, text)| {
+            std::fs::write(directory.path().join(name), text).unwrap();
+            directory.path().join(name)
+        });
+        let (address, alarms) = ("127.0.0.1:0".parse().unwrap(), Alarms::default());
+        tokio::spawn(monitor_certificate(
+            ApiCertificate::load(&certificate_path, &key_path).unwrap(),
+            NodeConfig::new(committee_path, address, address),
+            create_key(1).public_key(),
+            alarms.clone(),
+        ));
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while alarms.list_active().is_empty() {
+            assert!(Instant::now() < deadline, "no alarm was raised");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        assert!(alarms.list_active()[0].detail.contains("api_certificate"));
+    }
+}

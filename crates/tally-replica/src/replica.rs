@@ -182,7 +182,13 @@ impl Replica {
                 true => !self.execution.is_complete(ItemKind::Bid),
                 false => query.require_closed,
             };
-        (self.is_ready && !is_behind).then(|| batches.cloned().collect())
+        (self.has_reported_blocks() && !is_behind).then(|| batches.cloned().collect())
+    }
+
+    /// Returns whether this node has the log that its peers had at its start. After a timeout it does its
+    /// duties without that.
+    pub(crate) fn has_reported_blocks(&self) -> bool {
+        self.is_ready && self.consensus.height() >= self.consensus.reported_height()
     }
 
     /// Returns the close of bidding, including extensions, until the round has a result.
@@ -530,6 +536,7 @@ impl Replica {
 
     /// Execution, and this node's duties.
     fn advance_round(&mut self) {
+        let has_reported_blocks = self.has_reported_blocks();
         let Self {
             context,
             mempool,
@@ -573,7 +580,8 @@ impl Replica {
             if !self.is_loading_records {
                 self.approval.answer_proposals(context, ledger, &self.close);
             }
-            self.is_resuming &= !execution.is_caught_up(context);
+            self.is_resuming &= !has_reported_blocks
+                || !execution.is_caught_up(context, self.consensus.reported_height());
             let keys = ledger.key_generation.keys.as_ref();
             let has_share = keys
                 .is_some_and(|keys| secrets.get_key_share(keys.statement.dealers).is_some())

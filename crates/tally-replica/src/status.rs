@@ -48,7 +48,7 @@ impl Replica {
             committee: *context.committee().id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             time: context.now.wall,
-            is_recovering: !self.is_ready,
+            is_recovering: !self.has_reported_blocks(),
             is_admitting: self.close.get_view(context).admission.is_some(),
             round: context.round,
             phase,
@@ -190,7 +190,9 @@ impl Replica {
             return describe("live nodes", live_count);
         }
         match phase {
-            _ if !self.is_ready => Some("this node is catching up after a start".to_owned()),
+            _ if !self.has_reported_blocks() => {
+                Some("this node is catching up after a start".to_owned())
+            }
             Phase::AwaitingManifest | Phase::Bidding | Phase::Claiming => None,
             Phase::KeyGeneration => match self.ledger.key_generation.get_waiting_phase() {
                 Some((phase, done)) => {

@@ -38,7 +38,8 @@ enum Command {
         /// The exchange's public key.
         #[arg(long, value_name = "KEY")]
         exchange_key: PublicKey,
-        /// The nodes needed to certify or decrypt [default: two thirds, rounded up: 14 of 21].
+        /// The nodes needed to certify or decrypt [default: that of --previous if it has as many nodes,
+        /// or else two thirds, rounded up: 14 of 21].
         #[arg(long, value_name = "COUNT")]
         threshold: Option<usize>,
         /// The first round. For a committee that replaces another, the one after its last.
@@ -102,6 +103,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             if let Some([member, _]) = members.array_windows().find(|[a, b]| a.name == b.name) {
                 anyhow::bail!("the name {:?} appears twice", member.name);
             }
+            let previous = previous.as_deref().map(read_committee).transpose()?;
+            let same_size =
+                (previous.as_ref()).filter(|previous| previous.node_count() == members.len());
+            let threshold = threshold.or(same_size.map(Committee::threshold));
             let mut committee = Committee::new(CommitteeFile {
                 version: CommitteeFile::VERSION,
                 threshold: threshold.unwrap_or((2 * members.len()).div_ceil(3)),
@@ -109,8 +114,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                 exchange_key,
                 members,
             })?;
-            if let Some(path) = previous {
-                let previous = read_committee(&path)?;
+            if let Some(previous) = previous {
                 let same = previous.find_committee(committee.id());
                 ensure!(
                     same.is_some() || previous.file().first_round.0 <= first_round,

@@ -553,3 +553,31 @@ fn firm_is_replaced_before_the_first_round() {
     workspace.run_command("exchange cancel --round 1 --reason test", 0);
     workspace.wait_for_round_everywhere(2);
 }
+
+#[test]
+fn successor_of_the_same_size_keeps_the_threshold() {
+    let mut workspace = Workspace::new();
+    (1..=4).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    workspace.run_command("exchange key new", 0);
+    for options in ["--threshold 4", "--first-round 2 --previous committee.toml"] {
+        workspace.assemble_firms(&[1, 2, 3, 4], "exchange.key", options);
+    }
+    assert_eq!(
+        workspace.run_json("committee show", 0)["committee"]["threshold"],
+        4
+    );
+}
+
+#[test]
+fn archive_of_another_network_is_no_export() {
+    let (workspace, other) = (cancel_first_round(), cancel_first_round());
+    let export = "node export --round 1 --archive 1.archive --config node-1.toml";
+    other.run_command(export, 0);
+    workspace.write_file("1.archive", fs::read(other.get_path("1.archive")).unwrap());
+    workspace.write_file("other.toml", other.read_text("committee.toml"));
+    workspace.assert_output(
+        &format!("{export} --round-committee other.toml"),
+        1,
+        "another checkpoint",
+    );
+}

@@ -297,3 +297,23 @@ fn peers_of_the_previous_release_supply_the_outcomes() {
     });
     assert!(is_restored && has_awards);
 }
+
+#[test]
+fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = open_fixture("0.3.0", &directory.path().join("source"));
+    source.inspect_round(ROUND);
+    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
+    (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
+    let observed = target.clone();
+    let _backfill = start_backfill(source, &target, move |reply| match reply {
+        Reply::State(state) if !observed.is_expired(ROUND) => *state = ArchiveState::Expired,
+        _ => {}
+    });
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })) {
+        assert!(Instant::now() < deadline, "the archive is not restored");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use tally_protocol::api::encode_base64;
 use tally_protocol::{RoundId, Timestamp};
 
 use super::Storage;
@@ -36,6 +37,9 @@ pub struct StoredRound {
     pub batch_bytes: u64,
     /// Whether the operator has exported and audited its archive.
     pub is_exported: bool,
+    /// The round's `Checkpoint` in base64, if this node has it.
+    #[serde(default)]
+    pub checkpoint: Option<String>,
 }
 
 impl Storage {
@@ -93,6 +97,7 @@ impl Storage {
                 end_time,
                 batch_bytes,
                 is_exported,
+                checkpoint: (self.get_checkpoint(round)).map(|end| encode_base64(&end.statement)),
             });
         }
         Ok(rounds)

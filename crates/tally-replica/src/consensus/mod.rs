@@ -114,6 +114,11 @@ impl Consensus {
         !self.recovery.is_complete()
     }
 
+    /// The highest height that a peer had committed when this node started.
+    pub fn reported_height(&self) -> u64 {
+        self.recovery.committed_height
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         self.engine
             .as_ref()

@@ -35,7 +35,7 @@ pub(super) struct Recovery {
     reporters: NodeSet,
     next_request: Duration,
     /// The highest height that a peer is known to have committed.
-    committed_height: u64,
+    pub committed_height: u64,
     /// See [`Wal::get_forgotten_height`]. With a restored data directory the log ends below it, and
     /// voting there again could fork the log, so no timeout ends the wait for these blocks.
     forgotten_height: u64,
@@ -159,5 +159,70 @@ pub(super) fn create_report(
             .take(MAX_REQUESTER_VOTES)
             .cloned()
             .collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::consensus::OrderedBlock;
+    use crate::harness::{Harness, create_digest};
+    use crate::{Batch, BatchId, BatchSource, Event, Limits, StoredState};
+
+    struct EmptySource;
+
+    impl BatchSource for EmptySource {
+        fn read_batch(&self, _: &BatchId) -> Option<std::sync::Arc<Batch>> {
+            None
+        }
+    }
+
+    #[test]
+    fn node_reports_its_recovery_until_it_has_the_reported_blocks() {
+        let mut node = Harness::new(Limits::default(), StoredState::default());
+        let commit = node.create_commit(&[(4, NodeSet::default())], 2..=15);
+        let nonce = node.sent.iter().find_map(|message| match message {
+            Message::GetRecoveryReport(nonce) => Some(*nonce),
+            _ => None,
+        });
+        let report = RecoveryReport {
+            nonce: nonce.unwrap(),
+            last_commit: Some(commit.certificate.clone()),
+            latest_votes: Vec::new(),
+            requester_votes: Vec::new(),
+        };
+        node.receive(2, Message::RecoveryReport(report));
+        node.receive_reports(3..=14);
+        node.advance_time(2 * STALL_TIMEOUT.as_millis() as u64);
+        let status = node.replica.get_status();
+        assert!(status.leader.is_some() && status.is_recovering && status.is_resuming);
+        node.receive(2, Message::Commit(commit));
+        let status = node.replica.get_status();
+        assert!(!status.is_recovering && !status.is_resuming);
+    }
+
+    #[test]
+    fn reported_block_must_be_verified_although_it_has_just_arrived() {
+        let mut node = Harness::new(Limits::default(), StoredState::default());
+        let round = node.create_round();
+        (node.replica.execution).start_restore(&mut node.replica.context, &round);
+        node.poll();
+        let output = (node.jobs.pop().unwrap()).run(&EmptySource, &mut *node.replica.context.rng);
+        node.replica.handle_event(node.now, Event::JobDone(output));
+        let block = OrderedBlock {
+            height: 5,
+            id: create_digest(0),
+            batches: vec![node.create_bid_batch().id()],
+            ticket: Default::default(),
+        };
+        let replica = &mut node.replica;
+        (replica.execution).add_block(
+            &mut replica.context,
+            &replica.mempool,
+            block,
+            Duration::ZERO,
+        );
+        let is_caught_up = |height| replica.execution.is_caught_up(&replica.context, height);
+        assert_eq!([4, 5].map(is_caught_up), [true, false]);
     }
 }

@@ -235,10 +235,12 @@ impl Execution {
         self.receipts.has_every_certificate()
     }
 
-    /// Returns whether this node has verified every block that arrived before the last moments.
-    pub fn is_caught_up(&self, context: &Context) -> bool {
-        let is_recent =
-            |(_, arrival): &(_, Duration)| context.now.monotonic < *arrival + import::DELAY;
+    /// Returns whether this node has verified every block up to `min_height`, and each later one that
+    /// arrived before the last moments.
+    pub fn is_caught_up(&self, context: &Context, min_height: u64) -> bool {
+        let is_recent = |(block, arrival): &(OrderedBlock, Duration)| {
+            block.height > min_height && context.now.monotonic < *arrival + import::DELAY
+        };
         self.has_verified_outcomes(ItemKind::Claim)
             && self.blocks.len() <= 2
             && self.blocks.iter().all(is_recent)

@@ -8,6 +8,7 @@ use tally_client::Client;
 use tally_node::NodeSetup;
 use tally_node::admin::Command;
 use tally_protocol::RoundId;
+use tally_protocol::api::encode_base64;
 
 use super::admin_client::AdminClient;
 use crate::archive::{ExpectedArchive, download_archive};
@@ -64,7 +65,8 @@ pub async fn run(
         "--archive must be outside data_directory"
     );
     let admin = AdminClient::new(setup)?;
-    if round >= admin.get_status().await?.node.round {
+    let status = admin.get_status().await?;
+    if round >= status.node.round {
         return Err(
             ExitStatus::Unavailable.attach(anyhow!("round {round} has not ended on this node"))
         );
@@ -87,6 +89,15 @@ pub async fn run(
             .await?
             .1
     };
+    let stored = (status.disk.stored_rounds.into_iter()).find(|stored| stored.round == round);
+    let actual = (report.checkpoint.as_ref()).map(|end| encode_base64(&end.statement));
+    if stored.is_some_and(|stored| stored.checkpoint.is_some() && stored.checkpoint != actual) {
+        let error = anyhow!(
+            "{} has another checkpoint than round {round} on this node",
+            path.display()
+        );
+        return Err(ExitStatus::Failed.attach(error));
+    }
     let bid_count = report.bids.len();
     for path in [&path, &directory] {
         File::open(path)
