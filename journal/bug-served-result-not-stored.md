@@ -7,6 +7,7 @@ Found by a model that tested release 0.3.0 on node processes.
 **Cause.** The result was stored only with the archive plan, which waits until the node has verified the shares of its peers' chunks.
 
 **Fix.** The result is first stored as a plan without records, and is served only once that is synced.
+The first version kept the key shares of a node that restarted with only that plan, which seed 1614 of the simulator showed. Any stored result now erases them.
 
 **Cost.** The result waits for one write and sync, and a round of several chunks writes it once more.
 

@@ -548,8 +548,8 @@ impl Replica {
             ..
         } = self;
         secrets.enter_attempt(context, ledger.key_generation.attempt);
-        let has_result =
-            self.checkpointer.plan.is_some() || decryption.endorsements.certificate().is_some();
+        let has_result = self.checkpointer.get_result(context).is_some()
+            || decryption.endorsements.certificate().is_some();
         if ledger.is_cancelled() || has_result {
             secrets.erase(context);
         }
