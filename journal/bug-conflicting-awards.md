@@ -21,11 +21,14 @@ is signed or file written. Requests are signed by the exchange, so a malicious n
 in `award` and `round awards`. The protocol runs whenever the numbers of declarers allow a short lane, since running it only for real
 shortfalls would disclose those to the nodes.
 
-**Cost.** Three more round trips and two syncs. `award`, also with `--dry-run`, and `round awards` exit with 3 without a quorum unless a
+**Cost.** Three more round trips and two syncs. If a lane is short, `award`, also with `--dry-run`, and `round awards` exit with 3 without a quorum unless a
 node has the awards. There is one new path, signed statement and file; no existing format changed.
 
-**Limits.** A node that is not upgraded, or has lost its disk, remembers nothing and counts against the fault bound. A successor's new
-members get published awards, but no selection that is only stored. Nodes that already hold conflicting awards are not repaired; `award`
+**A failed first version.** It counted a node that is not upgraded as an acceptor without memory, so that a rolling upgrade would not delay the
+awards, and backfill did not restore the selection. Another model made it publish conflicting awards in both ways. Now backfill merges the
+peers' requests, and a round with a short lane needs 14 upgraded nodes.
+
+**Limits.** A run of an earlier `tally` stores no selection on the nodes. Nodes that already hold conflicting awards are not repaired; `award`
 follows the selection that most of a quorum has.
 
 **Tests.** `run_with_a_copy_of_the_key_keeps_a_selection_that_only_a_stopped_node_has_published`, `concurrent_runs_commit_one_selection`.

@@ -46,6 +46,7 @@ impl RelistArguments {
         if !awards.may_have_short_lane() {
             return Ok(requested_lanes);
         }
+        let has_short_lane = !awards.list_short_lanes().is_empty();
         let mut file = SelectionFile::open(manifest, key_path)?;
         let mut choose_lanes = |earlier_lanes: Option<Vec<LaneIndex>>, state: &str| {
             let earlier_lanes = earlier_lanes.or_else(|| file.lanes.clone());
@@ -56,20 +57,27 @@ impl RelistArguments {
                 format_lanes(manifest, &lanes)
             );
             // Only a real choice needs a writable directory for the key.
-            let is_choice = state == SIGNED && !awards.list_short_lanes().is_empty();
+            let is_choice = state == SIGNED && has_short_lane;
             if !is_dry_run && (is_choice || file.lanes.is_some()) {
                 file.save_lanes(&lanes)?;
             }
             Ok(lanes)
         };
         let openings = (register.client).find_openings(register.round, register.checkpoint);
-        match openings.await? {
-            Some(openings) => {
-                let lanes = openings.relisted_lanes.into_keys().collect();
-                choose_lanes(Some(lanes), PUBLISHED)
+        let selection = async {
+            match openings.await? {
+                Some(openings) => {
+                    let lanes = openings.relisted_lanes.into_keys().collect();
+                    choose_lanes(Some(lanes), PUBLISHED)
+                }
+                None if is_dry_run => choose_lanes(register.read_lanes().await?, SIGNED),
+                None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
             }
-            None if is_dry_run => choose_lanes(register.read_lanes().await?, SIGNED),
-            None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
+        };
+        match selection.await {
+            // Only one selection is possible, so it needs no agreement.
+            Err(_) if !has_short_lane => Ok(Vec::new()),
+            result => result,
         }
     }
 }

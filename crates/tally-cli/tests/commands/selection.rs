@@ -3,9 +3,9 @@
 use std::fs;
 
 use serde_json::json;
-use tally_client::{ClientError, SelectionRegister};
-use tally_protocol::LaneIndex;
+use tally_client::{Client, ClientError, SelectionRegister};
 use tally_protocol::key_file::read_key_file;
+use tally_protocol::{Committee, LaneIndex};
 use tokio::runtime::Runtime;
 
 use crate::awards::{connect_client, list_outcomes};
@@ -24,7 +24,7 @@ fn run_with_a_copy_of_the_key_keeps_a_selection_that_only_a_stopped_node_has_pub
     let mut workspace = claim_without_the_floor_bidder("");
     wait_for_next_round(&workspace, 4);
     // A directory in place of its temporary file makes a node fail to publish.
-    let obstacles = [2, 3, 4].map(|node| format!("data-{node}/round-1/lane-openings.tmp"));
+    let obstacles = [2, 3, 4].map(|node| format!("keys-{node}/awarded-1.tmp"));
     let obstacles = obstacles.map(|name| workspace.get_path(&name));
     (obstacles.iter()).for_each(|path| fs::create_dir(path).unwrap());
     let line = "exchange award --relist SHORT";
@@ -44,6 +44,14 @@ fn run_with_a_copy_of_the_key_keeps_a_selection_that_only_a_stopped_node_has_pub
 
     (2..=3).for_each(|node| workspace.restart_node(node));
     wait_for_next_round(&workspace, 3);
+    // The selection also outlasts the replacement of every data disk in turn.
+    for node in 2..=4 {
+        (2..=4).for_each(|node| workspace.wait_for_readiness(node));
+        workspace.stop_node(node);
+        fs::remove_dir_all(workspace.get_path(&format!("data-{node}"))).unwrap();
+        workspace.restart_node(node);
+    }
+    workspace.wait_for_readiness(4);
     workspace.assert_output(&format!("{line} --relist KEPT"), 2, "already signed");
     for options in [" --dry-run", ""] {
         let report = workspace.run_json(&format!("{line}{options}"), 0);
@@ -67,6 +75,16 @@ fn concurrent_runs_commit_one_selection() {
             exchange_key: &key,
         };
         assert_eq!(register.read_lanes().await.unwrap(), None);
+        // Under this prefix, every node answers as one that is not upgraded.
+        let mut file = client.committee().file().clone();
+        (file.members.iter_mut()).for_each(|member| member.api_url += "/unknown");
+        let outdated = SelectionRegister {
+            client: &Client::new(Committee::new(file).unwrap()).unwrap(),
+            ..register
+        };
+        let error = outdated.read_lanes().await.unwrap_err();
+        assert!(error.to_string().contains("must upgrade"), "{error}");
+
         let commit = |lanes: &'static [LaneIndex]| {
             register.commit_lanes::<ClientError>(|earlier| Ok(earlier.unwrap_or(lanes.to_vec())))
         };

@@ -136,9 +136,9 @@ impl SelectionRegister<'_> {
         let body = &Bytes::from(encode_versioned(request));
         let query = |node| async move {
             let response = match self.client.post_body(node, id, "selection", body).await {
-                // A node that is not upgraded yet stores nothing, like one that has lost its disk.
                 Err(Failure::Api(error)) if error.code == ErrorCode::NotFound => {
-                    return Ok(SelectionState::default());
+                    let message = "it cannot store a selection; its operator must upgrade it";
+                    return Err(Failure::Other(message.to_owned()));
                 }
                 result => result?,
             };

@@ -156,7 +156,9 @@ impl Client {
         (inventory.awards.lock().published).extend(published.map(|(round, _)| round));
         // A peer that fails is not asked for further rounds, so it costs at most one timeout.
         let (mut failed, has_quorum) = (NodeSet::default(), self.is_quorum(reporters.len()));
+        let mut selection_peers = reporters;
         for (round, peers) in offers.into_iter().rev() {
+            selection_peers = self.backfill_selection(round, selection_peers);
             let restore = || {
                 (inventory.get_round_state(round)).is_some_and(|state| state.summary.has_documents)
                     && self.try_sources(round, "awards", peers.difference(failed), |peer| {

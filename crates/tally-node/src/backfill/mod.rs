@@ -15,6 +15,7 @@ mod protocol;
 mod replay;
 mod reports;
 mod restore;
+mod selection;
 mod server;
 #[cfg(test)]
 mod tests;

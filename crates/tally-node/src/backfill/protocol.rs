@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
-    CarrierIndex, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding, RoundId, Signature,
-    Timestamp,
+    CarrierIndex, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding, RoundId, SelectionState,
+    Signature, Timestamp,
 };
 use tally_replica::{BatchId, CertifiedOutcomes, OutcomeSummary};
 
@@ -45,6 +45,8 @@ pub(super) enum Query {
     Ending,
     /// The receiver's signatures on the roots of the blocks at these heights.
     OutcomeSignatures(Vec<u64>),
+    /// The exchange's selection of re-listed lanes.
+    Selection,
 }
 
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
@@ -66,6 +68,7 @@ pub(super) enum Reply {
     Ending(Box<PublishedEnding>),
     /// The sender's number in the round's committee, and one entry per requested height.
     OutcomeSignatures(NodeId, Vec<Option<Signature>>),
+    Selection(Box<SelectionState>),
 }
 
 /// What a node has of an ended round, besides its [`ArchiveState`].

@@ -99,6 +99,7 @@ impl Server {
             })),
             Query::Ending => self.read_ending(storage, round),
             Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
+            Query::Selection => Some(Reply::Selection(storage.read_selection(round).ok()?.into())),
             Query::Awarded => {
                 let rounds = inventory.list_rounds();
                 let awarded = rounds.filter(|round| storage.has_awards(*round));

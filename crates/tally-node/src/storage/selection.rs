@@ -1,6 +1,7 @@
 //! The exchange's requests that fix the lanes which it re-lists in an ended round.
 
 use std::fs;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
@@ -16,6 +17,23 @@ const FILE_NAME: &str = "award-selection";
 static UPDATE_LOCK: Mutex<()> = Mutex::new(());
 
 impl Storage {
+    fn get_selection_path(&self, round: RoundId) -> PathBuf {
+        self.data_rounds.get_path(round.0).join(FILE_NAME)
+    }
+
+    pub(crate) fn read_selection(&self, round: RoundId) -> Result<SelectionState> {
+        let path = self.get_selection_path(round);
+        match allow_missing(fs::read(&path)).with_path("read", &path)? {
+            None => Ok(SelectionState::default()),
+            Some(bytes) => decode_versioned(&bytes).with_context(|| {
+                format!(
+                    "{} is corrupt: delete it, and the node restores it from its peers",
+                    path.display()
+                )
+            }),
+        }
+    }
+
     /// Applies the authentic `request` to the state of `round`, and returns that once it is durable.
     pub(crate) fn update_selection(
         &self,
@@ -23,12 +41,7 @@ impl Storage {
         request: ExchangeSigned<SelectionRequest>,
     ) -> Result<SelectionState> {
         let _guard = UPDATE_LOCK.lock();
-        let path = self.data_rounds.get_path(round.0).join(FILE_NAME);
-        let mut state = match allow_missing(fs::read(&path)).with_path("read", &path)? {
-            None => SelectionState::default(),
-            Some(bytes) => decode_versioned(&bytes)
-                .with_context(|| format!("{} is corrupt: delete it", path.display()))?,
-        };
+        let (path, mut state) = (self.get_selection_path(round), self.read_selection(round)?);
         match state.apply_request(request) {
             true => replace_file(&path, &[&encode_versioned(&state)])?,
             // An earlier update may have failed between its rename and its sync.

@@ -47,7 +47,8 @@ pub struct SelectionState {
 }
 
 impl SelectionState {
-    fn iterate_requests(&self) -> impl Iterator<Item = &ExchangeSigned<SelectionRequest>> {
+    /// Returns the requests that make up the state.
+    pub fn iterate_requests(&self) -> impl Iterator<Item = &ExchangeSigned<SelectionRequest>> {
         self.promised.iter().chain(&self.accepted)
     }
 
@@ -72,6 +73,17 @@ impl SelectionState {
         slot.replace(request) != *slot
     }
 
+    /// Checks that the exchange signed the state for the round whose checkpoint has the digest `checkpoint`.
+    pub fn verify(&self, committee: &Committee, checkpoint: Digest) -> Result<(), AwardError> {
+        for signed in self.iterate_requests() {
+            if signed.statement.checkpoint != checkpoint {
+                return Err(AwardError::Mismatch("checkpoint"));
+            }
+            signed.verify_signature(committee)?;
+        }
+        Ok(())
+    }
+
     /// Checks that the exchange signed the state for the round of `request`, and that it is the
     /// state of a node that has handled `request`.
     pub fn verify_reply(
@@ -79,12 +91,7 @@ impl SelectionState {
         committee: &Committee,
         request: &ExchangeSigned<SelectionRequest>,
     ) -> Result<(), AwardError> {
-        for signed in self.iterate_requests() {
-            if signed.statement.checkpoint != request.statement.checkpoint {
-                return Err(AwardError::Mismatch("checkpoint"));
-            }
-            signed.verify_signature(committee)?;
-        }
+        self.verify(committee, request.statement.checkpoint)?;
         match self.clone().apply_request(request.clone()) {
             true => Err(AwardError::Mismatch("selection request")),
             false => Ok(()),
