@@ -21,12 +21,13 @@ is signed or file written. Requests are signed by the exchange, so a malicious n
 in `award` and `round awards`. The protocol runs whenever the numbers of declarers allow a short lane, since running it only for real
 shortfalls would disclose those to the nodes.
 
-**Cost.** Three more round trips and two syncs. If a lane is short, `award`, also with `--dry-run`, and `round awards` exit with 3 without a quorum unless a
+**Cost.** Four more round trips and two syncs. If a lane is short, `award`, also with `--dry-run`, and `round awards` exit with 3 without a quorum unless a
 node has the awards. There is one new path, signed statement and file; no existing format changed.
 
 **A failed first version.** It counted a node that is not upgraded as an acceptor without memory, so that a rolling upgrade would not delay the
 awards, and backfill did not restore the selection. Another model made it publish conflicting awards in both ways. Now backfill merges the
-peers' requests, and a round with a short lane needs 14 upgraded nodes.
+peers' requests, and a round with a short lane needs 14 upgraded nodes. That version also downloaded the openings from every node at once,
+which failed on a slow link. The nodes now get a `HEAD` request first, and one supplies the copy.
 
 **Limits.** A run of an earlier `tally` stores no selection on the nodes. Nodes that already hold conflicting awards are not repaired; `award`
 follows the selection that most of a quorum has.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tally_client::{Awards, SelectionRegister};
-use tally_protocol::{LaneIndex, Manifest};
+use tally_protocol::{LaneIndex, LaneOpenings, Manifest};
 
 use crate::files::{create_private_file, read_file, write_private_file};
 use crate::round::{find_lanes, format_lanes, list_lane_ids};
@@ -48,6 +48,7 @@ impl RelistArguments {
         }
         let has_short_lane = !awards.list_short_lanes().is_empty();
         let mut file = SelectionFile::open(manifest, key_path)?;
+        let stored_lanes = file.lanes.clone();
         let mut choose_lanes = |earlier_lanes: Option<Vec<LaneIndex>>, state: &str| {
             let earlier_lanes = earlier_lanes.or_else(|| file.lanes.clone());
             let lanes = earlier_lanes.unwrap_or_else(|| requested_lanes.clone());
@@ -63,13 +64,9 @@ impl RelistArguments {
             }
             Ok(lanes)
         };
-        let openings = (register.client).find_openings(register.round, register.checkpoint);
         let selection = async {
-            match openings.await? {
-                Some(openings) => {
-                    let lanes = openings.relisted_lanes.into_keys().collect();
-                    choose_lanes(Some(lanes), PUBLISHED)
-                }
+            match find_published_lanes(register, stored_lanes).await? {
+                Some(lanes) => choose_lanes(Some(lanes), PUBLISHED),
                 None if is_dry_run => choose_lanes(register.read_lanes().await?, SIGNED),
                 None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
             }
@@ -80,6 +77,25 @@ impl RelistArguments {
             result => result,
         }
     }
+}
+
+/// Compares a quorum's openings if one node's contradict `stored_lanes`, since an earlier release could
+/// publish two selections.
+async fn find_published_lanes(
+    SelectionRegister {
+        client,
+        round,
+        checkpoint,
+        ..
+    }: SelectionRegister<'_>,
+    stored_lanes: Option<Vec<LaneIndex>>,
+) -> anyhow::Result<Option<Vec<LaneIndex>>> {
+    let list_lanes = |openings: LaneOpenings| Vec::from_iter(openings.relisted_lanes.into_keys());
+    let lanes = (client.find_openings(round, checkpoint).await?).map(list_lanes);
+    if lanes.is_some() && stored_lanes.is_some() && lanes != stored_lanes {
+        return Ok((client.compare_openings(round, checkpoint).await?).map(list_lanes));
+    }
+    Ok(lanes)
 }
 
 /// How far an earlier run has come.

@@ -1,15 +1,38 @@
 //! Whatever a round accepts, its later steps can transfer.
 
-use tally_client::{Awards, Call, Document, MAX_DOCUMENT_SIZE, Request};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use tally_client::{Awards, Call, Document, MAX_DOCUMENT_SIZE, Request, Socket, SocketLayer};
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::key_file::read_key_file;
 use tally_protocol::{
     ExchangeSigned, LaneIndex, LaneOpenings, NodeId, Notice, PublishedDeclarations,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 use crate::awards::{CARRIERS, connect_client, run_as_carriers, submit_bids};
 use crate::rounds::prepare_exchange;
+
+/// Counts the bytes that a client receives.
+#[derive(Debug, Default)]
+struct ByteCounter(AtomicUsize);
+
+impl SocketLayer for ByteCounter {
+    fn wrap_socket(self: Arc<Self>, socket: Box<dyn Socket>) -> Box<dyn Socket> {
+        let ((mut input, output), mut buffer) = (tokio::io::split(socket), vec![0; 1 << 16]);
+        let (reader, mut writer) = tokio::io::duplex(buffer.len());
+        tokio::spawn(async move {
+            while let Ok(size @ 1..) = input.read(&mut buffer).await
+                && writer.write_all(&buffer[..size]).await.is_ok()
+            {
+                self.0.fetch_add(size, Ordering::Relaxed);
+            }
+        });
+        Box::new(tokio::io::join(reader, output))
+    }
+}
 
 /// Lanes with a huge demand and no bids stand for the 13,400 short lanes that need as much room.
 #[test]
@@ -39,8 +62,14 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
         let (nodes, errors) = client.publish_awards(round.id(), &publication).await;
         assert!(nodes.len() >= 3, "{errors:?}");
 
+        let counter = Arc::new(ByteCounter::default());
+        let reader = client.create_separate(counter.clone());
+        let copy = reader.find_openings(&round, &published.checkpoint.statement);
+        assert!(copy.await.unwrap() == Some(publication.openings.statement));
+        assert!(counter.0.load(Ordering::Relaxed) < 3 * max_size);
+
         summaries[0].bid_count = 2_000_000;
-        let declarations = std::sync::Arc::make_mut(&mut published.declarations);
+        let declarations = Arc::make_mut(&mut published.declarations);
         let declarers = &mut declarations.lanes[0].declarers;
         declarers.resize(2_000_000, declarers[0]);
         let document = Document::new(client.committee(), round.id(), "declarations")

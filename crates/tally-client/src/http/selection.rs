@@ -2,10 +2,12 @@
 //! the exchange has selected for re-listing (awards.md, section 7.5).
 
 use std::hash::{BuildHasher, RandomState};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hyper::Method;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
@@ -21,6 +23,8 @@ use crate::{Call, Document, DocumentError, Failure, Request, Response, decode_op
 
 /// The attempts that concurrent runs may preempt before this one fails.
 const MAX_ATTEMPT_COUNT: usize = 16;
+/// How long a node may take to say whether it has the openings.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn convert_document_error(error: impl Into<DocumentError>) -> Failure {
     Failure::Other(error.into().to_string())
@@ -71,6 +75,32 @@ impl Client {
     /// Returns the exchange's public statement about the round that `checkpoint` ended, or `None`
     /// if a quorum says that it has none.
     pub async fn find_openings(
+        &self,
+        round: &VerifiedRound,
+        checkpoint: &Checkpoint,
+    ) -> Result<Option<LaneOpenings>, ClientError> {
+        let document = &Document::new(self.committee(), round.id(), "awards");
+        let has_copy = |node| async move {
+            let (builder, path) = (
+                hyper::Request::builder().method(Method::HEAD),
+                document.get_path(node),
+            );
+            let response = self.send_request(node, builder, (&path, None), PROBE_TIMEOUT);
+            let response =
+                (response.await).map_err(|error| Failure::Other(describe_error(error)))?;
+            Ok(response.status().is_success())
+        };
+        if self.query_quorum(has_copy).await.values.contains(&true)
+            && let Ok(signed) = self.get_openings(round, checkpoint).await
+        {
+            return Ok(Some(signed.statement));
+        }
+        self.compare_openings(round, checkpoint).await
+    }
+
+    /// Does what [`Self::find_openings`] does, but downloads a quorum's copies, and returns the most
+    /// common one.
+    pub async fn compare_openings(
         &self,
         round: &VerifiedRound,
         checkpoint: &Checkpoint,
