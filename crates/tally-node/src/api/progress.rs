@@ -64,7 +64,7 @@ pub(super) async fn acknowledge_body(
             frame
         }))
     });
-    let mut response = connection.clone().run_handler(next.run(request)).boxed();
+    let mut response = next.run(request).boxed();
     tokio::select! {
         biased;
         response = &mut response => response,

@@ -25,7 +25,9 @@ pub(super) struct Activity {
     pub last_read: Instant,
     /// The bytes read since a handler last got a head or a part of a body.
     pub unhandled_bytes: usize,
-    /// Whether the read buffers stay charged at their largest size so far, which HTTP/1 keeps.
+    /// Those of them that TLS has passed on to the HTTP parser.
+    pub unhandled_plaintext: usize,
+    /// Whether a large head has enlarged the read buffer of HTTP/1, which then stays charged.
     pub keeps_read_buffer: bool,
     /// The socket is neither read nor written before this time.
     pub paused_until: Instant,
@@ -52,6 +54,7 @@ impl Connection {
             last_output: now,
             last_read: now,
             unhandled_bytes: 0,
+            unhandled_plaintext: 0,
             keeps_read_buffer: false,
             paused_until: now,
             blocked_bytes: None,
@@ -69,6 +72,11 @@ impl Connection {
     /// Runs `handler` with this as the result of [`Self::get_current`].
     pub async fn run_handler<T>(self: Arc<Self>, handler: impl Future<Output = T>) -> T {
         CURRENT_CONNECTION.scope(self, handler).await
+    }
+
+    /// Does the same for one poll of a response's body.
+    pub(super) fn run_poll<T>(self: Arc<Self>, poll: impl FnOnce() -> T) -> T {
+        CURRENT_CONNECTION.sync_scope(self, poll)
     }
 
     /// Returns the connection that pays for the work of this task. A spawned task has none.
@@ -116,7 +124,8 @@ impl Connection {
     /// Notes that a handler has got a request's head, or a part of its body.
     pub(super) fn record_input(&self) {
         let mut activity = self.activity.lock();
-        (activity.last_read, activity.unhandled_bytes) = (Instant::now(), 0);
+        activity.last_read = Instant::now();
+        (activity.unhandled_bytes, activity.unhandled_plaintext) = (0, 0);
     }
 
     /// Charges a load that took `cost` to the client's address, and returns how long the address

@@ -3,6 +3,7 @@
 mod body;
 mod connection;
 mod metrics;
+mod plaintext;
 mod server;
 mod service;
 mod socket;

@@ -22,8 +22,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::plaintext::PlaintextStream;
 use super::service::REPORT_INTERVAL;
-use super::socket::ClientSocket;
+use super::socket::{ClientSocket, FIXED_BUFFER_SIZE};
 use super::table::{Eviction, Table};
 use super::{Connection, HttpMetrics};
 use crate::config::ApiConfig;
@@ -161,6 +162,10 @@ impl Server {
         connection: &Arc<Connection>,
     ) {
         let service = service_fn(|request| self.serve_request(request, connection.clone()));
+        let stream = PlaintextStream {
+            stream,
+            connection: connection.clone(),
+        };
         let mut serving = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         // The second period serves the requests that crossed the notice of the shutdown.
         for period in [connection.timeout, connection.timeout * 5 / 4] {
@@ -190,10 +195,11 @@ impl Server {
             .uri()
             .path_and_query()
             .map_or(0, |target| target.as_str().len());
+        if request.version() < Version::HTTP_2 {
+            let mut activity = connection.activity.lock();
+            activity.keeps_read_buffer |= activity.unhandled_plaintext > 2 * FIXED_BUFFER_SIZE;
+        }
         connection.record_input();
-        // A proxy's connections carry many clients' requests, and must not be evicted for their age.
-        connection.activity.lock().keeps_read_buffer =
-            request.version() < Version::HTTP_2 && connection.limited_address.is_some();
         let overhead = connection.charge_request(header_size + target_size);
         let handler = RunningHandler::start(connection.clone());
         request.extensions_mut().insert(connection.clone());

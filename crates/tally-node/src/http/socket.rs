@@ -18,7 +18,7 @@ const MIN_PROGRESS_SIZE: usize = 1 << 10;
 /// The processor time of one read or write, apart from about 1 ns per byte.
 const SYSTEM_CALL_COST: Duration = Duration::from_micros(10);
 /// The bytes that fit in the read buffers that every connection has.
-const FIXED_BUFFER_SIZE: usize = 16 << 10;
+pub(super) const FIXED_BUFFER_SIZE: usize = 16 << 10;
 /// The most that the buffers of an unfinished TLS handshake or request head can hold.
 const MAX_BUFFER_SIZE: usize = 64 << 10;
 

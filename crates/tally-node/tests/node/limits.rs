@@ -229,3 +229,13 @@ async fn idle_connections_to_the_peer_port_evict_only_their_own_address() {
     assert_eq!(read_until_closed(flood.remove(0)).await, "");
     assert!(is_pending(peer));
 }
+
+#[tokio::test]
+async fn idle_connection_holds_no_budget_after_an_upload() {
+    let nodes = start_first_node(|api| api.client_timeout_ms = 3_600_000);
+    let request = [create_post_header(200_000), vec![0; 200_000]].concat();
+    let mut stream = send_from_host(2, nodes.configs[0].api_listen, &request).await;
+    while stream.read_u8().await.unwrap() != b'}' {}
+    wait_for_buffered_bytes(&nodes, |count| count == 0).await;
+    assert!(is_pending(stream));
+}
