@@ -19,6 +19,7 @@ mod roster;
 mod rounds;
 mod scenarios;
 mod selection;
+mod sending;
 mod sheets;
 mod size_limits;
 mod succession;
