@@ -51,6 +51,11 @@ impl Attempt {
 
     /// Returns when the request stalls unless its node is heard, or `None` if it can wait for long.
     pub fn get_stall_time(&self, context: &Context) -> Option<Duration> {
+        Some(self.get_due_time(context)?.max(context.get_downlink_time()))
+    }
+
+    /// Returns the same for an idle downlink.
+    fn get_due_time(&self, context: &Context) -> Option<Duration> {
         let health = &*context.health;
         let (record, round_trip) = (
             health.get_record(self.node),

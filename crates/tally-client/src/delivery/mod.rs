@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `transfer` | Starts the submissions in order, and routes the responses |
 //! | `uplink` | How many bytes may be unacknowledged |
+//! | `downlink` | Whether receipts delay the other responses |
 //! | `pipeline` | How the last submissions share a few requests |
 //! | `rate_probe` | Whether another node is faster than a slow entry node |
 //! | `holder_check` | Whether the holders still run, shortly before the deadline |
@@ -14,6 +15,7 @@
 //! | `late` | Whether an item that does not count was on time |
 
 mod attempt;
+mod downlink;
 mod holder_check;
 mod items;
 mod late;

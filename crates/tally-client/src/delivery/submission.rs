@@ -292,7 +292,8 @@ impl Delivery {
             true => (2 * signed_count).clamp(1, missing_count + 1),
             false => 1,
         };
-        let is_due = may_ask && context.poll_deadline(self.schedule.next_ask_at);
+        let is_due = may_ask
+            && context.poll_deadline(self.schedule.next_ask_at.max(context.get_downlink_time()));
         let count = match waiting_count {
             0 => expected_count.max(spare_count).min(MAX_PARALLEL_ASKS),
             _ => (expected_count.saturating_sub(waiting_count)).max(usize::from(is_due)),
@@ -334,6 +335,12 @@ impl Delivery {
     ) {
         for attempt in self.attempts.extract_if(.., |attempt| is_obsolete(attempt)) {
             context.state.uplink.remove_flight(attempt.id);
+            (context.state.downlink).handle_response(
+                context.now,
+                attempt.id,
+                false,
+                Duration::ZERO,
+            );
             context.state.requests.cancel_request(attempt.id);
         }
     }

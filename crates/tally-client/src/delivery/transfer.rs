@@ -9,6 +9,7 @@ use tally_protocol::{
     CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound,
 };
 
+use super::downlink::{Downlink, MAX_UNPROVEN_TIME};
 use super::holder_check::{HolderCheck, check_holders};
 use super::pipeline::Pipeline;
 use super::rate_probe::RateProbe;
@@ -44,6 +45,7 @@ pub(super) enum Pending {
 pub(super) struct SharedState {
     pub requests: RequestTable<Pending>,
     pub uplink: Uplink,
+    pub downlink: Downlink,
     /// The heartbeat stream whose first byte gives the uplink a reply time, and the round trips in that.
     measurement: Option<(RequestId, u32)>,
     pub holder_check: HolderCheck,
@@ -84,6 +86,13 @@ impl Context<'_> {
     /// Shortens `wait` to half of the time to the deadline, so that another attempt can follow.
     pub fn limit_wait(&self, wait: Duration) -> Duration {
         (self.get_time_left()).map_or(wait, |time| wait.min(MIN_WAIT.max(time / 2)))
+    }
+
+    /// Returns until when receipts on the downlink excuse a late response. They never do near the deadline.
+    pub fn get_downlink_time(&self) -> Duration {
+        let deadline = self.state.deadline.filter(|deadline| self.now < *deadline);
+        let limit = deadline.map_or(Duration::MAX, |time| time.saturating_sub(FINAL_PERIOD));
+        self.state.downlink.get_busy_time().min(limit)
     }
 
     /// Returns the time on the committee's clocks, if a watch or the caller has given one.
@@ -169,6 +178,7 @@ impl Transfer {
             state: SharedState {
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
+                downlink: Downlink::default(),
                 measurement: None,
                 holder_check: HolderCheck::default(),
                 is_closing: false,
@@ -389,11 +399,13 @@ impl Operation for Transfer {
         self.state.requests.take_commands()
     }
 
-    fn handle_progress(&mut self, now: Duration, health: &NodeHealth, id: RequestId, _: usize) {
+    fn handle_progress(&mut self, now: Duration, health: &NodeHealth, id: RequestId, size: usize) {
         let (health, state) = (&mut *health.lock(), &mut self.state);
         match state.requests.pending.get(&id) {
             Some(&Pending::Delivery(index)) => {
                 let context = &mut Context { now, health, state };
+                let max_wait = context.limit_wait(MAX_UNPROVEN_TIME);
+                (context.state.downlink).handle_progress(now, id, size, max_wait);
                 if self.deliveries[index].handle_acknowledgement(context, id) {
                     self.ends_at = now.saturating_add(self.options.timeout);
                 }
@@ -439,6 +451,10 @@ impl Operation for Transfer {
             Vec::from_iter(items.filter_map(|(i, item)| item.latency.is_none().then_some(i)));
         let health = &mut *health.lock();
         delivery.handle_response(&mut Context { now, health, state }, id, response);
+        let has_verdict = delivery.tracker.get_unknown_ids().len() < unknown.len();
+        state
+            .downlink
+            .handle_response(now, id, has_verdict, health.upload_delay);
         for item_index in unknown {
             let item = &delivery.tracker.items()[item_index];
             match item.verdict.reason() {

@@ -1,8 +1,10 @@
 //! The failover rules in the committee model. All times are simulated.
 
+use tally_client::{Call, Command, DeliveryOptions, NodeHealth, Operation, Transfer};
 use tally_protocol::Reason;
 use tally_protocol::api::ErrorCode;
 
+use crate::fixture::{create_offline_committee, create_submission};
 use crate::model::{Fault, Scenario, ms};
 
 /// Returns 200 submissions over two seconds, from one shared client and from 200 new ones.
@@ -344,4 +346,39 @@ fn late_bids_are_refused_soon_although_seven_nodes_are_isolated() {
     assert_eq!(run.count_verdicts(Some(Reason::Late)), 200);
     let latency = run.get_latencies()[199];
     assert!(latency < ms(8_000), "{latency:?}");
+}
+
+/// Returns when a second node is asked, while the answer of the first arrives at `bytes_per_second`.
+fn find_first_query_ms(bytes_per_second: usize, deadline_ms: u64) -> Option<u64> {
+    let committee = create_offline_committee();
+    let options = DeliveryOptions {
+        deadline: Some(ms(deadline_ms)),
+        ..DeliveryOptions::default()
+    };
+    let submissions = vec![create_submission(&committee, 0)];
+    let mut transfer = Transfer::new(&committee, submissions, ms(0), options);
+    let health = NodeHealth::new(&committee, 1);
+    let commands = transfer.poll_commands(ms(0), &health);
+    (100..deadline_ms).step_by(100).find(|time_ms| {
+        let (now, size) = (ms(*time_ms), bytes_per_second * *time_ms as usize / 1_000);
+        let new_commands = transfer.poll_commands(now, &health);
+        for command in &commands {
+            if let Command::Send(id, request) = command {
+                health.handle_progress(now, request, size);
+                transfer.handle_progress(now, &health, *id, size);
+            }
+        }
+        new_commands.iter().any(|command| {
+            matches!(command, Command::Send(_, request) if matches!(request.call, Call::Outcomes { .. }))
+        })
+    })
+}
+
+#[test]
+fn answer_that_fills_the_downlink_postpones_questions_for_half_of_the_time_left() {
+    assert_eq!(find_first_query_ms(16_000, 40_000), Some(20_100));
+    for (bytes_per_second, deadline_ms) in [(1_000, 40_000), (16_000, 3_000)] {
+        let time_ms = find_first_query_ms(bytes_per_second, deadline_ms);
+        assert!(matches!(time_ms, Some(..=1_500)), "{time_ms:?}");
+    }
 }
