@@ -13,6 +13,9 @@ use crate::job::IntoJobOutput;
 use crate::timer::{Timer, Wakeup};
 use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Message, Now, Write};
 
+/// A directory is stalled if writes have waited this long without any sync finishing.
+const MAX_SYNC_TIME: Duration = Duration::from_secs(2);
+
 /// Names a write, so that its sync can be awaited. The default one is always synced.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct WriteTicket {
@@ -24,6 +27,8 @@ pub(crate) struct WriteTicket {
 struct WriteCounts {
     issued: u64,
     synced: u64,
+    /// While writes are unsynced, when the first was issued or the last sync finished.
+    waiting_since: Option<Duration>,
 }
 
 pub(crate) struct Context {
@@ -158,7 +163,9 @@ impl Context {
 
     pub fn write(&mut self, write: Write) -> WriteTicket {
         let directory = write.directory();
-        self.write_counts[directory as usize].issued += 1;
+        let counts = &mut self.write_counts[directory as usize];
+        counts.issued += 1;
+        counts.waiting_since.get_or_insert(self.now.monotonic);
         self.push_action(Action::Write(write));
         self.get_last_ticket(directory)
     }
@@ -175,9 +182,24 @@ impl Context {
         self.write_counts[ticket.directory_index].synced >= ticket.write_count
     }
 
+    /// Returns the latest monotonic time at which `directory` was idle or finished a sync.
+    pub fn get_sync_progress_time(&self, directory: Directory) -> Duration {
+        (self.write_counts[directory as usize].waiting_since).unwrap_or(self.now.monotonic)
+    }
+
+    pub fn is_stalled(&self, directory: Directory) -> bool {
+        self.now.monotonic > self.get_sync_progress_time(directory) + MAX_SYNC_TIME
+    }
+
+    /// Returns whether a disk keeps this node from acknowledging or voting.
+    pub fn has_stalled_directory(&self) -> bool {
+        self.is_stalled(Directory::Data) || self.is_stalled(Directory::Key)
+    }
+
     pub fn handle_synced(&mut self, directory: Directory, write_count: u64) {
-        let synced = &mut self.write_counts[directory as usize].synced;
-        *synced = write_count.max(*synced);
+        let counts = &mut self.write_counts[directory as usize];
+        counts.synced = write_count.max(counts.synced);
+        counts.waiting_since = (counts.synced < counts.issued).then_some(self.now.monotonic);
         while self
             .deferred_messages
             .front()

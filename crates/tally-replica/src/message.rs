@@ -80,7 +80,7 @@ pub struct Heartbeat {
     pub corrected_time: Timestamp,
     /// The number of blocks that the sender has committed.
     pub height: u64,
-    /// Whether the sender is catching up after a start.
+    /// Whether the sender is catching up after a start, or cannot vote because a disk has stalled.
     pub is_recovering: bool,
     /// Whether the sender holds usable key shares.
     pub has_key_share: bool,
@@ -100,7 +100,7 @@ pub struct Heartbeat {
 /// "I have not pushed this new batch of mine. Request it."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
-    /// The batch, which the sender has acknowledged.
+    /// The batch. Unless the sender has acknowledged it, the offer only announces it.
     pub id: BatchId,
     /// Its bytes, with hints.
     pub size: u32,

@@ -10,7 +10,7 @@ use tally_protocol::{NodeId, NodeSet, ReceiptDelay, RoundId, RoundStatus, Signed
 
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Deadline, Heartbeat, Message, MonotonicTime, UptimeReport};
+use crate::{Deadline, Directory, Heartbeat, Message, MonotonicTime, UptimeReport};
 
 /// The round trip time is the lowest of this many samples, which filters out pauses and queues.
 const SAMPLE_COUNT: usize = 4;
@@ -214,10 +214,11 @@ impl Peers {
     }
 
     /// Returns whether this node and its live peers are too few to keep a set open. A peer that says
-    /// that it does not hear this node does not count.
+    /// that it does not hear this node does not count, and a node with a stalled data directory reaches none.
     pub fn is_isolated(&self, context: &Context) -> bool {
         let unreachable = self.select(|heartbeat| !heartbeat.is_receiver_live);
         self.live.difference(unreachable).len() + 1 < context.committee().blocking_minority()
+            || context.is_stalled(Directory::Data)
     }
 
     /// Returns the monotonic time at which the latest heartbeat of `node` arrived.

@@ -299,7 +299,9 @@ impl Replica {
                 let view = self.close.get_view(context);
                 mempool.handle_acknowledgement(context, &view, peer, &message);
             }
-            Message::Offer(offer) => mempool.handle_offer(context, peer, &offer),
+            Message::Offer(offer) => {
+                mempool.handle_offer(context, &self.close.get_view(context), peer, &offer)
+            }
             Message::Fetch { ids, with_hints } => {
                 mempool.handle_fetch(context, peer, &ids, with_hints)
             }
@@ -439,7 +441,8 @@ impl Replica {
             let state = OwnState {
                 receipt_delay: (self.ingress.delay_certifier).report_delay(&self.context, delay),
                 height: self.consensus.height(),
-                is_recovering: self.consensus.is_recovering(),
+                is_recovering: self.consensus.is_recovering()
+                    || self.context.has_stalled_directory(),
                 has_key_share: self.get_key_share().is_some(),
                 credit: self.mempool.get_credit(&self.context, &self.peers),
                 uptime: self.close.get_report(),

@@ -174,6 +174,7 @@ impl Close {
         let voters = peers.get_voters().intersection(peers.get_reachable());
         // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
         let has_quorum = environment.is_ready
+            && !context.has_stalled_directory()
             && voters.intersection(context.get_fresh_peers()).len() + 1 >= committee.threshold();
         let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
         self.is_synchronized =

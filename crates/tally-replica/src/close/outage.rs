@@ -12,7 +12,7 @@ use crate::clock::{find_nth_highest, get_interval, subtract_duration};
 use crate::context::Context;
 use crate::ledger::{HoldDecision, Ledger};
 use crate::peers::Peers;
-use crate::{UptimeReport, Write};
+use crate::{Directory, UptimeReport, Write};
 
 /// The heartbeat intervals that two nodes may need to confirm that they hear each other.
 const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
@@ -99,6 +99,10 @@ impl OutageMonitor {
         let (now, time) = (context.now.monotonic, context.get_time());
         let deadline = self.uptime.deadline;
         let max_gap = MAX_SHORT_INTERRUPTION + context.limits().heartbeat_interval();
+        if deadline.kind == ItemKind::Claim && self.last_update.is_none() {
+            self.uptime.resume_after_period(time, self.period);
+        }
+        let was_running = !self.get_remaining().is_zero();
         let elapsed = now - self.last_update.replace(now).unwrap_or(now);
         let had_quorum =
             std::mem::replace(&mut self.had_quorum, has_quorum) && has_quorum && elapsed <= max_gap;
@@ -127,6 +131,9 @@ impl OutageMonitor {
             }
             ItemKind::Claim => {
                 let end = subtract_duration(time + self.period, self.uptime.quorum_uptime());
+                if was_running && self.get_remaining().is_zero() {
+                    self.uptime.set_period_end(end);
+                }
                 if end.0.abs_diff(self.effective_deadline.0) >= DEADLINE_RESOLUTION_MS {
                     self.effective_deadline = end.max(deadline.time);
                 }
@@ -275,7 +282,8 @@ impl OutageMonitor {
 }
 
 /// Returns the latest monotonic time since which this node has had heartbeats from enough peers to keep
-/// the set open until their batches are ordered, or `None` if it does not reach that many.
+/// the set open until their batches are ordered, or `None` if it does not reach that many. Its data
+/// directory must have made progress since then too.
 fn find_contact_time(context: &Context, peers: &Peers) -> Option<Duration> {
     // Batches that were queued before a split make their senders look reachable.
     let reachable = context
@@ -288,4 +296,6 @@ fn find_contact_time(context: &Context, peers: &Peers) -> Option<Duration> {
         times.chain([context.now.monotonic]),
         context.committee().blocking_minority(),
     )
+    .filter(|_| !context.is_stalled(Directory::Data))
+    .map(|time| time.min(context.get_sync_progress_time(Directory::Data)))
 }

@@ -397,3 +397,44 @@ fn taking_bids_needs_peers_that_are_both_fresh_and_reachable() {
     assert!(measure_uptime(7, 0).get_report().had_outage.is_some());
     assert_eq!(measure_uptime(7, 1).get_report().had_outage, None);
 }
+
+#[test]
+fn claim_deadline_that_has_passed_stays_after_a_restart() {
+    let period = Duration::from_secs(20);
+    let mut uptime = Uptime::new(
+        Deadline {
+            kind: ItemKind::Claim,
+            ..DEADLINE
+        },
+        Timestamp(0),
+    );
+    uptime.add_quorum_uptime(period - Duration::from_millis(100), Duration::ZERO);
+    let get_deadline = |node: &mut Harness, uptime| {
+        node.replica.ledger.stage = Stage::Open(Deadline {
+            kind: ItemKind::Claim,
+            ..DEADLINE
+        });
+        node.poll();
+        node.replica.close.set.as_mut().unwrap().monitor =
+            super::OutageMonitor::new(uptime, period);
+        (2..=14).for_each(|peer| receive_heartbeat(node, peer, true, true));
+        advance_clocks(node, 200);
+        node.poll();
+        node.replica
+            .close
+            .set
+            .as_ref()
+            .unwrap()
+            .monitor
+            .effective_deadline()
+    };
+    let mut node = start_ready_node(0);
+    advance_clocks(&mut node, 5_000);
+    assert_eq!(get_deadline(&mut node, uptime), Timestamp(CLOSE_MS + 5_100));
+    let mut restarted = start_ready_node(0);
+    advance_clocks(&mut restarted, 30_000);
+    assert_eq!(
+        get_deadline(&mut restarted, get_uptime(&node)),
+        Timestamp(CLOSE_MS + 5_100)
+    );
+}

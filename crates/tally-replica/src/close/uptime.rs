@@ -26,7 +26,7 @@ pub(super) const MAX_SHORT_INTERRUPTION: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Uptime {
     pub deadline: Deadline,
-    /// The latest time at which the node could take bids.
+    /// The latest time at which the node could take bids. For claims, the end of a period that is over.
     available_at: Timestamp,
     /// The weighted downtime.
     downtime_ms: u64,
@@ -98,6 +98,20 @@ impl Uptime {
     /// Adds `elapsed` to the time with a quorum, and raises the sum to at least `minimum`.
     pub fn add_quorum_uptime(&mut self, elapsed: Duration, minimum: Duration) {
         self.quorum_uptime_us = (self.quorum_uptime() + elapsed).max(minimum).as_micros() as u64;
+    }
+
+    pub fn set_period_end(&mut self, end: Timestamp) {
+        self.available_at = end;
+    }
+
+    /// Counts all time since the end of a claim `period` that is over, so that a restart does not move it.
+    pub fn resume_after_period(&mut self, time: Timestamp, period: Duration) {
+        if !period.is_zero() && self.quorum_uptime() >= period {
+            self.add_quorum_uptime(
+                Duration::ZERO,
+                period + get_interval(self.available_at, time),
+            );
+        }
     }
 
     pub fn get_report(&self) -> UptimeReport {

@@ -209,7 +209,8 @@ impl Ingress {
             state,
             batch: batch.map(|id| id.digest),
             is_admitting: environment.close.is_admitting(waiter.kind),
-            has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold(),
+            has_quorum: environment.peers.live().len() + 1 >= context.committee().threshold()
+                && !environment.peers.is_isolated(context),
             is_lagging: environment.is_lagging(),
         })
     }

@@ -19,7 +19,7 @@ use crate::context::Context;
 /// A batch that is not ordered yet.
 #[derive(Default)]
 struct Unordered {
-    /// When a node first acknowledged it. Its content was then fixed, however late it arrives.
+    /// When a node first acknowledged or offered it. Its content was then fixed, however late it arrives.
     announced_at: Option<Duration>,
     /// That node, unless it is this one.
     origin: Option<NodeId>,
@@ -86,6 +86,16 @@ impl Availability {
     pub(super) fn restore_timely(&mut self, origin: NodeId, id: BatchId) {
         let entry = self.unordered.entry(id).or_default();
         (entry.origin, entry.was_timely) = (Some(origin), true);
+    }
+
+    /// Notes that `origin` has announced `id` before acknowledging it, and returns whether `id` is new.
+    pub(super) fn add_announcement(&mut self, now: Duration, origin: NodeId, id: BatchId) -> bool {
+        let is_new = !self.is_settled(&id) && !self.unordered.contains_key(&id);
+        if is_new {
+            let entry = self.unordered.entry(id).or_default();
+            (entry.announced_at, entry.origin) = (Some(now), Some(origin));
+        }
+        is_new
     }
 
     /// Returns the peer that announced the unordered batch `id` first.

@@ -185,7 +185,7 @@ impl Mempool {
         (self.availability.iterate_timely(view)).any(|(id, holders)| {
             match self.store.contains(id) {
                 true => holders.len() < weak_quorum && holders.union(steady).len() >= weak_quorum,
-                // Only an id from before a restart has no holder. Its origin may be restarting too.
+                // An id has no holder after a restart, or while its origin waits for a sync.
                 false => holders.is_empty() || !holders.intersection(senders).is_empty(),
             }
         })
@@ -334,12 +334,13 @@ impl Mempool {
             }
             if !self.store.contains(id) {
                 self.expect_batch(context, view, signer, *id);
+                self.fetcher.add_holder(context, *id, signer);
             }
             self.count_acknowledgement(context, *id, &shared);
         }
     }
 
-    /// Notes that `holder` has acknowledged batch `id`, which is not stored here.
+    /// Notes that `holder` has acknowledged or announced batch `id`, which is not stored here.
     fn expect_batch(&mut self, context: &Context, view: &CloseView, holder: NodeId, id: BatchId) {
         let holders = self.availability.get_acknowledgers(&id);
         if holders.is_empty() && id.kind.is_some() {
@@ -355,7 +356,6 @@ impl Mempool {
                 self.forget_acknowledgement(context, view, holder, &displaced);
             }
         }
-        self.fetcher.add_holder(context, id, holder);
     }
 
     /// Drops the acknowledgement of `node`, unless `id` has since been stored, required or weakly certified.
@@ -392,7 +392,19 @@ impl Mempool {
         }
     }
 
-    pub fn handle_offer(&mut self, context: &Context, origin: NodeId, offer: &Offer) {
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        view: &CloseView,
+        origin: NodeId,
+        offer: &Offer,
+    ) {
+        if offer.id.kind.is_some()
+            && !self.store.contains(&offer.id)
+            && (self.availability).add_announcement(context.now.monotonic, origin, offer.id)
+        {
+            self.expect_batch(context, view, origin, offer.id);
+        }
         self.fetcher.handle_offer(context, origin, offer);
     }
 
@@ -561,6 +573,7 @@ impl Mempool {
         if view.is_cut_off {
             self.announcement_log.void_ids(context);
         }
+        self.pusher.announce_unsynced(context, view, &self.store);
         let is_awaited = |id: &_| !self.store.contains(id) && self.availability.is_timely(view, id);
         self.announcement_log.write_ids(context, is_awaited);
         (self.certificate_log).write_certificates(context, view, &self.availability, &self.store);

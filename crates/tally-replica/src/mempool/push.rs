@@ -11,13 +11,18 @@ use std::time::Duration;
 use tally_protocol::{NodeId, NodeSet};
 
 use super::fetch::get_transfer_timeout;
+use super::store::Store;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::peers::Peers;
+use crate::timer::Timer;
 use crate::{Batch, BatchId, Message, Offer};
 
 /// Every peer may request an offered batch, so the latest ones stay in memory, up to this size.
 const MAX_CACHED_BYTES: usize = 64 << 20;
+/// Near the deadline, a batch that is not synced after this time is announced by an offer.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(200);
+const ANNOUNCEMENT_REPEAT_DELAY: Duration = Duration::from_secs(2);
 
 struct Push {
     id: BatchId,
@@ -36,6 +41,8 @@ pub(super) struct Pusher {
     /// Their ids, oldest first. Some have left the cache.
     cache_order: VecDeque<BatchId>,
     cached_bytes: usize,
+    /// The offers of the batches that may not be synced yet, each with the time at which it is due.
+    announcements: Vec<(Offer, Duration)>,
 }
 
 impl Pusher {
@@ -64,13 +71,14 @@ impl Pusher {
             }
         }
         context.send(recipients, Message::Batch(batch.clone()));
+        let offer = Offer {
+            id,
+            size: size as u32,
+            delay_ms: u16::try_from(delay.as_millis()).unwrap_or(u16::MAX),
+        };
+        self.announcements.push((offer, now + ANNOUNCEMENT_DELAY));
         let others = peers.live().difference(recipients);
         if !others.is_empty() {
-            let offer = Offer {
-                id,
-                size: size as u32,
-                delay_ms: u16::try_from(delay.as_millis()).unwrap_or(u16::MAX),
-            };
             self.offers.insert(id, (others, offer));
             self.remove_cached(&id);
             self.cache.insert(id, (others, batch));
@@ -82,6 +90,21 @@ impl Pusher {
         {
             self.remove_cached(&id);
         }
+    }
+
+    /// Announces the batches whose slow sync could make their acknowledgement miss the expiry.
+    pub fn announce_unsynced(&mut self, context: &mut Context, view: &CloseView, store: &Store) {
+        self.announcements.retain_mut(|(offer, due_at)| {
+            let is_unsynced = store.contains(&offer.id) && !store.is_synced(context, &offer.id);
+            if is_unsynced
+                && view.requires_pacing()
+                && context.poll_deadline(Timer::Acknowledgement, *due_at)
+            {
+                context.broadcast(Message::Offer(*offer));
+                *due_at = context.now.monotonic + ANNOUNCEMENT_REPEAT_DELAY;
+            }
+            is_unsynced
+        });
     }
 
     fn remove_cached(&mut self, id: &BatchId) {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use tally_sim::Milestone::{Close, Open, Result, Shares};
+use tally_replica::Directory;
+use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Shares};
 use tally_sim::{Fault, FaultEnd, RoundPlan, Scenario, select_nodes};
 
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
@@ -155,4 +156,61 @@ fn held_round_counts_the_backlog_that_was_announced_before_a_split() {
             );
     }
     assert_timely_bids_count(&scenario, 4_000);
+}
+
+#[test]
+fn clients_leave_a_weak_quorum_of_nodes_whose_data_disks_stall() {
+    let disks = Fault::SlowDisk(select_nodes(1..=4), Directory::Data, 80_000);
+    let scenario = add_carriers(Scenario::new(8, 10, 7), 3, 16_000).with_fault(
+        Open.offset_by(300),
+        end_at(Result),
+        disks,
+    );
+    assert_timely_bids_count(&scenario, 3_000);
+}
+
+#[test]
+fn batch_is_announced_in_time_although_its_sync_ends_after_the_expiry() {
+    let disks = Fault::SlowDisk(select_nodes(1..=2), Directory::Data, 4_000);
+    let split = Fault::BulkPartition(select_nodes(1..=2));
+    // Without the split, some batches would be pushed before their sync.
+    let scenario = add_carriers(Scenario::new(9, 7, 5), 3, 500)
+        .with_fault(Close.offset_by(-500), FaultEnd::After(3_000), disks)
+        .with_fault(Close.offset_by(-500), FaultEnd::After(1_000), split);
+    let report = run_to_result(&scenario);
+    assert_eq!(report.counted_bid_count, report.admitted_bid_count);
+}
+
+#[test]
+fn data_disks_that_stall_across_the_close_hold_the_result() {
+    let mut scenario = Scenario::new(10, 7, 5);
+    scenario.rounds[0].outage_hold_ms = 20_000;
+    let disks = Fault::SlowDisk(scenario.nodes(), Directory::Data, 40_000);
+    let report =
+        run_to_result(&scenario.with_fault(Close.offset_by(-4_000), FaultEnd::After(4_000), disks));
+    assert!(
+        report
+            .statuses
+            .iter()
+            .any(|accepted| accepted.status.is_held)
+    );
+}
+
+#[test]
+fn claim_period_does_not_run_while_disks_stop_the_log() {
+    let mut scenario = Scenario::new(11, 7, 5);
+    scenario.rounds[0].claim_period_ms = 20_000;
+    let disks = Fault::SlowDisk(scenario.nodes(), Directory::Data, 60_000);
+    let report = run_to_result(&scenario.with_fault(
+        Result.offset_by(1_000),
+        FaultEnd::After(15_000),
+        disks,
+    ));
+    let pauses = report.commit_times.windows(2).map(|pair| pair[1] - pair[0]);
+    let stall_ms = pauses.max().expect("the log has blocks").as_millis() as u64;
+    let duration_ms = get_interval_ms(&report, Result, Checkpoint);
+    assert!(
+        stall_ms > 15_000 && duration_ms > stall_ms + 17_000,
+        "{stall_ms}, {duration_ms}"
+    );
 }
