@@ -8,7 +8,7 @@ The displayed value was computed only for a number with more than 6 decimal plac
 
 ## Fix
 
-Every number has its displayed value. A price is refused if the two give different steps, in either direction, also in the format `General`. The exchange's computed amount is taken as shown. Its typed one is refused if digits are hidden, since a step of 0.005 shown as 0.01 can mean either. A format that shows only thousands hides the value.
+Every number has its displayed value. A price is refused if the two give different steps, in either direction, also in the format `General`. The exchange's computed `min_price` is taken as shown, within the bounds in `bug-computed-step-was-rounded.md`. Any other of its numbers is refused if digits are hidden, since a step of 0.005 shown as 0.01 can mean either. A format that shows only thousands hides the value.
 
 We dropped the exception for a grid as fine as the display (see `sheets.md`): the documents promise none. The cost is that a computed price on a one-cent grid often needs `ROUND`.
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use crate::words::{has_word, is_listed, split_words};
+use crate::words::{WordMap, has_digit, has_word, is_listed, split_words};
 
 /// Each currency with the marks other than its code, which are recognized in any case. Those in
 /// lowercase are shared by the currencies in [`SHARED_MARKS`], or are the subunit of any.
@@ -81,10 +81,17 @@ const RARE_CODES: &str = "AFN AMD AOA AWG AZN BAM BBD BDT BHD BIF BMD BND BOB BS
 const WORD_MARKS: &str = "RON TRY COP RUB PEN euro kr kr. yuan yen sterling Ft lei leva TL lira R rand won dong Rp Rp. RM S/ S/. soles Rs Rs. Fr Fr. CFA NIS zl Dhs cents ¢ ￠ р. 元 원";
 /// How many characters of a title or note are searched for a currency.
 const MAX_SEARCHED_LENGTH: usize = 500;
+/// How many marks of one text are judged by their context. Any further one is a direct statement.
+const MAX_JUDGED_COUNT: usize = 8;
 /// A clause with one of these words is about the amounts of the table.
-const AMOUNT_WORDS: &str = "all price prices priced pricing rate rates amount amounts bid bids quote quotes quoted figures values funds currency lanes incl including includes included";
+pub(crate) const AMOUNT_WORDS: &str = "linehaul haul loads tariff inclusive all price prices priced pricing rate rates amount amounts bid bids quote quotes quoted figures values funds currency lanes incl including includes included";
 /// A clause or a title that starts with one of these words is about other amounts or things.
-pub(crate) const OTHER_CHARGE_WORDS: &str = "toll tolls fuel fsc surcharge detention layover lumper lumpers accessorial accessorials insurance customs border fee fees tax taxes pallet pallets";
+pub(crate) const OTHER_CHARGE_WORDS: &str = "toll tolls fuel fsc surcharge detention layover lumper lumpers accessorial accessorials insurance customs border fee fees tax taxes vat gst hst pallet pallets";
+/// These words can precede the name of another charge: `Note: any bridge tolls`.
+const CHARGE_PREFIX_WORDS: &str =
+    "note notes nb the any extra additional road bridge driver canadian us";
+/// Before one of these words, a mark can be a part of a firm's name.
+const COMPANY_WORDS: &str = "logistics freight transport transportation trucking haulage express carriers cargo lines group inc ltd llc corp co";
 const SHARED_MARKS: [(&str, &str); 9] = [
     (
         "$",
@@ -155,6 +162,19 @@ fn find_leading_mark(text: &str) -> Option<(&str, &str)> {
     })
 }
 
+/// Returns whether `word` is an unambiguous mark or a part of one, as `Canadian` is.
+pub(crate) fn is_currency_word(word: &str) -> bool {
+    static WORDS: LazyLock<WordMap<()>> = LazyLock::new(|| {
+        let marks = list_marks().iter().filter(|(mark, _)| !is_ambiguous(mark));
+        WordMap::new(
+            marks
+                .flat_map(|(mark, _)| split_words(mark))
+                .map(|word| (word.to_ascii_lowercase(), ())),
+        )
+    });
+    WORDS.get(word).is_some()
+}
+
 /// Returns whether `mark`, as it is written, may be something else than a currency.
 fn is_ambiguous(mark: &str) -> bool {
     is_listed(mark, RARE_CODES)
@@ -182,8 +202,8 @@ pub(crate) struct Mention {
     is_explicit: bool,
 }
 
-/// Returns the clause of `text` that has the bytes from `start` to `end`.
-fn get_clause(text: &str, start: usize, end: usize) -> &str {
+/// Returns what the clause has before and after the bytes from `start` to `end` of `text`.
+fn split_clause(text: &str, start: usize, end: usize) -> [&str; 2] {
     const SEPARATORS: [&str; 4] = [";", ". ", ", ", "\n"];
     let after = &text[end..text.floor_char_boundary(end + MAX_SEARCHED_LENGTH)];
     let first = SEPARATORS
@@ -194,38 +214,61 @@ fn get_clause(text: &str, start: usize, end: usize) -> &str {
         .iter()
         .filter_map(|separator| after.find(separator))
         .min();
-    &text[first.unwrap_or(0)..end + length.unwrap_or(after.len())]
+    [
+        &text[first.unwrap_or(0)..start],
+        &after[..length.unwrap_or(after.len())],
+    ]
 }
 
-/// Judges the mark between `start` and `end` in `text` by the words around it.
+fn has_exchange_term(text: &str) -> bool {
+    has_word(text, "fx conversion") || text.to_lowercase().contains("exchange rate")
+}
+
+/// Judges the mark between `start` and `end` in `text` by the words around it. It is about the
+/// table's amounts unless these words show that it is not.
 fn create_mention(currency: Currency, text: &str, start: usize, end: usize) -> Mention {
-    let (before, after, clause) = (&text[..start], &text[end..], get_clause(text, start, end));
+    let (mark, clause @ [before, after]) = (&text[start..end], split_clause(text, start, end));
     let is_digit = |character: char| character.is_ascii_digit();
-    let is_stated = split_words(before)
-        .next_back()
-        .is_some_and(|word| is_listed(word, "in en"));
-    let is_about_amounts = has_word(clause, AMOUNT_WORDS);
+    let previous_word = split_words(&text[..start]).next_back();
+    let follows = |words| previous_word.is_some_and(|word| is_listed(word, words));
+    let is_stated = follows("in en");
+    let is_about_amounts = [before, mark, after]
+        .iter()
+        .any(|part| has_word(part, AMOUNT_WORDS));
+    // `Rates CAD` and `Currency: CAD`, but not `Exchange rate: CAD`.
+    let is_assigned = (follows(AMOUNT_WORDS) || follows("is are"))
+        && !(follows("rate rates is") && has_exchange_term(before));
     let has_number =
         before.trim_end().ends_with(is_digit) || after.trim_start().starts_with(is_digit);
-    let is_exchange_rate = clause.contains(is_digit)
-        && ((has_number && clause.contains('='))
-            || has_word(clause, "fx conversion")
-            || clause.to_lowercase().contains("exchange rate"));
+    let is_equation = has_number
+        && clause.iter().any(|part| part.contains('='))
+        && !(is_assigned && before.trim_end().ends_with('='));
+    let phrase_end = ["(", " - ", " at "]
+        .iter()
+        .filter_map(|separator| after.find(separator))
+        .min();
+    let phrase = &after[..phrase_end.unwrap_or(after.len())];
+    let is_exchange_rate = is_equation
+        || (!is_assigned
+            && clause.into_iter().any(has_digit)
+            && [before, phrase].into_iter().any(has_exchange_term));
     let is_source = before.to_lowercase().ends_with("converted from ");
-    let next_word = after
+    let is_name = after
         .strip_prefix(' ')
-        .and_then(|rest| rest.split(' ').next());
-    let is_name = next_word.is_some_and(|word| {
-        word.starts_with(char::is_uppercase)
-            && !has_word(word, AMOUNT_WORDS)
-            && !has_word(word, "only dollars per")
-    });
+        .is_some_and(|rest| rest.starts_with(char::is_uppercase))
+        && !(is_about_amounts && (is_assigned || mark.contains(' ') || is_listed(mark, CODES)))
+        && (follows("for from by with")
+            || split_words(phrase)
+                .take(2)
+                .any(|word| is_listed(word, COMPANY_WORDS)));
     let is_other_charge = !is_about_amounts
-        && split_words(clause)
-            .take(3)
-            .any(|word| is_listed(word, OTHER_CHARGE_WORDS));
+        && clause
+            .into_iter()
+            .flat_map(split_words)
+            .find(|word| !has_digit(word) && !is_listed(word, CHARGE_PREFIX_WORDS))
+            .is_some_and(|word| is_listed(word, OTHER_CHARGE_WORDS));
     let is_predicate = before.ends_with(" is ") || before.ends_with(" are ");
-    let is_alone = split_words(clause).count() == split_words(&text[start..end]).count();
+    let is_alone = clause.into_iter().flat_map(split_words).next().is_none();
     Mention {
         currency,
         relevance: match is_other_charge {
@@ -236,7 +279,7 @@ fn create_mention(currency: Currency, text: &str, start: usize, end: usize) -> M
             false => Relevance::Direct,
         },
         is_stated,
-        is_explicit: !is_ambiguous(&text[start..end])
+        is_explicit: !is_ambiguous(mark)
             && (is_stated || is_alone || is_predicate || (is_about_amounts && !has_number)),
     }
 }
@@ -286,7 +329,16 @@ pub(crate) fn list_mentions(text: &str, is_about_amount: bool) -> Vec<Mention> {
             || (!is_unit
                 && ((is_about_amount && !is_equipment) || is_alone || (is_stated && !is_name)));
         if is_currency && !follows("not") {
-            mentions.push(create_mention(Currency(code.to_owned()), text, start, end));
+            let currency = Currency(code.to_owned());
+            mentions.push(match mentions.len() {
+                ..MAX_JUDGED_COUNT => create_mention(currency, text, start, end),
+                _ => Mention {
+                    currency,
+                    relevance: Relevance::Direct,
+                    is_stated: true,
+                    is_explicit: true,
+                },
+            });
         }
     }
     mentions

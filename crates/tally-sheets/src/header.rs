@@ -150,7 +150,11 @@ pub(crate) struct Header {
     pub title: String,
     /// Where the column's own title starts in `title`.
     own_offset: usize,
+    // These are computed once, since they are needed for each cell of the column.
     currency: OnceLock<Option<Currency>>,
+    normalized_names: OnceLock<[String; 3]>,
+    is_reference: OnceLock<bool>,
+    is_remark: OnceLock<bool>,
     pub is_hidden: bool,
 }
 
@@ -164,6 +168,9 @@ impl Header {
             column_index,
             own_offset: title.len() - own.len(),
             currency: OnceLock::new(),
+            normalized_names: OnceLock::new(),
+            is_reference: OnceLock::new(),
+            is_remark: OnceLock::new(),
             title,
             is_hidden: false,
         }
@@ -192,6 +199,17 @@ impl Header {
             .any(|own| normalize_name(own).eq(normalize_name(name)))
     }
 
+    /// Returns whether `text` repeats the title, with or without its group and its note.
+    pub fn is_repeated_by(&self, text: &str) -> bool {
+        let names = self.normalized_names.get_or_init(|| {
+            let [own, whole] = self.list_names();
+            [own, whole, &self.title].map(|name| normalize_name(name).collect())
+        });
+        names
+            .iter()
+            .any(|name| normalize_name(text).eq(name.chars()))
+    }
+
     pub fn has_note(&self) -> bool {
         self.title.contains(['(', '['])
     }
@@ -202,13 +220,17 @@ impl Header {
     }
 
     pub fn is_reference(&self) -> bool {
-        let is_compound = matches!(Vec::from_iter(split_words(&self.title))[..], [first, second] if is_listed(first, SUBJECT_WORDS) && is_listed(second, "market ref reference"));
-        self.has_word(REFERENCE_WORDS) && !is_compound
+        *self.is_reference.get_or_init(|| {
+            let is_compound = matches!(Vec::from_iter(split_words(&self.title))[..], [first, second] if is_listed(first, SUBJECT_WORDS) && is_listed(second, "market ref reference"));
+            self.has_word(REFERENCE_WORDS) && !is_compound
+        })
     }
 
     /// Returns whether the column is for free text.
     pub fn is_remark(&self) -> bool {
-        self.has_word("note notes comment comments remark remarks")
+        *self
+            .is_remark
+            .get_or_init(|| self.has_word("note notes comment comments remark remarks"))
     }
 }
 

@@ -117,13 +117,9 @@ impl Amount {
         Ok(amount)
     }
 
-    /// Returns the value, or the displayed one if a price cannot hold the value.
+    /// Returns the value, if a price can hold it.
     pub fn get_exact_price(&self) -> Option<Price> {
-        if self.is_rounded {
-            self.displayed_price
-        } else {
-            Some(self.price)
-        }
+        (!self.is_rounded).then_some(self.price)
     }
 }
 

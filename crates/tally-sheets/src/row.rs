@@ -8,6 +8,8 @@ use crate::currency::OTHER_CHARGE_WORDS;
 use crate::grid::{Cell, Content, GridRow};
 use crate::header::Header;
 use crate::money::{Amount, is_amount, parse_amount, split_currency};
+use crate::prices::PRICE;
+use crate::words::{has_digit, has_word};
 use crate::{Column, Currency, DecimalSeparator, SheetError, Table};
 
 /// A column with one of these words may give the currency of its row.
@@ -80,6 +82,11 @@ impl<'a> Row<'a> {
         self.row.find_single_cell()
     }
 
+    /// Returns whether any cell is a number or an amount.
+    pub(crate) fn has_amount(&self) -> bool {
+        self.list_cells().any(Cell::is_amount)
+    }
+
     /// Returns every text in the row.
     pub(crate) fn list_texts(&self) -> impl Iterator<Item = &'a str> + use<'a> {
         self.row.cells.iter().filter_map(Cell::as_text)
@@ -122,23 +129,39 @@ impl<'a> Row<'a> {
             return None;
         };
         let (table, index) = (self.table, last.column_index);
-        let is_number = |cell: &Cell, marks: &str| {
-            cell.as_text().is_some_and(|text| {
-                text.ends_with(|character: char| character.is_ascii_digit())
-                    && text
-                        .chars()
-                        .all(|character| character.is_ascii_digit() || marks.contains(character))
+        // Returns the number in `cell` without its currency and unit, if it has only digits and `marks`.
+        let get_number = |cell: &'a Cell, marks: &str| {
+            let text = cell.as_text().filter(|text| has_digit(text))?;
+            let parts = text.split_once('/').filter(|(_, unit)| !has_digit(unit));
+            let (currency, number) = split_currency(parts.map_or(text, |(amount, _)| amount));
+            // `53 ft` is no amount in forints.
+            let is_number = (currency.is_none() || Currency::find_in_texts([text]).is_some())
+                && number.ends_with(|character: char| character.is_ascii_digit())
+                && number
+                    .chars()
+                    .all(|character| character.is_ascii_digit() || marks.contains(character));
+            is_number.then_some(number)
+        };
+        let is_fraction = || {
+            get_number(previous, "").is_some()
+                && get_number(last, "").is_some_and(|digits| digits.len() <= 2)
+        };
+        // After a count such as a demand, `50 USD` and `3/week` are notes.
+        let is_remainder = |text: &str| {
+            get_number(last, ".").is_some_and(|number| {
+                text == number
+                    || (text.starts_with(number)
+                        && self.find_cell(PRICE) == Some(previous)
+                        && !has_word(text, "day week wk month year"))
             })
         };
-        let is_fraction =
-            || is_number(previous, "$") && last.as_text().is_some_and(|text| text.len() <= 2);
         let is_shifted = table.is_comma_delimited
-            && is_number(last, ".")
-            && (self.row.split_index.is_some() || is_fraction())
             && previous.column_index + 1 == index
             && table.is_requested(previous.column_index)
             && !table.is_requested(index)
-            && table.find_other_header(index).is_none_or(Header::is_remark);
+            && table.find_other_header(index).is_none_or(Header::is_remark)
+            && last.as_text().is_some_and(is_remainder)
+            && (self.row.split_index.is_some() || is_fraction());
         is_shifted.then_some(last)
     }
 
@@ -287,25 +310,48 @@ impl<'a> Row<'a> {
     }
 
     /// Returns an amount of money. `separator` applies to text, as in [`parse_money`](crate::parse_money).
-    /// A computed number gives its displayed value. Another number must show all of its digits.
+    /// A number must show all of its digits.
     pub fn get_price(
         &self,
         column: Column,
         separator: Option<DecimalSeparator>,
     ) -> Result<Price, SheetError> {
         let amount = self.get_amount(column, separator)?;
-        let is_computed =
-            amount.is_rounded || self.find_cell(column).is_some_and(|cell| cell.is_formula);
-        if let Some(displayed) = amount.displayed_price.filter(|_| !is_computed) {
+        self.check_displayed_digits(column, &amount)?;
+        let message = "has more than 6 decimal places; round it";
+        amount
+            .get_exact_price()
+            .ok_or_else(|| self.create_error(column, format!("{} {message}", column.name)))
+    }
+
+    fn check_displayed_digits(&self, column: Column, amount: &Amount) -> Result<(), SheetError> {
+        amount.displayed_price.map_or(Ok(()), |displayed| {
             let message = format!(
                 "{} is shown as {displayed}, but is {}; round it, or show all of its decimal places",
                 column.name, amount.price
             );
-            return Err(self.create_error(column, message));
+            Err(self.create_error(column, message))
+        })
+    }
+
+    /// As [`Self::get_price`], for an end of a grid. A computed number gives its displayed value if
+    /// that differs by at most half a cent and 0.01%.
+    pub(crate) fn get_price_bound(
+        &self,
+        column: Column,
+        separator: Option<DecimalSeparator>,
+    ) -> Result<Price, SheetError> {
+        const HALF_CENT: u64 = 5_000;
+        let amount = self.get_amount(column, separator)?;
+        let is_computed =
+            amount.is_rounded || self.find_cell(column).is_some_and(|cell| cell.is_formula);
+        let tolerance = HALF_CENT.min(amount.price.0 / 10_000);
+        match amount.displayed_price {
+            Some(price) if is_computed && price.0.abs_diff(amount.price.0) <= tolerance => {
+                Ok(price)
+            }
+            _ => self.get_price(column, separator),
         }
-        let price = amount.displayed_price.or(amount.get_exact_price());
-        let message = "has more than 6 decimal places; round it";
-        price.ok_or_else(|| self.create_error(column, format!("{} {message}", column.name)))
     }
 
     /// Returns the currency of the amounts with these columns and `marks`. The columns' titles, the
@@ -365,6 +411,9 @@ impl<'a> Row<'a> {
     ) -> Result<u32, SheetError> {
         const UNIT: u64 = 10u64.pow(Price::DECIMAL_PLACES as u32);
         let text = self.get_text(column)?;
+        if let Ok(amount) = self.get_amount(column, separator) {
+            self.check_displayed_digits(column, &amount)?;
+        }
         let read_count = |separator| {
             let millionths = self.get_price(column, Some(separator)).ok()?.0;
             u32::try_from(millionths / UNIT)

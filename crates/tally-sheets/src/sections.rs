@@ -2,35 +2,95 @@
 
 use std::collections::HashMap;
 
+use crate::currency::{OTHER_CHARGE_WORDS, is_currency_word};
 use crate::error::format_cell_name;
 use crate::exclusion::Exclusion;
+use crate::grid::{Cell, Content};
 use crate::header::is_past_period;
 use crate::identifiers::split_tokens;
-use crate::words::{has_digit, has_word, is_listed, split_words};
+use crate::table::is_total_label;
+use crate::words::{has_digit, has_word, is_listed, is_year, split_words};
 use crate::{Column, Row, SheetError, Table};
 
 const PAST_WORDS: &str = "last previous prev prior old former past historic historical history archive archived expired outdated obsolete superseded reference lost awarded winning competitor competitors benchmark example examples";
-/// A subtitle with one of these words starts a table of other amounts than the header names.
-const OTHER_AMOUNT_WORDS: &str =
-    "miles mileage distance distances weight weights cost costs target market";
-const CURRENT_WORDS: &str = "this current new next updated revised";
+/// A subtitle with one of these nouns starts a table of other amounts than the header names.
+const OTHER_AMOUNT_WORDS: &str = "miles mileage distance distances weight weights cost costs expenses revenue revenues margin margins";
+/// These do so only without an unknown word: `Target rates`, but not `Spot market` or `Plus fuel`.
+const OTHER_PRICE_WORDS: &str =
+    "target market tolls fuel fsc surcharge surcharges accessorials break even breakeven";
+/// These words group lanes by an amount, as in `Long distance`.
+const DEGREE_WORDS: &str = "long short medium high low heavy light";
+const CURRENT_WORDS: &str = "this current next";
+const REVISION_WORDS: &str = "new updated revised";
+/// With one of these words, a text is about a group of rows, and is no date line or remark.
+const GROUP_WORDS: &str = "lanes routes rows carriers prices pricing rates bids quotes";
 /// What else a subtitle about a period can have, as `Prices from last week` has.
 const PERIOD_FILLER_WORDS: &str = "week weeks wk round rounds month year bid bids price prices pricing rate rates quote quotes lane lanes carriers rows data our my the s from for of only below we table list";
 /// With one of these words, a note explains how to fill in the sheet: `Leave blank (no bid)`.
 const LEGEND_WORDS: &str = "blank blanks empty dash means if otherwise";
 
-/// Returns whether `text` has one of `words`, and says nothing else.
+/// Splits `text` at brackets and dashes.
+fn split_parts(text: &str) -> impl Iterator<Item = &str> {
+    const MAX_PART_COUNT: usize = 16;
+    text.split(['(', ')', '–', '—'])
+        .flat_map(|part| part.split(" - "))
+        .take(MAX_PART_COUNT)
+}
+
+/// Returns whether a part of `text` has one of `words`, and says nothing else.
 fn is_period(text: &str, words: &str) -> bool {
     let is_known =
         |word| has_digit(word) || is_listed(word, words) || is_listed(word, PERIOD_FILLER_WORDS);
-    let mut parts = text
-        .split(['(', ')', '–', '—'])
-        .flat_map(|part| part.split(" - "));
     // `Reference 12345` is the number of a document.
     let is_number = |part| {
         has_word(part, "reference") && has_digit(part) && !has_word(part, PERIOD_FILLER_WORDS)
     };
-    parts.any(|part| split_words(part).all(is_known) && has_word(part, words) && !is_number(part))
+    split_parts(text)
+        .any(|part| split_words(part).all(is_known) && has_word(part, words) && !is_number(part))
+}
+
+/// Returns whether a part of `text` names other amounts than prices, as `Operating costs per lane` does.
+fn has_other_amounts(text: &str) -> bool {
+    split_parts(text).any(|part| {
+        let words = split_words(part)
+            .take_while(|word| !is_listed(word, "per by in"))
+            .filter(|word| {
+                !is_year(word) && !is_listed(word, PERIOD_FILLER_WORDS) && !is_currency_word(word)
+            });
+        match Vec::from_iter(words.take(3))[..] {
+            [] | [_, _, _] => false,
+            [noun] if is_listed(noun, OTHER_AMOUNT_WORDS) => true,
+            [modifier, noun] if is_listed(noun, OTHER_AMOUNT_WORDS) => {
+                !has_digit(modifier) && !is_listed(modifier, DEGREE_WORDS)
+            }
+            ref words => {
+                words.iter().all(|word| is_listed(word, OTHER_PRICE_WORDS))
+                    && !has_word(part, "lanes")
+                    && split_parts(text).all(|other| {
+                        other == part
+                            || split_words(other).all(is_currency_word)
+                            || has_word(part, GROUP_WORDS)
+                    })
+            }
+        }
+    })
+}
+
+/// Returns whether `cell` has a date, such as `Updated 1/2/2027`.
+fn has_date(cell: &Cell) -> bool {
+    let count_numbers = |text| split_words(text).filter(|word| has_digit(word)).count();
+    matches!(cell.content, Content::Date(_)) || cell.as_text().map(count_numbers) == Some(3)
+}
+
+/// Returns whether the first cell of `row`, which is above the header, is about the whole table.
+/// Several values there are usually a label with its value, or titles of columns.
+fn is_table_title(row: Row) -> bool {
+    row.find_single_cell().is_some()
+        || (row.list_cells().skip(1).all(has_date)
+            && row
+                .list_texts()
+                .next()
+                .is_some_and(|text| has_word(text, GROUP_WORDS)))
 }
 
 /// A text in a row that has no data.
@@ -47,6 +107,10 @@ pub(crate) struct Sections<'a> {
     exclusion: &'a Exclusion,
     /// By the row at which each section starts, the subtitle that excludes it.
     sections: Vec<(u32, Option<Note<'a>>)>,
+    /// The subtitle of a past period or of other amounts that has not ended.
+    other_table: Option<Note<'a>>,
+    /// The subtitle such as `Do not bid` that has not ended.
+    excluding_subtitle: Option<Note<'a>>,
     /// By id in lowercase.
     excluded_ids: HashMap<String, Note<'a>>,
 }
@@ -62,73 +126,183 @@ impl<'a> Sections<'a> {
         let mut sections = Self {
             exclusion,
             sections: Vec::new(),
+            other_table: None,
+            excluding_subtitle: None,
             excluded_ids: HashMap::new(),
         };
-        let titles = table.title_rows().map(|row| (row, true));
-        for (row, is_title) in titles.chain(notes.into_iter().map(|row| (row, false))) {
-            // Several values above the header are a label with its value, or titles of columns.
-            let is_heading = row.list_cells().count() <= if is_title { 1 } else { 2 };
-            for (index, cell) in row.list_cells().enumerate() {
-                let Some(text) = cell.as_text() else { continue };
-                let note = Note {
-                    row_number: row.number(),
-                    column_index: cell.column_index,
-                    text,
-                };
-                let is_label = |label: &str| label.ends_with(':');
-                if !sections.read_named_rows(note, &is_id)
-                    && is_heading
-                    && (index == 0 || row.list_texts().next().is_some_and(is_label))
-                {
-                    sections.read_heading(note, is_title);
+        let mut row_numbers = table.rows().map(|row| row.number()).peekable();
+        let mut last_data_number = 0;
+        for row in table.title_rows().chain(notes) {
+            while let Some(number) = row_numbers.next_if(|number| *number <= row.number()) {
+                if number < row.number() {
+                    last_data_number = number;
                 }
             }
+            sections.read_row(table, row, last_data_number, &is_id);
         }
         sections
     }
 
-    /// Records the rows that `note` excludes by id. Returns whether it is surely no subtitle.
-    fn read_named_rows(&mut self, note: Note<'a>, is_id: impl Fn(&str) -> bool) -> bool {
+    /// Reads a `row` without data. `last_data_number` is that of the last row with data above it.
+    fn read_row(
+        &mut self,
+        table: &Table,
+        row: Row<'a>,
+        last_data_number: u32,
+        is_id: impl Fn(&str) -> bool,
+    ) {
+        let is_title = row.number() < table.header_number();
+        let label = row.list_texts().next().unwrap_or_default();
+        // The cells of a total, or of a row for an unknown lane, are about that row.
+        let is_record = row.has_amount();
+        for (index, cell) in row.list_cells().enumerate() {
+            let Some(text) = cell.as_text() else { continue };
+            let note = Note {
+                row_number: row.number(),
+                column_index: cell.column_index,
+                text,
+            };
+            let is_column_title = || {
+                table
+                    .find_other_header(cell.column_index)
+                    .is_some_and(|header| header.is_reference() || header.is_repeated_by(text))
+            };
+            let is_heading = match (index, is_title) {
+                (0, true) => is_table_title(row),
+                (_, true) => false,
+                (0, false) if is_record => {
+                    !is_total_label(text)
+                        && (row.list_cells().count() <= 2
+                            || table.get_id_index() == Some(cell.column_index))
+                }
+                _ => !is_record,
+            };
+            if self.read_named_rows(note, &is_id) || !is_heading {
+                continue;
+            }
+            // A later cell can be a column's unit, and `Fuel` beside a text is its label.
+            let can_name_amounts = index == 0
+                && (row.find_single_cell().is_some() || !has_word(text, OTHER_CHARGE_WORDS));
+            let (is_other_table, is_excluding) =
+                self.classify_heading(text, is_title, can_name_amounts);
+            if !is_other_table && !is_excluding {
+                if index == 0 || label.ends_with(':') {
+                    self.end_section(note, last_data_number);
+                }
+            } else if index == 0
+                || !(is_column_title() || self.exclusion.is_about_label(label, text))
+            {
+                self.start_section(note, is_other_table);
+            }
+        }
+    }
+
+    /// Returns the ids in `text` if the rest of it excludes rows.
+    fn list_excluded_ids(&self, text: &'a str, is_id: impl Fn(&str) -> bool) -> Vec<&'a str> {
+        let (mut ids, mut phrase, mut end) = (Vec::new(), String::new(), 0);
         // After the word `lane`, a number is an id too.
         let mut is_labelled = false;
-        let (ids, words): (Vec<_>, Vec<_>) = split_tokens(note.text).partition(|token| {
+        for token in split_tokens(text) {
             is_labelled = is_listed(token, "lane lanes")
                 || (is_labelled && (has_digit(token) || is_listed(token, "and or")));
-            is_id(token) || (is_labelled && has_digit(token))
-        });
-        let is_excluding = !ids.is_empty() && self.exclusion.has_excluding_clause(&words.join(" "));
-        if is_excluding {
-            self.excluded_ids
-                .extend(ids.iter().map(|id| (id.to_lowercase(), note)));
-        }
-        is_excluding && ids.into_iter().any(is_id)
-    }
-
-    fn read_heading(&mut self, note: Note<'a>, is_title: bool) {
-        let (text, decision) = (note.text, self.exclusion.classify_phrase(note.text));
-        let has_excluding_clause = || {
-            !is_title && !has_word(text, LEGEND_WORDS) && self.exclusion.has_excluding_clause(text)
-        };
-        if is_past_period(text)
-            || is_period(text, PAST_WORDS)
-            || (!is_title && !has_digit(text) && is_period(text, OTHER_AMOUNT_WORDS))
-            || decision == Some(false)
-            || has_excluding_clause()
-        {
-            if has_word(text, "above") && decision == Some(false) {
-                self.sections = vec![(0, Some(note)), (note.row_number, None)];
-            } else {
-                self.sections.push((note.row_number, Some(note)));
+            if is_id(token) || (is_labelled && has_digit(token)) {
+                let start = token.as_ptr().addr() - text.as_ptr().addr();
+                phrase.extend([&text[end..start], "row"]);
+                end = start + token.len();
+                ids.push(token);
             }
-        } else if is_period(text, CURRENT_WORDS)
-            || (decision == Some(true) && !self.is_in_past_period())
-        {
-            self.sections.push((note.row_number, None));
         }
+        if !ids.is_empty()
+            && !self
+                .exclusion
+                .has_excluding_clause(&(phrase + &text[end..]))
+        {
+            ids.clear();
+        }
+        ids
     }
 
-    fn is_in_past_period(&self) -> bool {
-        matches!(self.sections.last(), Some((_, Some(note))) if !self.exclusion.has_excluding_clause(note.text))
+    /// Records the rows that `note` excludes by id. Returns whether it is surely no subtitle.
+    fn read_named_rows(&mut self, note: Note<'a>, is_id: impl Fn(&str) -> bool) -> bool {
+        let mut ids = self.list_excluded_ids(note.text, &is_id);
+        if ids.len() > 1 {
+            // An id in a sentence of its own, as in `L1 is urgent; skip L2`, is not excluded.
+            let list_ids = |sentence: &'a str| match split_tokens(sentence).all(&is_id) {
+                true => split_tokens(sentence).collect(),
+                false => self.list_excluded_ids(sentence, &is_id),
+            };
+            let sentences = note.text.split(';').flat_map(|part| part.split(". "));
+            let own_ids = Vec::from_iter(sentences.flat_map(list_ids).take(ids.len()));
+            if !own_ids.is_empty() {
+                ids = own_ids;
+            }
+        }
+        self.excluded_ids
+            .extend(ids.iter().map(|id| (id.to_lowercase(), note)));
+        ids.into_iter().any(is_id)
+    }
+
+    /// Returns whether `text` starts another table, and whether it excludes rows.
+    fn classify_heading(&self, text: &str, is_title: bool, can_name_amounts: bool) -> (bool, bool) {
+        let is_past = is_past_period(text) || is_period(text, PAST_WORDS);
+        if is_title {
+            return (
+                is_past,
+                self.exclusion.classify_sheet_title(text) == Some(false),
+            );
+        }
+        (
+            is_past || (can_name_amounts && has_other_amounts(text)),
+            self.exclusion.classify_phrase(text) == Some(false)
+                || (self.exclusion.has_excluding_clause(text) && !has_word(text, LEGEND_WORDS)),
+        )
+    }
+
+    fn start_section(&mut self, note: Note<'a>, is_other_table: bool) {
+        let text = note.text;
+        if has_word(text, "above") && self.exclusion.classify_phrase(text) == Some(false) {
+            self.sections = vec![(0, Some(note))];
+        } else if is_other_table {
+            self.other_table = Some(note);
+        } else {
+            self.excluding_subtitle = Some(note);
+        }
+        self.add_boundary(note.row_number);
+    }
+
+    /// Ends each open subtitle of which `note` says the opposite. After a row of data, a subtitle
+    /// for a new group of rows, such as `New lanes`, also ends it.
+    fn end_section(&mut self, note: Note<'a>, last_data_number: u32) {
+        if self.excluding_subtitle.or(self.other_table).is_none() {
+            return;
+        }
+        let text = note.text;
+        let has_data = |subtitle: &Note| subtitle.row_number < last_data_number;
+        let is_group = has_word(text, GROUP_WORDS);
+        let is_current = is_period(text, CURRENT_WORDS) && !has_word(text, "only");
+        let is_new_group =
+            is_group && is_period(split_parts(text).next().unwrap_or(text), REVISION_WORDS);
+        if let Some(ended) = self
+            .other_table
+            .take_if(|subtitle| is_current || (is_new_group && has_data(subtitle)))
+        {
+            self.excluding_subtitle
+                .take_if(|subtitle| subtitle.row_number >= ended.row_number);
+        }
+        let is_including = self.exclusion.classify_phrase(text) == Some(true)
+            && !has_word(text, "valid")
+            && (is_group || has_word(text, "bid bidding include included active"));
+        self.excluding_subtitle
+            .take_if(|subtitle| match has_data(subtitle) {
+                true => is_including || is_current || is_new_group,
+                false => is_including && !has_digit(text),
+            });
+        self.add_boundary(note.row_number);
+    }
+
+    fn add_boundary(&mut self, row_number: u32) {
+        self.sections
+            .push((row_number, self.excluding_subtitle.or(self.other_table)));
     }
 
     /// Refuses a `row` that does not apply, at the cell of `column`.

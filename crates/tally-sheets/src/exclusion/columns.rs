@@ -2,14 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use super::{Exclusion, NO_WORDS, YES_WORDS, is_among, strip_answers};
-use crate::grid::{Cell, Content};
+use super::titles::{NOUN_WORDS, Polarity, has_unit};
+use super::{Exclusion, NEGATIONS, NO_WORDS, YES_WORDS, is_among};
+use crate::grid::{Cell, CellFault, Content};
 use crate::header::Header;
-use crate::words::{has_digit, is_listed, split_words};
+use crate::table::is_total_label;
+use crate::words::{has_digit, has_word, is_listed, split_words};
 use crate::{Row, SheetError, Table};
 
 /// The values of a column with such a title are about the whole row.
 const DECISION_TITLES: &str = "status decision action response";
+
+/// Returns whether the values under `header` are about the whole row.
+fn is_about_row(header: &Header) -> bool {
+    header.is_remark() || header.has_word(DECISION_TITLES)
+}
 
 /// Returns the answer in a cell that holds only yes or no.
 fn parse_flag(cell: &Cell) -> Option<bool> {
@@ -38,24 +45,61 @@ fn is_placeholder(cell: &Cell) -> bool {
     })
 }
 
-/// Returns whether `cell` is neither a quantity nor one of several statuses.
-fn is_answer(header: &Header, cell: &Cell) -> bool {
+fn parse_number(cell: &Cell) -> Option<f64> {
     match &cell.content {
-        Content::Number(value, _) => *value == 1.0,
-        Content::Text(text) if has_digit(text) => &**text == "1",
-        _ => parse_flag(cell).is_some() || !header.has_word(DECISION_TITLES),
+        Content::Number(value, _) => Some(*value),
+        _ => cell.as_text()?.parse().ok(),
     }
+}
+
+/// Returns whether `cell` is neither a quantity nor one of several statuses.
+fn is_answer(column: &FlagColumn, cell: &Cell) -> bool {
+    match parse_number(cell) {
+        Some(value) => value == 1.0 && !column.can_be_numeric,
+        None if cell.as_text().is_some_and(has_digit) => false,
+        None => parse_flag(cell).is_some() || !column.has_statuses,
+    }
+}
+
+/// Refuses a formula in `cell` whose current result is unknown, since that can exclude `row`.
+fn check_result(row: Row, header: &Header, cell: &Cell) -> Result<(), SheetError> {
+    let cause = cell
+        .describe_fault()
+        .filter(|_| cell.fault == Some(CellFault::StaleResult));
+    cause.map_or(Ok(()), |cause| {
+        let message = format!(
+            "column {:?} can exclude the row, but this cell is {cause}",
+            header.title
+        );
+        Err(SheetError::at_cell(
+            row.number(),
+            cell.column_index,
+            message,
+        ))
+    })
 }
 
 /// A column whose title includes or excludes rows.
 struct FlagColumn<'a> {
     header: &'a Header,
-    is_including: bool,
+    polarity: Polarity,
     /// Whether the whole title is understood. Under another, only a plain answer or a blank decides.
     is_certain: bool,
+    /// Whether the title can name a quantity, as `Bid trucks` does.
+    can_be_numeric: bool,
+    /// Whether a unit or another number shows that 0 and 1 are no answers.
+    is_numeric: bool,
+    /// Whether the title is among [`DECISION_TITLES`].
+    has_statuses: bool,
     /// Whether any row says yes, and whether any says no.
     has_yes: bool,
     has_no: bool,
+}
+
+impl FlagColumn<'_> {
+    fn parse_answer(&self, cell: &Cell) -> Option<bool> {
+        parse_flag(cell).filter(|_| !self.is_numeric || parse_number(cell).is_none())
+    }
 }
 
 /// Finds the cells that exclude their rows in one table.
@@ -73,25 +117,39 @@ impl<'a> ExclusionChecker<'a> {
         headers: impl IntoIterator<Item = &'a Header>,
     ) -> Self {
         let create_column = |header: &'a Header| {
-            let classify = |name: &str| exclusion.classify_phrase(&strip_answers(name));
-            let certain = header.list_names().into_iter().find_map(classify);
-            let is_including =
-                certain.or_else(|| exclusion.classify_free_title(header.list_names()[0]))?;
+            let (polarity, is_certain) = exclusion.classify_header(header)?;
             let column = FlagColumn {
                 header,
-                is_including,
-                is_certain: certain.is_some(),
+                polarity,
+                is_certain,
+                can_be_numeric: !is_certain && (has_unit(header) || header.has_word(NOUN_WORDS)),
+                is_numeric: !is_certain && has_unit(header),
+                has_statuses: header.has_word(DECISION_TITLES),
                 has_yes: false,
                 has_no: false,
             };
-            (!header.is_reference() && !header.is_remark() && !header.title.contains('#'))
-                .then_some((header.column_index, column))
+            Some((header.column_index, column))
         };
         let mut flag_columns = BTreeMap::from_iter(headers.into_iter().filter_map(create_column));
+        let is_total = |row: &Row| row.list_texts().next().is_some_and(is_total_label);
+        for cell in table
+            .rows()
+            .filter(|row| !is_total(row))
+            .flat_map(|row| row.list_cells())
+        {
+            if let Some(column) = flag_columns.get_mut(&cell.column_index)
+                && !column.is_certain
+                && parse_number(cell).is_some_and(|value| value != 0.0 && value != 1.0)
+            {
+                (column.can_be_numeric, column.is_numeric) = (true, true);
+            }
+        }
         for cell in table.rows().flat_map(|row| row.list_cells()) {
             if let Some(column) = flag_columns.get_mut(&cell.column_index) {
-                let flag = parse_flag(cell).or_else(|| exclusion.classify_phrase(cell.as_text()?));
-                column.has_yes |= flag == Some(true) && is_answer(column.header, cell);
+                let flag = column
+                    .parse_answer(cell)
+                    .or_else(|| exclusion.classify_phrase(cell.as_text()?));
+                column.has_yes |= flag == Some(true) && is_answer(column, cell);
                 column.has_no |= flag == Some(false);
             }
         }
@@ -103,8 +161,9 @@ impl<'a> ExclusionChecker<'a> {
 
     /// In a column of answers, a row counts only if its own clearly lets it.
     fn is_excluded_by(&self, column: &FlagColumn, cell: Option<&Cell>) -> bool {
+        let is_including = column.polarity != Polarity::Excluding;
         let Some(cell) = cell.filter(|cell| !is_placeholder(cell)) else {
-            return column.is_including && column.has_yes;
+            return is_including && column.has_yes;
         };
         let text = cell.as_text().unwrap_or_default();
         let starts_with = |words| {
@@ -114,12 +173,21 @@ impl<'a> ExclusionChecker<'a> {
         };
         let is_date = matches!(cell.content, Content::Date(_))
             || text.starts_with(|first: char| first.is_ascii_digit());
-        match (parse_flag(cell), self.exclusion.classify_phrase(text)) {
-            (Some(flag), _) => flag != column.is_including,
-            (None, Some(is_including)) => !is_including,
+        match (
+            column.parse_answer(cell),
+            self.exclusion.classify_phrase(text),
+        ) {
+            (Some(flag), _) => flag != is_including,
+            (None, Some(false)) => true,
+            // `confirmed` under `Cancelled` confirms the title.
+            (None, Some(true)) => {
+                !is_including
+                    && !has_word(text, NEGATIONS)
+                    && !has_word(text, "keep include included bid bidding publish")
+            }
             _ if !column.is_certain => false,
-            _ if !column.is_including => true,
-            _ if starts_with(YES_WORDS) || is_date => false,
+            _ if !is_including => true,
+            _ if starts_with(YES_WORDS) || (is_date && !starts_with("0")) => false,
             _ => {
                 column.has_yes
                     || column.has_no
@@ -139,11 +207,11 @@ impl<'a> ExclusionChecker<'a> {
         if is_listed(text, NO_WORDS) {
             return header.map_or(!has_digit(text), is_decision);
         }
+        let is_about_row = || header.is_none_or(is_about_row);
         text.contains(char::is_alphabetic)
-            && (self.exclusion.is_specific(text)
-                || header
-                    .is_none_or(|header| header.is_remark() || header.has_word(DECISION_TITLES)))
-            && self.exclusion.has_excluding_clause(text)
+            && ((self.exclusion.is_outdated(text) && is_about_row())
+                || ((self.exclusion.is_specific(text) || is_about_row())
+                    && self.exclusion.has_excluding_clause(text)))
     }
 
     fn create_error(&self, row: Row, header: Option<&Header>, column_index: u32) -> SheetError {
@@ -157,22 +225,38 @@ impl<'a> ExclusionChecker<'a> {
         SheetError::at_cell(row.number(), column_index, message)
     }
 
+    /// Refuses `row` if one of its answers for which `is_relevant` holds excludes it, or any is unclear.
     fn check_columns(
         &self,
         row: Row,
-        is_excluded: impl Fn(&FlagColumn, Option<&Cell>) -> bool,
+        is_relevant: impl Fn(&FlagColumn, Option<&Cell>) -> bool,
     ) -> Result<(), SheetError> {
-        let mut columns = self.flag_columns.iter();
-        let found = columns.find(|(index, column)| is_excluded(column, row.find_cell_at(**index)));
-        found.map_or(Ok(()), |(index, column)| {
-            Err(self.create_error(row, Some(column.header), *index))
-        })
+        for (index, column) in &self.flag_columns {
+            let (header, cell) = (column.header, row.find_cell_at(*index));
+            let has_answer = cell.is_some_and(|cell| column.parse_answer(cell).is_some());
+            if let Some(cell) = cell.filter(|_| has_answer || !column.can_be_numeric) {
+                check_result(row, header, cell)?;
+            }
+            if has_answer && column.polarity == Polarity::Ambiguous {
+                let message = format!(
+                    "this answer under {:?} can include or exclude the row; title the column \"Include\" or \"Exclude\"",
+                    header.title
+                );
+                return Err(SheetError::at_cell(row.number(), *index, message));
+            }
+            if is_relevant(column, cell) && self.is_excluded_by(column, cell) {
+                return Err(self.create_error(row, Some(header), *index));
+            }
+        }
+        Ok(())
     }
 
-    /// Refuses `row` only if a plain yes or no excludes it.
+    /// Refuses `row` only if a plain yes or no, or a confirmed exclusion, excludes it.
     pub fn check_flags(&self, row: Row) -> Result<(), SheetError> {
         self.check_columns(row, |column, cell| {
-            cell.and_then(parse_flag) == Some(!column.is_including)
+            let classify = || self.exclusion.classify_phrase(cell?.as_text()?);
+            cell.and_then(parse_flag).is_some()
+                || (column.polarity == Polarity::Excluding && classify().is_some())
         })
     }
 
@@ -180,15 +264,22 @@ impl<'a> ExclusionChecker<'a> {
     pub fn check_cells<'b>(
         &self,
         row: Row,
-        mut cells: impl Iterator<Item = (Option<&'b Header>, &'b Cell)>,
+        cells: impl Iterator<Item = (Option<&'b Header>, &'b Cell)>,
     ) -> Result<(), SheetError> {
-        self.check_columns(row, |column, cell| self.is_excluded_by(column, cell))?;
-        let found = cells.find(|(header, cell)| {
-            cell.as_text()
-                .is_some_and(|text| self.is_excluding_value(*header, text))
-        });
-        found.map_or(Ok(()), |(header, cell)| {
-            Err(self.create_error(row, header, cell.column_index))
-        })
+        self.check_columns(row, |_, _| true)?;
+        for (header, cell) in cells {
+            if let Some(header) =
+                header.filter(|header| cell.fault.is_some() && is_about_row(header))
+            {
+                check_result(row, header, cell)?;
+            }
+            if cell
+                .as_text()
+                .is_some_and(|text| self.is_excluding_value(header, text))
+            {
+                return Err(self.create_error(row, header, cell.column_index));
+            }
+        }
+        Ok(())
     }
 }

@@ -1,22 +1,39 @@
 //! Checks the stored results of formulas in a workbook whose writer has not computed them. A library
 //! that edits an input keeps the old result, while a spreadsheet shows the new one.
 
+use std::collections::HashSet;
+
 use super::package::{Position, parse_position};
 use super::{Cell, CellFault, Content, GridRow, find_cell, set_fault};
+use crate::words::is_listed;
 
 /// The longest formula that is checked, which also bounds the recursion.
 pub(super) const MAX_FORMULA_LENGTH: usize = 200;
 const MAX_RANGE_CELL_COUNT: usize = 64;
 /// How many times a fault is propagated to the formulas that precede their inputs.
 const MAX_PASS_COUNT: usize = 8;
+/// How many inputs are read in all passes, per worksheet and per formula in it. Past their sum, no
+/// result with an input is trusted.
+const BASE_INPUT_BUDGET: usize = 20_000;
+const FORMULA_INPUT_BUDGET: usize = 64;
+/// These functions skip a reference to a blank or a text.
+const AGGREGATE_NAMES: &str = "SUM MIN MAX PRODUCT AVERAGE";
 const RELATIVE_TOLERANCE: f64 = 1e-9;
+
+/// What the formulas of one worksheet share.
+struct Context {
+    used_columns: HashSet<u32>,
+    input_budget: usize,
+}
 
 /// Evaluates arithmetic, sums and rounding over the stored values of one worksheet.
 struct Evaluator<'a> {
     rows: &'a [GridRow],
+    context: &'a mut Context,
     rest: &'a str,
-    has_blank_input: bool,
-    has_numeric_input: bool,
+    /// Whether an input is in a column without cells, and whether one is in another column.
+    has_unused_column: bool,
+    has_used_column: bool,
 }
 
 fn apply_function(name: &str, arguments: &[f64]) -> Option<f64> {
@@ -24,17 +41,25 @@ fn apply_function(name: &str, arguments: &[f64]) -> Option<f64> {
         let quotient: f64 = format!("{:.13e}", value / unit).parse().ok()?;
         Some(operation(quotient) * unit)
     };
-    match (name.to_ascii_uppercase().as_str(), arguments) {
+    match (
+        name.to_ascii_uppercase().trim_start_matches("_XLFN."),
+        arguments,
+    ) {
         ("", &[value]) => Some(value),
         ("SUM", _) => Some(arguments.iter().sum()),
+        ("PRODUCT", [_, ..]) => Some(arguments.iter().product()),
+        ("AVERAGE", _) => Some(arguments.iter().sum::<f64>() / arguments.len() as f64),
+        ("ABS", &[value]) => Some(value.abs()),
         ("MIN", _) => arguments.iter().copied().reduce(f64::min),
         ("MAX", _) => arguments.iter().copied().reduce(f64::max),
         ("ROUND", &[value, places]) => round(value, 10f64.powf(-places), f64::round),
         ("ROUNDUP", &[value, places]) => round(value, 10f64.powf(-places), f64::ceil),
         ("ROUNDDOWN", &[value, places]) => round(value, 10f64.powf(-places), f64::trunc),
         ("MROUND", &[value, unit]) => round(value, unit, f64::round),
-        ("CEILING", &[value, unit]) => round(value, unit, f64::ceil),
-        ("FLOOR", &[value, unit]) => round(value, unit, f64::floor),
+        ("CEILING.MATH", &[value]) => round(value, 1.0, f64::ceil),
+        ("CEILING" | "CEILING.MATH", &[value, unit]) => round(value, unit, f64::ceil),
+        ("INT" | "FLOOR.MATH", &[value]) => round(value, 1.0, f64::floor),
+        ("FLOOR" | "FLOOR.MATH", &[value, unit]) => round(value, unit, f64::floor),
         _ => None,
     }
 }
@@ -55,25 +80,24 @@ impl<'a> Evaluator<'a> {
     fn take_token(&mut self) -> &'a str {
         let text = self.rest.trim_start();
         self.rest = text
-            .trim_start_matches(|next: char| next.is_ascii_alphanumeric() || "$.".contains(next));
+            .trim_start_matches(|next: char| next.is_ascii_alphanumeric() || "$._".contains(next));
         &text[..text.len() - self.rest.len()]
     }
 
-    fn read_input(&mut self, position: Position) -> Option<f64> {
-        match find_cell(self.rows, position) {
-            None => {
-                self.has_blank_input = true;
-                Some(0.0)
-            }
-            Some(Cell {
-                content: Content::Number(value, _),
-                fault: None,
-                ..
-            }) => {
-                self.has_numeric_input = true;
-                Some(*value)
-            }
-            Some(_) => None,
+    /// Returns `Some(None)` for a blank, and for a text if the caller `is_aggregate`.
+    fn read_input(&mut self, position: Position, is_aggregate: bool) -> Option<Option<f64>> {
+        self.context.input_budget = self.context.input_budget.checked_sub(1)?;
+        let is_used = self.context.used_columns.contains(&position.1);
+        self.has_used_column |= is_used;
+        self.has_unused_column |= !is_used;
+        let Some(cell) = find_cell(self.rows, position) else {
+            return Some(None);
+        };
+        match (&cell.content, cell.fault) {
+            (Content::Number(value, _), None) => Some(Some(*value)),
+            // A dash can be a zero in an accounting format.
+            (Content::Text(text), None) if is_aggregate => Some((&**text == "-").then_some(0.0)),
+            _ => None,
         }
     }
 
@@ -87,14 +111,22 @@ impl<'a> Evaluator<'a> {
     }
 
     fn evaluate_product(&mut self) -> Option<f64> {
-        let mut value = self.evaluate_operand()?;
+        let mut value = self.evaluate_power()?;
         while let Some(operator) = self.take_symbol("*/") {
-            let operand = self.evaluate_operand()?;
+            let operand = self.evaluate_power()?;
             value = if operator == '*' {
                 value * operand
             } else {
                 value / operand
             };
+        }
+        Some(value)
+    }
+
+    fn evaluate_power(&mut self) -> Option<f64> {
+        let mut value = self.evaluate_operand()?;
+        while self.take_symbol("^").is_some() {
+            value = value.powf(self.evaluate_operand()?);
         }
         Some(value)
     }
@@ -107,67 +139,87 @@ impl<'a> Evaluator<'a> {
         };
         let token = self.take_token();
         let value = if self.take_symbol("(").is_some() {
-            let mut arguments = self.evaluate_argument()?;
+            let is_aggregate = is_listed(token, AGGREGATE_NAMES);
+            let mut arguments = self.evaluate_argument(is_aggregate)?;
             while self.take_symbol(",)")? == ',' {
-                arguments.extend(self.evaluate_argument()?);
+                arguments.extend(self.evaluate_argument(is_aggregate)?);
             }
             apply_function(token, &arguments)?
         } else if let Some(position) = parse_reference(token) {
-            self.read_input(position)?
+            self.read_input(position, false)?.unwrap_or(0.0)
         } else {
             token.parse().ok()?
         };
         Some(sign * value / self.take_symbol("%").map_or(1.0, |_| 100.0))
     }
 
-    /// Returns the value of an expression, or those of a range.
-    fn evaluate_argument(&mut self) -> Option<Vec<f64>> {
-        let (argument, token) = (self.rest, self.take_token());
-        if self.take_symbol(":").is_none() {
+    /// Returns the value of an expression. If the function `is_aggregate`, a reference or a range
+    /// gives the numbers in it.
+    fn evaluate_argument(&mut self, is_aggregate: bool) -> Option<Vec<f64>> {
+        let (argument, start) = (self.rest, parse_reference(self.take_token()));
+        let end = match self.take_symbol(":") {
+            Some(_) => parse_reference(self.take_token()),
+            None => start.filter(|_| self.rest.trim_start().starts_with([',', ')'])),
+        };
+        let Some((start, end)) = start.zip(end).filter(|_| is_aggregate) else {
             self.rest = argument;
             return Some(vec![self.evaluate_sum()?]);
-        }
-        let (start, end) = (parse_reference(token)?, parse_reference(self.take_token())?);
+        };
         if start.0 > end.0 || start.1 > end.1 {
             return None;
         }
-        (start.0..=end.0)
-            .flat_map(|number| (start.1..=end.1).map(move |index| (number, index)))
-            .enumerate()
-            .map(|(index, position)| {
-                self.read_input(position)
-                    .filter(|_| index < MAX_RANGE_CELL_COUNT)
-            })
-            .collect()
+        let positions = (start.0..=end.0)
+            .flat_map(|number| (start.1..=end.1).map(move |index| (number, index)));
+        let mut values = Vec::new();
+        for (index, position) in positions.enumerate() {
+            values.extend(
+                self.read_input(position, true)
+                    .filter(|_| index < MAX_RANGE_CELL_COUNT)?,
+            );
+        }
+        Some(values)
     }
 }
 
-/// Returns whether `formula` gives the value of `cell`, or has only blank inputs to compare it with.
-fn is_result_current(rows: &[GridRow], cell: &Cell, formula: &str) -> bool {
+/// Returns whether `formula` gives the value of `cell`, or has inputs only in columns without cells.
+fn is_result_current(rows: &[GridRow], context: &mut Context, cell: &Cell, formula: &str) -> bool {
     let (Content::Number(stored, _), ..=MAX_FORMULA_LENGTH) = (&cell.content, formula.len()) else {
         return false;
     };
     let mut evaluator = Evaluator {
         rows,
         rest: formula.trim_start_matches('='),
-        has_blank_input: false,
-        has_numeric_input: false,
+        context,
+        has_unused_column: false,
+        has_used_column: false,
     };
     evaluator.evaluate_sum().is_some_and(|value| {
         evaluator.rest.trim().is_empty()
             && ((value - stored).abs() <= stored.abs() * RELATIVE_TOLERANCE
-                || (evaluator.has_blank_input && !evaluator.has_numeric_input))
+                || (evaluator.has_unused_column && !evaluator.has_used_column))
     })
 }
 
 /// Marks each of `formulas` whose stored result is wrong or cannot be checked.
 pub(super) fn mark_stale_results(rows: &mut [GridRow], formulas: &[(Position, String)]) {
+    if formulas.is_empty() {
+        return;
+    }
+    let mut context = Context {
+        used_columns: rows
+            .iter()
+            .flat_map(|row| &row.cells)
+            .map(|cell| cell.column_index)
+            .collect(),
+        input_budget: BASE_INPUT_BUDGET + FORMULA_INPUT_BUDGET * formulas.len(),
+    };
     for pass_index in 0..=MAX_PASS_COUNT {
         let mut has_changed = false;
         for (position, formula) in formulas {
             let is_stale = find_cell(rows, *position).is_some_and(|cell| {
                 cell.fault.is_none()
-                    && (pass_index == MAX_PASS_COUNT || !is_result_current(rows, cell, formula))
+                    && (pass_index == MAX_PASS_COUNT
+                        || !is_result_current(rows, &mut context, cell, formula))
             });
             if is_stale {
                 set_fault(rows, (*position, *position), CellFault::StaleResult);

@@ -9,7 +9,7 @@ use quick_xml::events::BytesStart;
 use super::formula::MAX_FORMULA_LENGTH;
 use super::package::{
     CellRange, Position, WorkbookProperties, XmlNode, get_attribute, get_number, has_flag,
-    is_strikethrough, parse_position,
+    is_significant_format, is_strikethrough, parse_position,
 };
 use super::{CellFault, MAX_CELL_COUNT, MAX_COLUMN_COUNT, check_limit};
 use crate::SheetError;
@@ -45,6 +45,7 @@ fn is_hidden(element: &BytesStart, size_name: &str) -> bool {
 enum TextKind {
     Formula,
     StringIndex,
+    RuleRanges,
     Other,
 }
 
@@ -59,6 +60,9 @@ pub(super) struct LayoutReader<'a> {
     text_kind: TextKind,
     /// The ranges of the current conditional formatting rules, separated by spaces.
     rule_ranges: String,
+    /// A rule in an extension has its format inline, before its ranges. From that format on, this
+    /// is whether it changes what a cell means.
+    is_inline_format_significant: Option<bool>,
 }
 
 impl<'a> LayoutReader<'a> {
@@ -72,6 +76,7 @@ impl<'a> LayoutReader<'a> {
             is_shared_string: false,
             text_kind: TextKind::Other,
             rule_ranges: String::new(),
+            is_inline_format_significant: None,
         }
     }
 
@@ -108,6 +113,16 @@ impl<'a> LayoutReader<'a> {
         self.layout
             .faults
             .push(((position, position), CellFault::PartialStrikethrough));
+    }
+
+    fn add_rule_ranges(&mut self, names: &str) {
+        let ranges = names
+            .split_whitespace()
+            .filter_map(parse_range)
+            .take(MAX_CELL_COUNT + 1);
+        self.layout
+            .faults
+            .extend(ranges.map(|range| (range, CellFault::ConditionalFormat)));
     }
 
     fn read_element(&mut self, name: &str, element: &BytesStart) {
@@ -158,14 +173,22 @@ impl<'a> LayoutReader<'a> {
                 let indices = &self.properties.significant_format_indices;
                 if get_number(element, "dxfId").is_some_and(|index| indices.contains(&index)) {
                     let names = std::mem::take(&mut self.rule_ranges);
-                    let ranges = names
-                        .split(' ')
-                        .filter_map(parse_range)
-                        .take(MAX_CELL_COUNT + 1);
-                    self.layout
-                        .faults
-                        .extend(ranges.map(|range| (range, CellFault::ConditionalFormat)));
+                    self.add_rule_ranges(&names);
                 }
+            }
+            "dxf" => {
+                self.is_inline_format_significant.get_or_insert(false);
+            }
+            "sqref" => {
+                self.text_kind = match self.is_inline_format_significant.take() {
+                    Some(true) => TextKind::RuleRanges,
+                    _ => TextKind::Other,
+                }
+            }
+            _ if self.is_inline_format_significant.is_some()
+                && is_significant_format(name, element) =>
+            {
+                self.is_inline_format_significant = Some(true);
             }
             _ if is_strikethrough(name, element) => self.add_strikethrough(),
             _ => {}
@@ -180,6 +203,7 @@ impl<'a> LayoutReader<'a> {
                     formula.extend(text.chars().take(free_length));
                 }
             }
+            TextKind::RuleRanges => self.add_rule_ranges(text),
             TextKind::StringIndex => {
                 let indices = &self.properties.struck_string_indices;
                 if text

@@ -17,6 +17,7 @@ pub(crate) use self::number_format::NumberFormat;
 use self::package::{CellRange, Position};
 pub(crate) use self::quotes::RecordShape;
 pub(crate) use self::workbook::read_workbook;
+use crate::money::is_amount;
 use crate::{Errors, SheetError};
 
 /// The largest file that is read. A roster of 500,000 carriers takes about 45 MB.
@@ -111,6 +112,10 @@ impl Cell {
         })
     }
 
+    pub fn is_amount(&self) -> bool {
+        matches!(self.content, Content::Number(..)) || self.as_text().is_some_and(is_amount)
+    }
+
     pub fn as_text(&self) -> Option<&str> {
         match &self.content {
             Content::Text(text) => Some(text),
@@ -160,7 +165,7 @@ fn find_cell(rows: &[GridRow], (number, column_index): Position) -> Option<&Cell
     rows[index].find_cell(column_index)
 }
 
-/// Gives each cell in a range the `fault`, and returns the number of rows and cells visited.
+/// Gives `fault` to each cell in a range that has none, and returns the number of rows and cells visited.
 fn set_fault(rows: &mut [GridRow], (start, end): CellRange, fault: CellFault) -> usize {
     let (first_index, mut visit_count) = (rows.partition_point(|row| row.number < start.0), 0);
     for row in rows[first_index..]
@@ -170,7 +175,7 @@ fn set_fault(rows: &mut [GridRow], (start, end): CellRange, fault: CellFault) ->
         let indices = row.find_cell_indices(start.1, end.1);
         visit_count += indices.len().max(1);
         for cell in &mut row.cells[indices] {
-            cell.fault = Some(fault);
+            cell.fault.get_or_insert(fault);
         }
     }
     visit_count

@@ -98,6 +98,13 @@ pub(super) fn is_strikethrough(name: &str, element: &BytesStart) -> bool {
         )
 }
 
+/// Returns whether an `element` of a conditional format changes what a cell means.
+pub(super) fn is_significant_format(name: &str, element: &BytesStart) -> bool {
+    let is_significant = |code: String| FormatCode::parse(&code, false).can_change_meaning();
+    is_strikethrough(name, element)
+        || get_attribute(element, "formatCode").is_some_and(is_significant)
+}
+
 /// Parses a cell name such as `C7`.
 pub(super) fn parse_position(name: &str) -> Option<Position> {
     let digits = name.trim_start_matches(|character: char| character.is_ascii_alphabetic());
@@ -184,12 +191,7 @@ impl<'a> Package<'a> {
                 "styleSheet" => {}
                 _ => max_size = element.len().max(max_size),
             }
-            let is_significant =
-                |code: String| FormatCode::parse(&code, false).can_change_meaning();
-            if format_count > 0
-                && (is_strikethrough(name, element)
-                    || get_attribute(element, "formatCode").is_some_and(is_significant))
-            {
+            if format_count > 0 && is_significant_format(name, element) {
                 format_indices.insert(format_count - 1);
             }
             check_limit(

@@ -1,8 +1,11 @@
 //! Finds quotation marks that were not meant to quote, such as ditto marks and inch marks. Any two
 //! of them join the fields and rows between them into one field.
 
+use std::cell::LazyCell;
+
+use crate::identifiers::IdShapes;
 use crate::money::is_amount;
-use crate::words::has_key;
+use crate::words::{has_digit, has_key};
 
 /// What the header says about the records below it.
 pub(crate) struct RecordShape {
@@ -18,6 +21,34 @@ struct QuotedField<'a> {
     text: &'a str,
     /// Whether more text follows that mark, which suggests that it opens another field.
     has_trailing_text: bool,
+}
+
+/// What the id of a record says about the ids of other records.
+struct IdPattern {
+    shapes: IdShapes,
+    is_word: bool,
+    has_space: bool,
+}
+
+impl IdPattern {
+    fn new(id: &str) -> Self {
+        Self {
+            shapes: IdShapes::new([id].into_iter()),
+            is_word: !IdShapes::is_distinctive(id) && !has_digit(id),
+            has_space: id.contains(' '),
+        }
+    }
+
+    /// Returns whether `text` is words, as the id is not.
+    fn is_prose(&self, text: &str) -> bool {
+        !self.is_word
+            && text.contains(char::is_lowercase)
+            && (!IdShapes::is_distinctive(text) || (text.contains(' ') && !self.has_space))
+    }
+}
+
+fn is_value(text: &str) -> bool {
+    is_amount(text) || has_key(text)
 }
 
 /// Returns the offset of the first quotation mark in `text` that is not doubled.
@@ -69,12 +100,20 @@ impl RecordShape {
         field_count: usize,
         delimiter: char,
     ) -> Option<usize> {
+        let id_pattern = LazyCell::new(|| {
+            let id = record.split(delimiter).nth(self.get_id_index());
+            IdPattern::new(id.unwrap_or_default().trim().trim_matches('"'))
+        });
         let is_stray = |field: &QuotedField| match field.text.contains('\n') {
-            true => self.has_joined_rows(field, field_count, delimiter),
+            true => self.has_joined_rows(field, field_count, delimiter, &id_pattern),
             false => self.has_joined_fields(field, field_count, delimiter),
         };
         let mut fields = list_quoted_fields(record.trim_start_matches('\n'), delimiter);
         fields.find(is_stray).map(|field| field.index)
+    }
+
+    fn get_id_index(&self) -> usize {
+        self.required_indices.first().copied().unwrap_or(0)
     }
 
     fn has_joined_fields(&self, field: &QuotedField, field_count: usize, delimiter: char) -> bool {
@@ -90,12 +129,26 @@ impl RecordShape {
             && (field.has_stray_boundary(delimiter) || has_missing_fields())
     }
 
-    fn has_joined_rows(&self, field: &QuotedField, field_count: usize, delimiter: char) -> bool {
+    fn has_joined_rows(
+        &self,
+        field: &QuotedField,
+        field_count: usize,
+        delimiter: char,
+        id_pattern: &IdPattern,
+    ) -> bool {
         let last_required_index = self.required_indices.iter().copied().max().unwrap_or(0);
         let mut lines = field.text.split('\n').peekable();
         let first_line = lines.next().unwrap_or_default();
         let is_first_complete =
             field.index + count_delimiters(first_line, delimiter) >= last_required_index;
+        let has_first_value = self.required_indices.iter().skip(1).any(|index| {
+            *index > field.index
+                && first_line
+                    .split(delimiter)
+                    .nth(index - field.index)
+                    .is_some_and(is_value)
+        });
+        let (id_index, mut is_all_prose) = (self.get_id_index(), true);
         while let Some(line) = lines.next() {
             let is_last = lines.peek().is_none();
             let (rest_count, whole_fields) = match is_last {
@@ -105,22 +158,40 @@ impl RecordShape {
                 ),
                 false => (1, line),
             };
-            let is_value = |index: &usize| {
-                let part = whole_fields.split(delimiter).nth(*index);
-                part.is_some_and(|part| is_amount(part) || has_key(part))
+            let has_value = |index: &usize| {
+                whole_fields
+                    .split(delimiter)
+                    .nth(*index)
+                    .is_some_and(is_value)
             };
+            // The record's own id is known only if it precedes the field.
+            let id = line
+                .split(delimiter)
+                .nth(id_index)
+                .filter(|_| id_index < field.index)
+                .map(str::trim);
+            let is_prose = id.is_some_and(|id| id_pattern.is_prose(id));
+            is_all_prose &= is_prose;
+            let delimiter_count = line.matches(delimiter).count();
+            let is_aligned = delimiter_count + rest_count == self.field_count
+                || (is_last && field.index < last_required_index && delimiter_count >= field.index);
             let line_field_count = count_delimiters(line, delimiter) + rest_count;
-            let is_wide_enough = line_field_count > last_required_index
-                || line.matches(delimiter).count() + rest_count == self.field_count;
+            let is_wide_enough = line_field_count > last_required_index || is_aligned;
             if (is_first_complete
+                && (has_first_value || !is_prose)
                 && line_field_count >= self.field_count
                 && line_field_count > rest_count)
-                || (is_wide_enough && self.required_indices.iter().skip(1).any(is_value))
+                || (is_aligned && has_first_value && !is_prose)
+                || (is_aligned && id.is_some_and(|id| id_pattern.shapes.has_match(id)))
+                || (is_wide_enough && self.required_indices.iter().skip(1).any(has_value))
             {
                 return true;
             }
         }
-        field.has_stray_boundary(delimiter)
+        match is_all_prose {
+            true => field.has_trailing_text || first_line.trim_start().starts_with(delimiter),
+            false => field.has_stray_boundary(delimiter),
+        }
     }
 }
 

@@ -9,7 +9,8 @@ use calamine::{DataRef, ExcelDateTime, Reader, SheetType, SheetVisible, Style, X
 use super::formula::mark_stale_results;
 use super::package::{Package, Position, create_unreadable_error};
 use super::{
-    Budget, Cell, Content, FormatCode, Grid, GridRow, MAX_CELL_COUNT, check_limit, set_fault,
+    Budget, Cell, CellFault, Content, FormatCode, Grid, GridRow, MAX_CELL_COUNT, check_limit,
+    set_fault,
 };
 use crate::SheetError;
 
@@ -71,17 +72,17 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
                 .formulas
                 .binary_search_by_key(&(number, column_index), |(position, _)| *position)
                 .is_ok();
+            let is_uncomputed = is_formula && is_placeholder(record.get_value(), needs_calculation);
             let content = match record.get_value() {
-                value if is_formula && is_placeholder(value, needs_calculation) => {
-                    Some(Content::Unusable(
-                        "a formula without a stored result; open the file in a spreadsheet, recalculate it and save it",
-                    ))
-                }
+                _ if is_uncomputed => Some(Content::Unusable(
+                    "a formula without a stored result; open the file in a spreadsheet, recalculate it and save it",
+                )),
                 value => convert_value(value, styles.get(style_index).unwrap_or(&default_style)),
             };
             let Some(content) = content else { continue };
             let cell = Cell {
                 is_formula,
+                fault: is_uncomputed.then_some(CellFault::StaleResult),
                 ..Cell::new(column_index, content)
             };
             budget.add_cell(&cell)?;

@@ -112,7 +112,7 @@ pub fn read_lanes(
         let id = errors.record(get_manifest_text(row, LANE).and_then(|id| ids.insert(row, id)));
         let origin = errors.record(get_manifest_text(row, ORIGIN));
         let destination = errors.record(get_manifest_text(row, DESTINATION));
-        let min_price = errors.record(row.get_price(MIN_PRICE, separator));
+        let min_price = errors.record(row.get_price_bound(MIN_PRICE, separator));
         let price_step = errors.record(row.get_price(PRICE_STEP, separator));
         errors.record(require_positive(PRICE_STEP, price_step != Some(Price(0))));
         let demand = errors.record(row.get_count(DEMAND, options.separator));
@@ -221,7 +221,7 @@ fn check_max_price(
         return Ok(());
     }
     let (actual, expected) = (
-        row.get_price(MAX_PRICE, separator)?,
+        row.get_price_bound(MAX_PRICE, separator)?,
         lane.get_price(step_count.saturating_sub(1)),
     );
     if actual != expected {

@@ -1,7 +1,7 @@
 //! Accounts for the rows of a lane sheet that are no lanes.
 
 use super::{AMOUNT_COLUMNS, DEMAND, MIN_PRICE, PRICE_STEP};
-use crate::grid::{Cell, Content};
+use crate::grid::Cell;
 use crate::identifiers::IdShapes;
 use crate::ignored::{create_ignored_error, list_fields};
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
@@ -13,9 +13,7 @@ use crate::{Currency, Errors, Row, Table};
 /// Returns whether `row` has most of a lane in the table's columns.
 fn has_aligned_lane(row: Row) -> bool {
     let find_cell = |column| row.find_cell(column).filter(|cell| !cell.is_merged_left);
-    let is_number = |cell: &&Cell| {
-        matches!(cell.content, Content::Number(..)) || cell.as_text().is_some_and(is_amount)
-    };
+    let is_number = |cell: &&Cell| cell.is_amount();
     let texts = [LANE, ORIGIN, DESTINATION]
         .into_iter()
         .filter_map(find_cell);
@@ -28,7 +26,7 @@ fn has_aligned_lane(row: Row) -> bool {
 }
 
 /// Returns whether `row` has the values of a lane in any columns, or with another delimiter.
-fn has_lane_values(row: Row, shapes: &IdShapes) -> bool {
+fn has_lane_values(row: Row, is_id: impl Fn(&str) -> bool) -> bool {
     let mut fields = list_fields(row.list_cells());
     fields.retain(|field| !field.text.is_empty());
     let are_amounts = Vec::from_iter(fields.iter().map(|field| is_amount(&field.text)));
@@ -40,13 +38,25 @@ fn has_lane_values(row: Row, shapes: &IdShapes) -> bool {
     let has_id = fields
         .iter()
         .take_while(|field| field.offset == 0 && field.column_index == fields[0].column_index)
-        .any(|field| shapes.has_match(&field.text));
+        .any(|field| is_id(&field.text));
     is_record || (has_id && fields.len() > 1)
+}
+
+/// Returns the text before the first digit, if it is the same in all ids of `table`.
+fn find_id_prefix(table: &Table) -> Option<&str> {
+    let ids = table
+        .rows()
+        .filter_map(|row| row.find_cell(LANE)?.as_text());
+    let mut prefixes = ids.map(|id| Some(id.split_once(|next: char| next.is_ascii_digit())?.0));
+    let first = prefixes.next()?;
+    first.filter(|_| prefixes.all(|other| other == first))
 }
 
 /// Returns an error for each ignored row that seems to be a lane. `shapes` are those of the table's ids.
 pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
-    let mut errors = Errors::default();
+    let (mut errors, prefix) = (Errors::default(), find_id_prefix(table).unwrap_or_default());
+    // Among ids such as `L1`, `Q1` is a quarter.
+    let is_id = |text: &str| shapes.has_match(text) && text.starts_with(prefix);
     for row in table.ignored_rows() {
         let is_total = row
             .list_texts()
@@ -54,7 +64,7 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
             .is_some_and(|text| is_total_label(text) && !shapes.has_match(text));
         if row.number() != table.header_number()
             && !is_total
-            && (has_aligned_lane(row) || has_lane_values(row, shapes))
+            && (has_aligned_lane(row) || has_lane_values(row, is_id))
             && let Some(cell) = row.list_cells().next()
         {
             errors.add(create_ignored_error(

@@ -8,11 +8,12 @@ use std::collections::BTreeMap;
 use tally_protocol::{LaneIndex, Manifest};
 
 use super::{LANE, create_offer, has_price};
+use crate::currency::{AMOUNT_WORDS, is_currency_word};
 use crate::grid::{Cell, Content};
 use crate::header::{Header, filter_headers};
 use crate::money::{Amount, parse_amount};
 use crate::table::create_ambiguity_error;
-use crate::words::{has_word, is_listed, normalize_name, split_words};
+use crate::words::{has_word, is_listed, split_words};
 use crate::{Column, Currency, DecimalSeparator, Row, SheetError, Table};
 
 pub(crate) const PRICE: Column =
@@ -72,13 +73,7 @@ fn has_price_title(table: &Table, row: Row) -> bool {
     let title = row.find_cell(PRICE).and_then(Cell::as_text);
     title
         .zip(table.get_header(PRICE))
-        .is_some_and(|(title, header)| {
-            header
-                .list_names()
-                .iter()
-                .any(|name| normalize_name(name).eq(normalize_name(title)))
-                || normalize_name(&header.title).eq(normalize_name(title))
-        })
+        .is_some_and(|(title, header)| header.is_repeated_by(title))
 }
 
 /// Returns whether a note gives the price column another title, as `Route, Miles` does, or its own.
@@ -97,13 +92,24 @@ pub(super) fn is_other_header(table: &Table, row: Row) -> Option<bool> {
         || header.has_word(QUANTITY_WORDS)
         || header.has_word(ATTRIBUTE_WORDS);
     let is_labelled = label.ends_with(':') || Header::from_title(label).is_remark();
-    let is_sentence = split_words(title).count() > MAX_TITLE_WORD_COUNT
+    let is_sentence = split_words(header.list_names()[0]).count() > MAX_TITLE_WORD_COUNT
         || title.ends_with(['.', '!'])
         || (row.has_split_value() && title.starts_with(char::is_lowercase));
+    // `US dollars` and `billed in USD` give a unit, and `Revenue USD` names other amounts.
+    let is_unit = || {
+        let words = Vec::from_iter(split_words(title).filter(|word| !is_currency_word(word)));
+        let lists = [
+            PRICE_WORDS,
+            QUALIFIER_WORDS,
+            AMOUNT_WORDS,
+            "is are only billed paid",
+        ];
+        Currency::find_in_texts([title]).is_some() && has_only_words(&words.join(" "), &lists)
+    };
     let is_note = is_sentence
         || row.find_single_cell().is_some()
         || has_only_words(title, &[PRICE_WORDS, QUALIFIER_WORDS])
-        || Currency::find_in_texts([title]).is_some();
+        || is_unit();
     (!is_labelled && (is_other_quantity || !is_note)).then_some(true)
 }
 

@@ -77,3 +77,31 @@ fn round_with_two_currencies_can_have_notes_for_both() {
         );
     }
 }
+
+#[test]
+fn title_is_not_overruled_by_the_currency_column() {
+    const TABLE: &str = "lane,currency,price\nCHI-DAL,USD,1850";
+    for title in [
+        "ALL PRICES XXX EXCLUDING TAX",
+        "Rates XXX Week 10",
+        "XXX Freight Rates",
+        "Week 10 XXX Schedule",
+        "Currency: XXX (exchange rate 1.36)",
+        "Currency = XXX 2027",
+        "FX 1.36 - all prices XXX",
+        "XXX (FX 1.36)",
+        "Linehaul + fuel in XXX",
+        "Fuel and linehaul in XXX",
+        "Cross-border loads in XXX",
+    ] {
+        assert_currency_counts(&format!("{title}\n{TABLE}"));
+    }
+    for title in [
+        "Bid from CDN Logistics",
+        "Exchange rate: CAD 1.36",
+        "Prices in USD (USD/CAD exchange rate 1.36)",
+        "Note: tolls are billed in CAD",
+    ] {
+        assert_eq!(count_bids(format!("{title}\n{TABLE}")), Ok(1), "{title}");
+    }
+}

@@ -182,3 +182,98 @@ fn known_issue_stale_result_of_blank_inputs_is_refused() {
         "known issue: the result of a formula whose inputs were cleared is bid"
     );
 }
+
+#[test]
+fn stale_result_of_a_cleared_cell_in_a_used_column_is_refused() -> TestResult {
+    let formula = Formula::new("=E2*1.1").set_result("1650");
+    let bytes = edit_prices(|sheet| sheet.write(0, 4, "miles")?.write(1, 1, formula))?;
+    assert_error_contains(count_bids(bytes), "may be outdated");
+    Ok(())
+}
+
+#[test]
+fn computed_grid_must_show_its_digits() {
+    for (column_index, text, result, code, expected) in [
+        (3, "=3001/2", "1500.5", "0", "min_price is shown as 1501"),
+        (
+            3,
+            "=2.36*0.9",
+            "2.124",
+            "0.00",
+            "min_price is shown as 2.12",
+        ),
+        (4, "=1/200", "0.005", "0.00", "price_step is shown as 0.01"),
+        (5, "=5/2", "2.5", "0", "demand is shown as 3"),
+    ] {
+        let formula = Formula::new(text).set_result(result);
+        let sheet = read_edited_lanes(|sheet| {
+            sheet.write_with_format(1, column_index, formula, &create_format(code))
+        });
+        assert_error_contains(sheet, expected);
+    }
+}
+
+#[test]
+fn powers_rounding_and_aggregates_are_checked() -> TestResult {
+    for text in [
+        "=C2+2*10^2",
+        "=INT(C2*1.1003)",
+        "=CEILING.MATH(C2+151,50)",
+        "=SUM(C1:C2)*1.1",
+        "=MIN(C2*1.1,E2)",
+        "=MIN(C2:E2)+200",
+    ] {
+        let read_result = |result| {
+            edit_prices(|sheet| sheet.write(1, 1, Formula::new(text).set_result(result)))
+                .map(count_bids)
+        };
+        assert_eq!(read_result("2200")?, Ok(1), "{text}");
+        assert_error_contains(read_result("1650")?, "may be outdated");
+    }
+    Ok(())
+}
+
+#[test]
+fn formulas_past_the_input_budget_are_not_trusted() -> TestResult {
+    let text = format!("=SUM({}C2)", "X1:X64,".repeat(25));
+    let read_copies = |count| {
+        let formula = Formula::new(&text).set_result("2000");
+        let copies = vec![formula.clone(); count];
+        edit_prices(|sheet| sheet.write(1, 1, formula)?.write_column(2, 5, copies)).map(count_bids)
+    };
+    assert_eq!(read_copies(0)?, Ok(1));
+    assert_error_contains(read_copies(100)?, "may be outdated");
+    Ok(())
+}
+
+#[test]
+fn formula_that_can_exclude_a_row_needs_a_current_result() -> TestResult {
+    let read_column = |title, result| {
+        let formula = Formula::new("=IF(C2<0,\"Y\",\"N\")").set_result(result);
+        edit_prices(|sheet| sheet.write(0, 4, title)?.write(1, 4, formula)).map(count_bids)
+    };
+    for (title, result) in [("Include", "Y"), ("Status", "0"), ("Notes", "0")] {
+        assert_error_contains(read_column(title, result)?, "recalculate");
+    }
+    for title in ["Hazmat", "Bid margin"] {
+        assert_eq!(read_column(title, "0")?, Ok(1));
+    }
+    Ok(())
+}
+
+#[test]
+fn conditional_format_in_an_extension_is_checked() -> TestResult {
+    let bytes = edit_prices(|sheet| Ok(sheet))?;
+    let read_rule = |format: &str, ranges: &str| {
+        let extension = format!(
+            "<extLst><ext><x14:conditionalFormatting><x14:cfRule><xm:f>Other!A1</xm:f><x14:dxf>{format}</x14:dxf></x14:cfRule><xm:sqref>{ranges}</xm:sqref></x14:conditionalFormatting></ext></extLst></worksheet>"
+        );
+        replace_xml(&bytes, &[("</worksheet>", &extension)]).map(count_bids)
+    };
+    for format in ["<font><strike/></font>", "<numFmt formatCode=\";;;\"/>"] {
+        assert_error_contains(read_rule(format, "F1 B2:B3")?, "conditional formatting");
+        assert_eq!(read_rule(format, "C2")?, Ok(1));
+    }
+    assert_eq!(read_rule("<font><strike val=\"0\"/></font>", "B2")?, Ok(1));
+    Ok(())
+}

@@ -176,3 +176,152 @@ fn known_issue_exclusion_in_another_language_is_refused() {
         "known issue: an exclusion in another language is not recognized"
     );
 }
+
+#[test]
+fn title_with_both_answers_is_never_inverted() {
+    for title in [
+        "Bid / No bid",
+        "Bid or not?",
+        "Bid - No bid",
+        "BidNoBid",
+        "Bid/No-bid decision",
+        "Include/Exclude (Y/N)",
+        "Include/Exclude Y/N",
+        "ACCEPT OR DECLINE",
+        "Keep vs. remove",
+        "Active/Inactive",
+    ] {
+        assert_eq!(read_column(title, ["Y", "Y"]), Ok(2), "{title}");
+        assert_error_contains(read_column(title, ["Y", "N"]), "cell C3");
+    }
+    for title in [
+        "Skip or not",
+        "Skip / No bid",
+        "Bid cancelled",
+        "OK to skip",
+    ] {
+        assert_eq!(read_column(title, ["N", "N"]), Ok(2), "{title}");
+        assert_error_contains(read_column(title, ["N", "Y"]), "cell C3");
+    }
+    for title in [
+        "No bid / Bid",
+        "Include-Exclude",
+        "Skip unless Y",
+        "Mark to skip / no bid",
+    ] {
+        for flag in ["Y", "N"] {
+            assert_error_contains(read_column(title, [flag; 2]), "can include or exclude");
+        }
+        assert_eq!(read_column(title, ["Include"; 2]), Ok(2), "{title}");
+    }
+    assert_eq!(read_column("Include/exclude fuel", ["Y", "N"]), Ok(2));
+}
+
+#[test]
+fn exclusion_is_found_in_any_spelling() {
+    for (title, value) in [
+        ("Notes", "No - bid"),
+        ("Notes", "cancelled do not bid"),
+        ("Notes", "Excluded (no team)"),
+        ("Notes", "old price"),
+        ("Include #", "N"),
+        ("Include", "0 trucks"),
+        ("Cancelled", "confirmed"),
+    ] {
+        assert_error_contains(read_column(title, ["", value]), "cell C3");
+    }
+    for rows in [
+        "Notes\nMC-1,KEY,OutOfService",
+        "Notes\nMC-1,KEY,D.N.U.",
+        "On hold\nMC-1,KEY,confirmed",
+        "status,On hold\nMC-1,KEY,active,confirmed",
+    ] {
+        assert_error_contains(
+            count_carriers(&format!("id,key,{rows}")),
+            "seems to exclude",
+        );
+    }
+}
+
+fn read_note_rows(rows: &str) -> Result<usize, tally_sheets::Errors> {
+    count_bids(format!(
+        "lane,price,notes,skip\nCHI-DAL,1850,,\n{rows}\nATL-MIA,1900,,"
+    ))
+}
+
+#[test]
+fn further_line_cell_or_reason_does_not_cancel_an_exclusion() {
+    for subtitle in ["Last week", "Do not bid", "Do not bid\nDEN-SEA,,,"] {
+        for line in [
+            "Updated 1/2/2027",
+            "Approved 1/2/2027",
+            "Valid from 1/2/2027",
+            "Southeast (new)",
+            "This week only",
+            "Confirmed",
+        ] {
+            let result = read_note_rows(&format!("{subtitle}\n{line}")).map(|_| line);
+            assert_error_contains(result, "below the title");
+        }
+    }
+    for rows in [
+        "Southeast,,Do not bid,",
+        "Southeast,,Last week,",
+        "Do not bid,,no drivers,Joe",
+        "Last week\nDo not bid\nLanes to bid",
+        "Skip ATL-MIA - no drivers",
+        "ATL-MIA cancelled; no drivers",
+        "Note: ATL-MIA - removed (no team)",
+    ] {
+        assert_error_contains(read_note_rows(rows).map(|_| rows), "seems to exclude");
+    }
+    for separator in ["\n", ",,"] {
+        let text = format!("Old prices{separator}Updated 1/2/2027\nlane,price\nCHI-DAL,1850");
+        assert_error_contains(count_bids(text), "below the title");
+    }
+    for rows in [
+        "Do not bid\nDEN-SEA,,,\nNew lanes",
+        "Last week (do not bid)\nThis week",
+        "13,no bid,too far,",
+        "Subtotal,1850,2 declined,",
+        "Fuel,,not included,",
+        "LANE,Price,Notes,Skip",
+        "CHI-DAL is our priority; no bid on DEN-SEA",
+    ] {
+        assert_eq!(read_note_rows(rows), Ok(2), "{rows}");
+    }
+}
+
+#[test]
+fn column_or_note_about_another_subject_excludes_nothing() {
+    for (title, values) in [
+        ("Exclusions", ["hazmat", ""]),
+        ("Backup carrier", ["Acme", ""]),
+        ("Rate hold (days)", ["30", "1"]),
+        ("Active drivers", ["0", "0"]),
+        ("Active tractors", ["3", "0"]),
+        ("Bid trucks", ["1", ""]),
+        ("Include VAT", ["N", "N"]),
+        ("Submitted", ["Y", "N"]),
+        ("Drop", ["Y", "N"]),
+        ("Notes", ["excl. VAT", "Excl. driver assist"]),
+        ("Notes", ["Exclusions: no hazmat", "old price 1800"]),
+    ] {
+        assert_eq!(read_column(title, values), Ok(2), "{title}");
+    }
+    for (title, values) in [
+        ("Drop lane", ["N", "Y"]),
+        ("To be submitted", ["Y", "N"]),
+        ("Include in RFP", ["1", "0"]),
+        ("Include in RFP", ["1", ""]),
+    ] {
+        assert_error_contains(read_column(title, values), "cell C3");
+    }
+    let read_note = |note| count_lanes(&format!("HEADER,Notes\nL1,x,y,900,5,1,{note}"));
+    for note in ["Hold at 34F", "Closed on 12/25"] {
+        assert_eq!(read_note(note), Ok(1));
+    }
+    for note in ["On hold 12/25", "Cancelled on 12/25", "Hold for week 10"] {
+        assert_error_contains(read_note(note), "cell G2");
+    }
+}

@@ -106,18 +106,20 @@ impl<'a> NoteReader<'a> {
             &[PRICE],
             marks.iter().map(|mark| Currency::from_mark(mark)),
         );
-        let (mut rows, mut other_header) = (Vec::new(), None);
+        let (mut rows, mut headings, mut other_header) = (Vec::new(), Vec::new(), None);
         for (row, is_outside) in table.list_body_rows() {
             if is_outside || self.is_note(row) {
                 rows.push(row);
                 if self.has_lane_shape(row) {
+                    headings.extend(row.find_single_cell().map(|_| row));
                     continue;
                 }
                 currencies.add_note(row.number(), Self::list_currency_cells(row));
-                if !is_outside
-                    && errors.record(check_repeated_header(table, row)).is_some()
-                    && !self.is_total(row)
-                {
+                if !is_outside && errors.record(check_repeated_header(table, row)).is_none() {
+                    continue;
+                }
+                headings.push(row);
+                if !is_outside && (!self.is_total(row) || row.find_single_cell().is_some()) {
                     other_header = is_other_header(table, row)
                         .map_or(other_header, |is_other| is_other.then_some(row));
                 }
@@ -142,8 +144,6 @@ impl<'a> NoteReader<'a> {
                 }
             }
         }
-        let is_heading = |row: &Row| !self.has_lane_shape(*row) || row.find_single_cell().is_some();
-        let headings = rows.iter().copied().filter(is_heading);
         let is_id = |token: &str| self.find_in_prose(token).is_some();
         Notes {
             sections: Sections::new(&PRICE_EXCLUSION, table, headings, is_id),

@@ -12,7 +12,7 @@ use crate::ignored::{Field, create_ignored_error, list_fields};
 use crate::money::{is_amount, list_readings};
 use crate::prices::echo::{EchoChecker, find_route_difference};
 use crate::prices::{DECOY, LANE, Offer, PRICE, create_offer, has_price};
-use crate::words::normalize_name;
+use crate::words::{is_listed, is_year, normalize_name};
 use crate::{Errors, Row, SheetError};
 
 /// How many lanes of one ignored row are compared with its amounts.
@@ -64,7 +64,21 @@ impl NoteReader<'_> {
             .iter()
             .flat_map(|field| split_tokens(&field.text).map(|token| (token, field.column_index)));
         let tokens = Vec::from_iter(tokens);
-        let is_year = |token: &str| tokens.len() > 3 && matches!(token.parse(), Ok(2020..2050));
+        let has_token = |index: usize, words| {
+            tokens
+                .get(index)
+                .is_some_and(|(token, _)| is_listed(token, words))
+        };
+        // A year, a time such as `by 1600`, or a number with a unit.
+        let is_other_number = |index: usize| {
+            let (token, _) = tokens[index];
+            let is_time = token
+                .parse::<u32>()
+                .is_ok_and(|time| time <= 2400 && time % 100 < 60);
+            (tokens.len() > 3 && is_year(token))
+                || (is_time && index > 0 && has_token(index - 1, "by before after until"))
+                || has_token(index + 1, "mi miles km lb lbs kg")
+        };
         let find_lane = |index: usize| {
             let (token, column_index) = tokens[index];
             let is_labelled = tokens[..index]
@@ -81,9 +95,12 @@ impl NoteReader<'_> {
         };
         let mut lanes = (0..tokens.len()).filter_map(find_lane).take(MAX_LANE_COUNT);
         let (lane, _, column_index) = lanes.find(|(lane, id, _)| {
-            tokens
+            let mut others = tokens
                 .iter()
-                .any(|(token, _)| token != id && !is_year(token) && is_price(*lane, token, true))
+                .enumerate()
+                .filter(|(_, (token, _))| token != id);
+            others
+                .any(|(index, (token, _))| is_price(*lane, token, true) && !is_other_number(index))
         })?;
         Some((lane, column_index))
     }
@@ -109,6 +126,21 @@ impl NoteReader<'_> {
         }) && has_amount(parts);
         (is_above_header || is_unsplit)
             .then(|| create_ignored_error(self.table, row, id.column_index, "a lane and a price"))
+    }
+
+    /// Returns an error for a row above the header whose only cell is a valid price in the price column.
+    fn find_price_without_lane(&self, row: Row) -> Option<SheetError> {
+        let is_title =
+            row.number() < self.table.header_number() && row.find_single_cell().is_some();
+        let fields = list_fields(row.find_cell(PRICE).filter(|_| is_title).into_iter());
+        let field = fields.first().filter(|field| !is_year(&field.text))?;
+        let is_on_grid = |price| {
+            let mut lanes = (0..self.manifest.lanes.len() as u32).map(LaneIndex);
+            lanes.any(|lane| create_offer(self.manifest, lane, Some(price)).is_ok())
+        };
+        list_readings(&field.text)
+            .any(is_on_grid)
+            .then(|| create_ignored_error(self.table, row, field.column_index, "a price"))
     }
 
     /// Adds an error for each lane without a price that has one in a column for text.
@@ -173,6 +205,7 @@ impl NoteReader<'_> {
             .filter_map(|row| {
                 find_error(row, list_fields(row.list_cells()))
                     .or_else(|| self.find_unknown_lane(row))
+                    .or_else(|| self.find_price_without_lane(row))
             });
         // A table beside the first has no titles in the header.
         let beside_rows = table

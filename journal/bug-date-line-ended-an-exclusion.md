@@ -1,0 +1,15 @@
+# A date line ended an exclusion
+
+A model found this while testing the commands. Rows below `Do not bid` were bid if `Updated 1/2/2027` followed it, or if it was in a later cell of its row. `Skip ATL-MIA - no drivers` excluded nothing.
+
+## Cause
+
+Any current or including word ended a section, only the first cell of a short row was a subtitle, and removing the ids from a note also removed its punctuation.
+
+## Fix
+
+A past period and an exclusion are tracked separately, and each ends only at its opposite or, after a row of data, at a subtitle for a new group of rows. Any cell of a row without amounts can start one. Ids are replaced in place.
+
+Ending a section only after a row of data would refuse an empty `Last week` above `This week`, and would still let a date line end a longer one.
+
+Tests: `further_line_cell_or_reason_does_not_cancel_an_exclusion`.
