@@ -12,4 +12,6 @@ A past period and an exclusion are tracked separately, and each ends only at its
 
 Ending a section only after a row of data would refuse an empty `Last week` above `This week`, and would still let a date line end a longer one.
 
+**Still open:** `Do not bid if no reefer` has the form of a legend such as `No bid if blank`, and excludes nothing. `known_issue_subtitle_with_a_condition_is_refused` shows it.
+
 Tests: `further_line_cell_or_reason_does_not_cancel_an_exclusion`.

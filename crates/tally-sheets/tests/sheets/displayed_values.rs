@@ -277,3 +277,17 @@ fn conditional_format_in_an_extension_is_checked() -> TestResult {
     assert_eq!(read_rule("<font><strike val=\"0\"/></font>", "B2")?, Ok(1));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "known issue: a title that is an uncomputed formula is ignored")]
+fn known_issue_uncomputed_title_is_refused() {
+    let bytes = create_workbook(|sheet| {
+        sheet
+            .write(0, 0, Formula::new("=\"Prices in \"&\"CAD\""))?
+            .write_row_matrix(1, 0, [["lane", "price"], ["CHI-DAL", "1850"]])
+    });
+    assert!(
+        count_bids(bytes.unwrap()).is_err(),
+        "known issue: a title that is an uncomputed formula is ignored"
+    );
+}

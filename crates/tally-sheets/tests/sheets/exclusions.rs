@@ -325,3 +325,12 @@ fn column_or_note_about_another_subject_excludes_nothing() {
         assert_error_contains(read_note(note), "cell G2");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a subtitle with a condition excludes nothing")]
+fn known_issue_subtitle_with_a_condition_is_refused() {
+    assert!(
+        read_note_rows("Do not bid if no reefer").is_err(),
+        "known issue: a subtitle with a condition excludes nothing"
+    );
+}
