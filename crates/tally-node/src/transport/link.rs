@@ -159,13 +159,18 @@ impl Link {
         let mut attempts = JoinSet::new();
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut last_error = String::new();
+        let mut next_attempt = Instant::now();
         loop {
-            if attempts.is_empty() || self.queue.is_full() || retry_delay == MAX_RETRY_DELAY {
-                self.metrics
-                    .dropped_messages
-                    .inc_by(self.queue.clear() as u64);
+            // If each failure started an attempt besides those of the timer, their number would keep growing.
+            if attempts.is_empty() || Instant::now() >= next_attempt {
+                if attempts.is_empty() || self.queue.is_full() || retry_delay == MAX_RETRY_DELAY {
+                    self.metrics
+                        .dropped_messages
+                        .inc_by(self.queue.clear() as u64);
+                }
+                attempts.spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().dial()));
+                next_attempt = Instant::now() + MAX_RETRY_DELAY;
             }
-            attempts.spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().dial()));
             tokio::select! {
                 Some(Ok(result)) = attempts.join_next() => {
                     let error = match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
@@ -182,7 +187,7 @@ impl Link {
                     }
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
-                () = sleep(MAX_RETRY_DELAY) => retry_delay = MAX_RETRY_DELAY,
+                () = sleep_until(next_attempt) => retry_delay = MAX_RETRY_DELAY,
             }
         }
     }

@@ -311,6 +311,62 @@ async fn link_is_replaced_after_a_partition_that_closes_no_socket() {
 }
 
 /// Checks that a message arrives in each direction.
+/// The first attempt of each channel hangs, and all later ones fail at once.
+#[tokio::test]
+async fn failed_attempt_is_not_replaced_early_while_another_is_pending() {
+    let (listener, start) = (bind_loopback().await, std::time::Instant::now());
+    let _node = Endpoint::start(
+        1,
+        bind_loopback().await,
+        &[(2, listener.local_addr().unwrap())],
+    );
+    let mut pending_streams = Vec::new();
+    for _ in 0..4 * Channel::ALL.len() {
+        pending_streams.push(
+            timeout(TEST_TIMEOUT, listener.accept())
+                .await
+                .unwrap()
+                .unwrap(),
+        );
+        pending_streams.truncate(Channel::ALL.len());
+    }
+    assert!(
+        start.elapsed() >= Duration::from_secs(3),
+        "{:?}",
+        start.elapsed()
+    );
+}
+
+/// A proxy stands for the two round trips of 8 s that the handshakes of TCP and TLS would take.
+#[tokio::test]
+#[should_panic(expected = "known issue: the handshake timeout never grows")]
+async fn known_issue_handshake_of_sixteen_seconds_never_completes() {
+    let (receiver, proxy) = (
+        Endpoint::start(2, bind_loopback().await, &[]),
+        bind_loopback().await,
+    );
+    let sender = Endpoint::start(
+        1,
+        bind_loopback().await,
+        &[(2, proxy.local_addr().unwrap())],
+    );
+    let target = receiver.address;
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = proxy.accept().await {
+            tokio::spawn(async move {
+                sleep(Duration::from_secs(16)).await;
+                let mut outbound = TcpStream::connect(target).await?;
+                tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await
+            });
+        }
+    });
+    let connection = timeout(Duration::from_secs(40), sender.wait_for_connections(2)).await;
+    assert!(
+        connection.is_ok(),
+        "known issue: the handshake timeout never grows"
+    );
+}
+
 async fn exchange_messages(first: &Endpoint, second: &Endpoint) {
     for (sender, receiver, [from, to]) in [(first, second, [1, 2]), (second, first, [2, 1])] {
         sender.wait_for_connections(to).await;
