@@ -121,8 +121,10 @@ fn run_job(batches: &RoundBatches, job: Job, inbox: &Inbox, metrics: &Metrics) {
         return;
     }
     let (name, start) = (job.name(), Instant::now());
-    // A generator that outlived its job could regenerate a dealing after the shares were erased.
-    let output = job.run(batches, &mut ChaCha20Rng::from_rng(&mut { SYSTEM_RNG }));
+    let output = match job.has_secrets() {
+        true => job.run(batches, &mut { SYSTEM_RNG }),
+        false => job.run(batches, &mut ChaCha20Rng::from_rng(&mut { SYSTEM_RNG })),
+    };
     metrics.record_job(name, start.elapsed());
     inbox.push_local(batches.round, Event::JobDone(output));
 }

@@ -161,6 +161,15 @@ impl Context {
         self.push_action(Action::Run(Job::new(name, work)));
     }
 
+    /// Like [`Self::run_job`], for work on key material.
+    pub fn run_secret_job<T: IntoJobOutput>(
+        &mut self,
+        name: &'static str,
+        work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> T + Send + 'static,
+    ) {
+        self.push_action(Action::Run(Job::new(name, work).with_secrets()));
+    }
+
     pub fn write(&mut self, write: Write) -> WriteTicket {
         let directory = write.directory();
         let counts = &mut self.write_counts[directory as usize];

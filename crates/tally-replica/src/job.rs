@@ -5,6 +5,7 @@ use std::any::Any;
 use rand_core::CryptoRng;
 
 use crate::BatchSource;
+use crate::stack::run_and_wipe_stack;
 
 type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> JobOutput + Send>;
 
@@ -12,6 +13,7 @@ type Work = Box<dyn FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> JobOutput + 
 pub struct Job {
     name: &'static str,
     work: Work,
+    has_secrets: bool,
 }
 
 impl Job {
@@ -20,7 +22,25 @@ impl Job {
         work: impl FnOnce(&dyn BatchSource, &mut dyn CryptoRng) -> T + Send + 'static,
     ) -> Self {
         let work: Work = Box::new(|source, rng| work(source, rng).into_job_output());
-        Self { name, work }
+        Self {
+            name,
+            work,
+            has_secrets: false,
+        }
+    }
+
+    /// Marks the job as one that handles key material, so that its stack is wiped.
+    pub(crate) fn with_secrets(self) -> Self {
+        Self {
+            has_secrets: true,
+            ..self
+        }
+    }
+
+    /// Whether the job handles key material. Its generator must then leave no state in memory, since
+    /// that state would regenerate the job's secrets.
+    pub fn has_secrets(&self) -> bool {
+        self.has_secrets
     }
 
     /// The kind of work, for metrics.
@@ -30,7 +50,10 @@ impl Job {
 
     /// Does the work. `rng` must be unpredictable to other parties.
     pub fn run(self, source: &dyn BatchSource, rng: &mut dyn CryptoRng) -> JobOutput {
-        (self.work)(source, rng)
+        match self.has_secrets {
+            true => run_and_wipe_stack(|| (self.work)(source, rng)),
+            false => (self.work)(source, rng),
+        }
     }
 }
 
@@ -41,4 +64,45 @@ pub struct JobOutput(pub(crate) Box<dyn Any + Send>);
 /// routes, so this module depends on none of the modules that start jobs.
 pub(crate) trait IntoJobOutput {
     fn into_job_output(self) -> JobOutput;
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::hint::black_box;
+    use std::sync::Arc;
+
+    use rand_core::SeedableRng;
+    use tally_crypto::threshold::{RepairRequest, TransportSecret};
+
+    use super::*;
+    use crate::dkg::RepairOutput;
+    use crate::stack::count_stack_copies;
+    use crate::{Batch, BatchId};
+
+    impl BatchSource for () {
+        fn read_batch(&self, _: &BatchId) -> Option<Arc<Batch>> {
+            None
+        }
+    }
+
+    #[test]
+    fn job_with_secrets_leaves_no_copy_on_the_stack_of_its_worker() {
+        for has_secrets in [true, false] {
+            let secret: Vec<u8> = (0..black_box(32)).map(|index| 0xe0 - 7 * index).collect();
+            let bytes = secret.clone();
+            let job = Job::new("read_secret", move |_, _| {
+                let secret = black_box(TransportSecret::from_bytes(&bytes.as_chunks().0[0]));
+                let request = RepairRequest {
+                    node: 1,
+                    helpers: Vec::new(),
+                    transport_key: secret.unwrap().public_key(),
+                };
+                RepairOutput::Contributed(request, None)
+            });
+            let job = if has_secrets { job.with_secrets() } else { job };
+            let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+            let copy_count = count_stack_copies(&secret, || _ = job.run(&(), &mut rng));
+            assert_eq!(copy_count == 0, has_secrets, "{copy_count} copies");
+        }
+    }
 }

@@ -50,6 +50,7 @@ mod peers;
 mod replica;
 mod resolver;
 mod source;
+mod stack;
 mod status;
 mod status_certifier;
 mod timer;

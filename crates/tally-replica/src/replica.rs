@@ -555,6 +555,7 @@ impl Replica {
             || decryption.endorsements.certificate().is_some();
         if ledger.is_cancelled() || has_result {
             secrets.erase(context);
+            self.repair.cancel_attempt();
         }
         if let Some(round) = &self.checkpointer.round {
             execution.start_restore(context, round);

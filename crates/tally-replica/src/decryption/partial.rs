@@ -253,7 +253,7 @@ fn start_shares(
 ) {
     let (digest, share_context) = (set.digest, set.get_share_context(chunk as u32));
     let (totals, key_set, share) = (totals.clone(), key_set.clone(), share.clone());
-    context.run_job("create_shares", move |_, rng| {
+    context.run_secret_job("create_shares", move |_, rng| {
         let shares = create_decryption_shares(&key_set, &share, &share_context, &totals, rng);
         PartialDecryptionOutput::Chunk {
             set: digest,

@@ -201,7 +201,7 @@ impl Reports {
             {
                 chunk.is_fold_started = true;
                 let (keys, share_context) = (keys.clone(), set.get_share_context(index as u32));
-                run_job(context, "fold_plaintext", move |_| {
+                run_job(context, "fold_plaintext", move || {
                     let RoundKeys { key_set, decoder } = &keys;
                     let folded =
                         FoldedChunk::new(key_set, decoder, &share_context, &totals, &plaintext);
@@ -224,12 +224,12 @@ impl Reports {
         };
         self.state = CheckState::Running;
         let key_set = keys.key_set.clone();
-        run_job(context, "prepare_check", move |rng| {
+        context.run_secret_job("prepare_check", move |_, rng| {
             let check = PlaintextCheck::new(&key_set, chunks.iter().map(Arc::as_ref));
             let shares = share.map(|share| {
                 create_decryption_shares(&key_set, &share, &check.context, &check.totals, rng)
             });
-            ReportOutput::Prepared(Arc::new(check), shares)
+            DecryptionOutput::Report(ReportOutput::Prepared(Arc::new(check), shares))
         });
     }
 
@@ -249,7 +249,7 @@ impl Reports {
         let candidates = Vec::from_iter(candidates.map(|(node, shares)| (node, shares.clone())));
         self.state = CheckState::Running;
         let keys = keys.clone();
-        run_job(context, "verify_check", move |_| {
+        run_job(context, "verify_check", move || {
             let shares = Vec::from_iter(candidates.iter().map(|(node, bytes)| (*node, &bytes[..])));
             let verdict = check.verify(&keys.key_set, &keys.decoder, &shares);
             ReportOutput::Verified(check, verdict)
@@ -260,7 +260,7 @@ impl Reports {
 fn run_job(
     context: &mut Context,
     name: &'static str,
-    work: impl FnOnce(&mut dyn rand_core::CryptoRng) -> ReportOutput + Send + 'static,
+    work: impl FnOnce() -> ReportOutput + Send + 'static,
 ) {
-    context.run_job(name, move |_, rng| DecryptionOutput::Report(work(rng)));
+    context.run_job(name, move |_, _| DecryptionOutput::Report(work()));
 }

@@ -11,6 +11,7 @@ use super::Secrets;
 use crate::context::Context;
 use crate::ledger::Ledger;
 use crate::peers::Peers;
+use crate::stack::run_and_wipe_stack;
 use crate::timer::Timer;
 
 /// The phase timeouts that the first attempt gets from the start of dealing. Each later attempt
@@ -163,7 +164,7 @@ impl Participant {
         }
         if state.keys.is_none() && !state.dealt.contains(node) && self.start(Task::Deal) {
             let parameters = parameters.clone();
-            context.run_job("create_dealing", move |_, rng| {
+            context.run_secret_job("create_dealing", move |_, rng| {
                 let progress = Progress::Dealt(create_dealing(&parameters, node.0, rng));
                 KeyOutput { attempt, progress }
             });
@@ -185,7 +186,7 @@ impl Participant {
                 secret.clone(),
             );
             self.opening_count += 1;
-            context.run_job("open_dealings", move |_, rng| {
+            context.run_secret_job("open_dealings", move |_, rng| {
                 let share = open_dealings(&parameters, &dealings, node.0, &secret, rng);
                 let progress = Progress::Opened(dealers, share);
                 KeyOutput { attempt, progress }
@@ -206,7 +207,7 @@ impl Participant {
         };
         let key = *self
             .transport_key
-            .get_or_insert_with(|| secret.public_key());
+            .get_or_insert_with(|| run_and_wipe_stack(|| secret.public_key()));
         let sequence = match ledger.key_generation.transport_keys.get(&context.node) {
             Some((_, registered)) if *registered == key => return,
             Some((sequence, _)) => sequence.saturating_add(1),

@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::ledger::FinalKeys;
 use crate::peers::Peers;
 use crate::resolver::Resolver;
+use crate::stack::run_and_wipe_stack;
 use crate::timer::Timer;
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,7 +37,8 @@ pub(crate) enum RepairOutput {
 
 struct Attempt {
     request: RepairRequest,
-    secret: TransportSecret,
+    /// On the heap, since each move of an inline secret would leave a copy.
+    secret: Box<TransportSecret>,
     contributions: BTreeMap<u8, Vec<u8>>,
 }
 
@@ -75,7 +77,7 @@ impl Repair {
             transport_key,
         };
         let (key_set, share) = (keys.key_set.clone(), share.clone());
-        context.run_job("create_repair_contribution", move |_, rng| {
+        context.run_secret_job("create_repair_contribution", move |_, rng| {
             let contribution = create_repair_contribution(&key_set, &share, &request, rng).ok();
             RepairOutput::Contributed(request, contribution)
         });
@@ -144,6 +146,11 @@ impl Repair {
         }
     }
 
+    /// Erases the transport key of an unfinished attempt.
+    pub fn cancel_attempt(&mut self) {
+        self.attempt = None;
+    }
+
     /// Runs attempts. The caller has found that this node lacks its share of `keys`.
     pub fn run_attempts(&mut self, context: &mut Context, peers: &Peers, keys: &FinalKeys) {
         let now = context.now.monotonic;
@@ -171,8 +178,10 @@ impl Repair {
         let Some(helpers) = choose_repair_helpers(&candidates, &self.disputes, threshold) else {
             return;
         };
-        let secret = TransportSecret::generate(&mut *context.rng);
-        let transport_key = secret.public_key();
+        let (transport_key, secret) = run_and_wipe_stack(|| {
+            let secret = Box::new(TransportSecret::generate(&mut *context.rng));
+            (secret.public_key(), secret)
+        });
         let nodes: NodeSet = helpers.iter().copied().map(NodeId).collect();
         context.send(
             nodes,
@@ -211,7 +220,7 @@ impl Repair {
         } = attempt;
         self.is_combining = true;
         let (key_set, dealers) = (keys.key_set.clone(), keys.statement.dealers);
-        context.run_job("combine_repair", move |_, _| {
+        context.run_secret_job("combine_repair", move |_, _| {
             let contributions: Vec<_> = contributions
                 .iter()
                 .map(|(node, bytes)| (*node, &bytes[..]))

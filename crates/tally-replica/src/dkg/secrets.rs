@@ -5,14 +5,12 @@ use std::sync::Arc;
 use tally_crypto::threshold::{KeyShare, TransportSecret};
 use tally_protocol::encoding::{PROTOCOL_VERSION, decode_versioned};
 use tally_protocol::{Digest, NodeSet};
-use zeroize::{Zeroizing, zeroize_stack};
+use zeroize::Zeroizing;
 
 use crate::Write;
 use crate::context::{Context, WriteTicket};
 use crate::ledger::SealedSet;
-
-/// Several times the stack that handling a secret uses.
-const WIPED_STACK_SIZE: usize = 64 << 10;
+use crate::stack::run_and_wipe_stack;
 
 /// The secrets are on the heap, since each move of the replica would leave a copy of an inline one.
 #[derive(Default)]
@@ -174,27 +172,14 @@ impl Secrets {
     }
 }
 
-/// Calls `operation`, and overwrites the temporary values that it left on the stack. The replica's
-/// thread outlives the round, and later calls need not reach the same addresses.
-fn run_and_wipe_stack<T>(operation: impl FnOnce() -> T) -> T {
-    #[inline(never)]
-    fn call<T>(operation: impl FnOnce() -> T) -> T {
-        operation()
-    }
-    let output = call(operation);
-    zeroize_stack::<WIPED_STACK_SIZE>();
-    output
-}
-
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use std::hint::black_box;
-    use std::os::unix::fs::FileExt;
 
     use super::*;
+    use crate::stack::count_stack_copies;
 
     #[test]
-    #[allow(clippy::disallowed_types)]
     fn loading_leaves_no_copy_of_the_transport_secret_on_the_stack() {
         #[inline(never)]
         fn load_and_drop(bytes: Vec<u8>) {
@@ -203,15 +188,6 @@ mod tests {
         }
         let secret: Vec<u8> = (0..black_box(32)).map(|index| 0xe0 - 7 * index).collect();
         let bytes = [&[PROTOCOL_VERSION, 1], &secret[..], &[0, 0, 0]].concat();
-        let memory = std::fs::File::open("/proc/self/mem").unwrap();
-        let mut unused_stack = vec![0; 256 << 10];
-        let offset = (&raw const memory).addr() - unused_stack.len();
-
-        load_and_drop(bytes);
-        memory
-            .read_exact_at(&mut unused_stack, offset as u64)
-            .unwrap();
-        let copies = unused_stack.windows(32).filter(|bytes| *bytes == secret);
-        assert_eq!(copies.count(), 0);
+        assert_eq!(count_stack_copies(&secret, || load_and_drop(bytes)), 0);
     }
 }
