@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use tally_protocol::Submission;
+
 use super::create_unconfirmed_error;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -24,6 +26,8 @@ pub(crate) struct ClientRequest {
 
 pub(crate) struct StartupQueue {
     requests: Vec<ClientRequest>,
+    /// The queued submissions that were declined, since the clock was unconfirmed at `ends_at`.
+    declined: Vec<Submission>,
     ends_at: Duration,
 }
 
@@ -31,6 +35,7 @@ impl StartupQueue {
     pub fn new(now: Duration) -> Self {
         Self {
             requests: Vec::new(),
+            declined: Vec::new(),
             ends_at: now + CONFIRMATION_TIMEOUT,
         }
     }
@@ -54,10 +59,34 @@ impl StartupQueue {
         Some(request)
     }
 
+    /// Keeps the submissions that are about to be declined, and queues them as new arrivals if the node
+    /// can admit them later. Their clients may get no other upload through in time.
+    fn retry_declined(&mut self, view: &CloseView) {
+        for request in self.requests.iter().filter(|_| !view.is_clock_confirmed) {
+            if let Request::Submit(submission) = &request.request {
+                self.declined.push(submission.clone());
+            }
+        }
+        self.declined
+            .retain(|submission| view.has_set(submission.header().kind));
+        let admissible = self.declined.extract_if(.., |submission| {
+            view.is_clock_confirmed && view.is_admitting(submission.header().kind)
+        });
+        self.requests
+            .extend(admissible.map(|submission| ClientRequest {
+                id: None,
+                request: Request::Submit(submission),
+                max_wait: Duration::ZERO,
+                reports_lag: false,
+                read_at: view.now,
+            }));
+    }
+
     /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
     /// answered with an error, so that its client tries another node too, and stays queued.
     pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
         if !self.is_waiting(view) {
+            self.retry_declined(view);
             return std::mem::take(&mut self.requests);
         }
         for request in &mut self.requests {

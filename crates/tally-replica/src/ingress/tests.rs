@@ -455,6 +455,18 @@ fn submission_just_after_a_start_is_judged_by_its_arrival_once_peers_confirm_the
 }
 
 #[test]
+fn submission_just_after_a_start_is_admitted_after_a_slow_confirmation_unless_it_is_late() {
+    for (time_ms, batch_count) in [(CLOSE_TIME.0 - 100, 1), (CLOSE_TIME.0 + 100, 0)] {
+        let mut entry = EntryNode::start_unconfirmed();
+        entry.submit_valid_bids(0, 0..1);
+        entry.node.advance_time(3_000);
+        entry.receive_heartbeats(2..=14, Timestamp(time_ms));
+        entry.finish_jobs();
+        assert_eq!(entry.take_batches().len(), batch_count);
+    }
+}
+
+#[test]
 fn node_that_has_heard_too_few_clocks_declines_submissions() {
     let mut entry = EntryNode::start_unconfirmed();
     entry.receive_heartbeats(2..=6, entry.node.now.wall);
