@@ -638,6 +638,9 @@ impl Delivery {
                 self.is_replicated &= !(is_isolated && self.holder == Some(node));
                 if storage.is_some_and(|storage| storage.is_lagging) {
                     self.leave_lagging_node(context, attempt, is_isolated);
+                } else if storage.is_some_and(|storage| storage.has_quorum) {
+                    // The nodes that were left no longer suggest that all are as bad.
+                    self.lagging_count = 0;
                 }
                 return Ok(());
             }
