@@ -114,10 +114,10 @@ impl Answer {
     }
 }
 
-/// What links of limited bandwidth do to one bid, whatever the nodes' flow control.
+/// What one node's link of limited bandwidth does to one bid, whatever the nodes' flow control.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LinkEffect {
-    /// When the links can have carried the bid.
+    /// When the link can have carried the bid.
     pub transfer_end_ms: i64,
     /// How long after the close its announcement can still be queued behind uploads.
     pub queue_delay_ms: i64,
@@ -135,8 +135,15 @@ pub struct History {
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
-    /// What links of limited bandwidth do to each bid, if there are any.
-    pub link_effects: BTreeMap<ItemId, LinkEffect>,
+    /// What the links of limited bandwidth do to each bid, by the node that receives through them.
+    pub link_effects: BTreeMap<ItemId, BTreeMap<NodeId, LinkEffect>>,
+    /// For each node, the queueing delay that all its heartbeats to some peer had before the close.
+    /// Only the simulator knows it.
+    #[borsh(skip)]
+    pub min_heartbeat_delays_ms: BTreeMap<NodeId, i64>,
+    /// When a node's API was last too busy to accept connections. Only the simulator knows it.
+    #[borsh(skip)]
+    pub last_api_stall_ms: Option<i64>,
     /// When an extension fixed the close. It makes up for any earlier outage.
     pub extension_ms: Option<i64>,
     /// When a node first showed an outage hold of this close.
@@ -170,6 +177,8 @@ impl History {
             result: None,
             closed_set_ms: None,
             link_effects: BTreeMap::new(),
+            min_heartbeat_delays_ms: BTreeMap::new(),
+            last_api_stall_ms: None,
             extension_ms: None,
             hold_ms: None,
             release_ms: None,

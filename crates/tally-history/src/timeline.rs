@@ -178,7 +178,7 @@ impl Timeline {
 
     /// Returns those of `nodes` that are connected to `node` throughout `interval`. A running node
     /// is connected to itself.
-    pub(crate) fn find_connected_nodes(
+    pub fn find_connected_nodes(
         &self,
         node: NodeId,
         nodes: NodeSet,

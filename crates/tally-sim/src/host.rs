@@ -126,9 +126,16 @@ impl Simulation<'_> {
                 SearchLimits {
                     max_local_candidates: 0,
                     min_divided_chunk_count: 1,
-                    // With one walk per job, a search for hundreds of elements would take minutes.
-                    walk_count: match self.scenario.rounds[0].lane_count {
-                        ..128 => 1,
+                    // One walk per job makes the search for a few elements last long enough for faults to
+                    // hit it. The time grows with the number of elements, and so of lanes.
+                    walk_count: match self
+                        .scenario
+                        .rounds
+                        .iter()
+                        .map(|plan| plan.lane_count)
+                        .max()
+                    {
+                        Some(lane_count @ ..128) => (lane_count as usize / 4).max(1),
                         _ => SearchLimits::default().walk_count,
                     },
                 }

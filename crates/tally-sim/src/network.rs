@@ -18,8 +18,6 @@ pub(crate) enum Traffic {
     Upload,
     Control,
     Bulk,
-    /// A forged batch. Like an upload, it is outside the receiver's control.
-    Flood,
 }
 
 impl Simulation<'_> {
@@ -99,18 +97,19 @@ impl Simulation<'_> {
         let host = self.host_mut(node);
         host.link_idle_time = now + backlog + transfer_time;
         host.upload_idle_time = host.upload_idle_time.max(now);
-        if matches!(traffic, Traffic::Upload | Traffic::Flood) {
+        if traffic == Traffic::Upload {
             host.upload_idle_time += transfer_time;
         }
         let peer_backlog = host.link_idle_time - host.upload_idle_time;
         let upload_backlog = host.upload_idle_time - now;
         let delay = (backlog + transfer_time).min(buffer);
-        self.checker.observe_link_queue(now, delay, upload_backlog);
+        self.checker
+            .observe_link_queue(node, now, delay, upload_backlog);
         tracing::trace!(?now, %node, byte_count, ?traffic, ?backlog, ?peer_backlog, "link");
         self.report.max_peer_backlog = self.report.max_peer_backlog.max(peer_backlog);
         self.report.max_link_backlog = self.report.max_link_backlog.max(backlog + transfer_time);
         transfer_time
-            + if matches!(traffic, Traffic::Bulk | Traffic::Flood) {
+            + if traffic == Traffic::Bulk {
                 backlog
             } else {
                 backlog.min(buffer)
@@ -119,12 +118,9 @@ impl Simulation<'_> {
 
     pub(crate) fn queue_on_link(&mut self, node: NodeId, sender: NodeId, envelope: Envelope) {
         let byte_count = envelope.encode().iter().map(|part| part.len()).sum();
-        let traffic = match &envelope.message {
-            Message::Batch(batch) if self.forged_batches.contains(&(sender, batch.id())) => {
-                Traffic::Flood
-            }
-            _ if envelope.is_bulk() => Traffic::Bulk,
-            _ => Traffic::Control,
+        let traffic = match envelope.is_bulk() {
+            true => Traffic::Bulk,
+            false => Traffic::Control,
         };
         let delay = self.reserve_link(node, byte_count, traffic);
         let task = HostTask::Receive(sender, envelope);

@@ -28,6 +28,8 @@ pub struct Report {
     pub withdrawn_lane_count: u64,
     /// When the log of the first round had a quorum's statements that they hold key shares.
     pub holder_quorum_time: Option<Duration>,
+    /// The longest time after a result at which a running honest node still had its key share.
+    pub max_erasure_delay: Duration,
     /// The number of cancelled rounds.
     pub cancellation_count: u64,
     /// The certified defaulters of each of those that ended with a late void.
@@ -91,6 +93,8 @@ pub struct Report {
     pub unrecorded_claim_count: u64,
     /// The number of items for which a client verified a refusal, by reason.
     pub refusal_counts: BTreeMap<Reason, u64>,
+    /// The number of items that one honest node refused as invalid, and another as `late`.
+    pub conflicting_reason_count: u64,
     /// The number of items for which a client had no verdict when the round ended.
     pub unknown_count: u64,
     /// The number of carriers that started a client.

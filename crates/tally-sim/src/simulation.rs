@@ -1,13 +1,11 @@
 //! The event loop, which owns every part of a run.
 
-use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tally_history::VERDICT_TIMEOUT;
 use tally_protocol::{Committee, NodeId};
-use tally_replica::BatchId;
 
 use crate::carriers::{CarrierTask, Carriers};
 use crate::checker::Checker;
@@ -45,8 +43,6 @@ pub(crate) struct Simulation<'a> {
     pub(crate) carriers: Carriers,
     pub(crate) checker: Checker<'a>,
     pub(crate) report: Report,
-    /// The batches of submissions that each malicious node has sent outside the flow control.
-    pub(crate) forged_batches: BTreeSet<(NodeId, BatchId)>,
     /// Hashes every message with its time, sender and recipients.
     pub(crate) trace: blake3::Hasher,
     /// The latest milestone, or end of a timed fault. It can be in the future.
@@ -70,7 +66,6 @@ impl<'a> Simulation<'a> {
             carriers: Carriers::new(scenario),
             checker: Checker::new(scenario, committee.clone()),
             report: Report::default(),
-            forged_batches: BTreeSet::new(),
             trace: blake3::Hasher::new(),
             progress_time: Duration::ZERO,
             committee,
@@ -217,12 +212,15 @@ impl<'a> Simulation<'a> {
             let is_due = (trigger.round_index, trigger.milestone) == (round_index, milestone);
             is_due.then(|| add_offset(time, trigger.offset_ms))
         };
+        // If bidding opens late, all clock steps are postponed equally, so that they still come in turn.
+        let is_step = |fault: &Fault| matches!(fault, Fault::ClockStep(..));
+        let steps = (self.scenario.faults.iter()).filter(|fault| is_step(&fault.fault));
+        let first_step_time = steps.filter_map(|fault| get_time(fault.start)).min();
+        let step_delay = (self.now()).saturating_sub(first_step_time.unwrap_or(Duration::MAX));
         for (index, fault) in self.scenario.faults.iter().enumerate() {
-            // If bidding opens late, steps that were to come in turn would otherwise coincide.
-            let is_missed =
-                |time: &Duration| matches!(fault.fault, Fault::ClockStep(..)) && *time < self.now();
-            if let Some(start_time) = get_time(fault.start).filter(|time| !is_missed(time)) {
-                self.schedule_fault_task(start_time, Task::StartFault(index));
+            if let Some(start_time) = get_time(fault.start) {
+                let delay = step_delay * u32::from(is_step(&fault.fault));
+                self.schedule_fault_task(start_time + delay, Task::StartFault(index));
             }
             if let FaultEnd::At(trigger) = fault.end
                 && let Some(end_time) = get_time(trigger)

@@ -132,30 +132,15 @@ impl Run<'_> {
                 corroborated_ms.map_or(witnessed_ms, |error_ms| witnessed_ms.min(*error_ms));
 
             let mut own_ms = get_error_ms(node);
-            // A node's floor keeps a lead that its clock has had. While that clock is wrong, the floor can
-            // take the lead of any correct one.
-            if direction == Direction::Ahead {
-                let past = i64::MIN..=*interval.end();
-                let is_correct = |state: &NodeState| self.is_correct(*state);
-                let sources = match timeline
-                    .get_states(node, &past)
-                    .all(|state| is_correct(&state))
-                {
-                    true => node.into(),
-                    false => honest_nodes,
-                };
-                let states = (sources.iter()).flat_map(|node| timeline.get_states(node, &past));
-                let leads_ms = states.filter(is_correct).map(|state| state.clock_offset_ms);
-                own_ms = leads_ms.fold(own_ms, i64::max);
-            }
             let states = peers
                 .iter()
                 .flat_map(|peer| timeline.get_states(peer, &interval));
             let added_delay_ms = states.map(|state| state.added_delay_ms).max().unwrap_or(0);
             let reading_age_ms = i64::from(self.options.link_delay_ms) + i64::from(added_delay_ms);
-            // A queue hides a part of a wrong clock's lead, since it delays the heartbeats that peers echo.
+            // A queue hides a part of a wrong clock's lead if it has delayed every heartbeat of the node.
             let is_far_ahead = direction == Direction::Ahead && own_ms > self.get_grace_ms();
-            let queue_delay_ms = i64::from(is_far_ahead) * i64::from(self.options.queue_delay_ms);
+            let heartbeat_delay_ms = self.history.min_heartbeat_delays_ms.get(&node);
+            let queue_delay_ms = *heartbeat_delay_ms.filter(|_| is_far_ahead).unwrap_or(&0);
             if peers.len() >= committee.threshold() {
                 own_ms = own_ms.min(witnessed_ms.saturating_add(reading_age_ms + queue_delay_ms));
             }

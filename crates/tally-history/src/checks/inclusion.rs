@@ -2,7 +2,7 @@
 //! this node and `n - t` others stay up and connected around the close, with delay plus clock skew
 //! below `grace`. Whether the node admitted the bid does not matter.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
 use tally_protocol::{NodeId, NodeSet, Reason};
@@ -21,11 +21,15 @@ const SYNC_TIMEOUT_MS: i64 = 500;
 /// Decides whether the precondition of P7 held for an entry node.
 struct Precondition<'a> {
     run: &'a Run<'a>,
-    /// That of the bid that is being judged.
-    link_effect: LinkEffect,
-    /// The outcomes of [`Self::has_group`], by entry node, queue delay and the periods from the arrival on.
-    cache: HashMap<(NodeId, i64, [RangeInclusive<usize>; 2]), bool>,
+    /// When the links of the group that is being sought can have carried the bid.
+    transfer_end_ms: i64,
+    queue_delays_ms: QueueDelays,
+    /// The outcomes of [`Self::has_group`], by entry node, queue delays and the periods from the arrival on.
+    cache: HashMap<(NodeId, QueueDelays, [RangeInclusive<usize>; 2]), bool>,
 }
+
+/// The delay in milliseconds that each limited link adds to the messages for its node.
+type QueueDelays = BTreeMap<NodeId, i64>;
 
 /// Returns whether `size` of `candidates` are all in each other's `neighbours`.
 fn has_clique(mut candidates: NodeSet, size: usize, neighbours: &HashMap<NodeId, NodeSet>) -> bool {
@@ -42,12 +46,34 @@ fn has_clique(mut candidates: NodeSet, size: usize, neighbours: &HashMap<NodeId,
 }
 
 impl Precondition<'_> {
+    /// Returns whether `is_covered` holds for some group. A slow link extends "around the close" only
+    /// for the groups that include its node.
+    fn try_groups(
+        &mut self,
+        effects: &BTreeMap<NodeId, LinkEffect>,
+        is_covered: impl Fn(&mut Self) -> bool,
+    ) -> bool {
+        let ends_ms = effects.values().map(|effect| effect.transfer_end_ms.max(0));
+        let grace_ms = self.run.get_grace_ms();
+        (BTreeSet::from_iter(ends_ms.chain([0])).into_iter()).any(|end_ms| {
+            // A delay of `grace` excludes a node from the group.
+            let get_delay_ms = |effect: &LinkEffect| match effect.transfer_end_ms <= end_ms {
+                true => effect.queue_delay_ms,
+                false => grace_ms,
+            };
+            self.transfer_end_ms = end_ms;
+            self.queue_delays_ms = (effects.iter())
+                .map(|(node, effect)| (*node, get_delay_ms(effect)))
+                .collect();
+            is_covered(self)
+        })
+    }
+
     /// Returns "around the close" for a bid that arrives at `arrival_ms`.
     fn get_interval(&self, arrival_ms: i64) -> RangeInclusive<i64> {
         let grace_ms = self.run.get_grace_ms();
         // No protocol saves a bid whose entry node fails before the link has carried it.
-        let end_ms =
-            (GRACE_PERIOD_COUNT * grace_ms).max(self.link_effect.transfer_end_ms + grace_ms);
+        let end_ms = (GRACE_PERIOD_COUNT * grace_ms).max(self.transfer_end_ms + grace_ms);
         arrival_ms.max(-grace_ms)..=self.run.closed_set_ms.min(end_ms)
     }
 
@@ -56,12 +82,12 @@ impl Precondition<'_> {
     fn has_group(&mut self, entry_node: NodeId, arrival_ms: i64) -> bool {
         let (run, interval) = (self.run, self.get_interval(arrival_ms));
         let (nodes, timeline) = (run.committee.nodes(), &run.history.timeline);
-        let queue_delay_ms = self.link_effect.queue_delay_ms;
+        let get_queue_delay_ms = |node| *self.queue_delays_ms.get(&node).unwrap_or(&0);
         let is_link_timely = |first: NodeId, second: NodeId| {
             timeline.get_periods(&interval).all(|period| {
                 let [own, peer] = [first, second].map(|node| period.get_state(node));
                 let delay_ms = i64::from(run.options.link_delay_ms)
-                    + queue_delay_ms
+                    + get_queue_delay_ms(first).max(get_queue_delay_ms(second))
                     + i64::from(own.added_delay_ms.max(peer.added_delay_ms));
                 period.are_connected(first, second)
                     && run.is_correct(own)
@@ -86,7 +112,7 @@ impl Precondition<'_> {
         let periods = [&(arrival_ms..=arrival_ms), &interval];
         let key = (
             entry_node,
-            queue_delay_ms,
+            self.queue_delays_ms.clone(),
             periods.map(|times| timeline.find_period_indices(times)),
         );
         *self.cache.entry(key).or_insert_with(|| {
@@ -170,13 +196,13 @@ fn is_synced(run: &Run, upload: &Upload) -> bool {
 pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
     let mut precondition = Precondition {
         run,
-        link_effect: LinkEffect::default(),
+        transfer_end_ms: 0,
+        queue_delays_ms: QueueDelays::new(),
         cache: HashMap::new(),
     };
-    let mut checked_slots = HashSet::new();
+    let (mut checked_slots, no_effects) = (HashSet::new(), BTreeMap::new());
     for send in run.get_bids().filter(|send| send.defect.is_none()) {
-        let link_effect = run.history.link_effects.get(&send.id);
-        precondition.link_effect = link_effect.copied().unwrap_or_default();
+        let effects = run.history.link_effects.get(&send.id);
         let is_stored = || {
             let disks = run
                 .inventories
@@ -188,10 +214,10 @@ pub(super) fn check_timely_bids(run: &Run, check: &mut Check) {
         let is_decided =
             run.counted_bids.is_some() || is_unrecorded || run.is_refused_as(send, Reason::Late);
         let is_covered = is_decided
-            && (run
-                .list_uploads(send)
-                .any(|upload| precondition.covers_upload(&upload))
-                || (is_unrecorded || is_stored()) && precondition.covers_every_entry_node(send));
+            && precondition.try_groups(effects.unwrap_or(&no_effects), |precondition| {
+                (run.list_uploads(send)).any(|upload| precondition.covers_upload(&upload))
+                    || (is_unrecorded || is_stored()) && precondition.covers_every_entry_node(send)
+            });
         if is_covered && checked_slots.insert((send.carrier, send.lane)) {
             check.add_case(run.is_slot_filled(send), || {
                 format!(
@@ -209,21 +235,13 @@ pub(super) fn check_timely_reasons(run: &Run, check: &mut Check) {
     let timeline = &run.history.timeline;
     for (send, answer) in &run.history.sends {
         let is_witness = |upload: &Upload| {
-            let arrival = upload.earliest_arrival_ms..=upload.earliest_arrival_ms;
-            // A node that is cut off may have missed an extension, and then declines the bid.
-            let knows_close = upload.is_admitted
-                || run.history.extension_ms.is_none()
-                || run.is_in_quorum(upload.node, &arrival);
-            // A node stores a submission only once.
-            let admissions = (send.uploads.iter())
-                .filter(|other| other.node == upload.node && other.is_admitted);
-            let stored_at_ms = (admissions.map(|other| other.earliest_arrival_ms))
-                .fold(upload.earliest_arrival_ms, i64::min);
             upload.earliest_arrival_ms < 0
-                && knows_close
                 && is_timely(run, upload)
                 && is_synced(run, upload)
-                && timeline.keeps_data(upload.node, &(stored_at_ms..=send.ended_at_ms))
+                && timeline.keeps_data(
+                    upload.node,
+                    &(upload.earliest_arrival_ms..=send.ended_at_ms),
+                )
                 && run.is_in_quorum(
                     upload.node,
                     &(run.closed_set_ms.min(send.ended_at_ms)..=send.ended_at_ms),

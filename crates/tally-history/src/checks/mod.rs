@@ -34,8 +34,6 @@ pub struct CheckOptions {
     pub clock_tolerance_ms: u32,
     /// The longest delay of a link without a `slow` fault.
     pub link_delay_ms: u32,
-    /// The longest queue that a link had just before the close. It adds to the error of a corrected clock.
-    pub queue_delay_ms: u32,
     /// The number of violations that each [`Check`] describes.
     pub max_example_count: usize,
 }
@@ -45,7 +43,6 @@ impl Default for CheckOptions {
         Self {
             clock_tolerance_ms: 2,
             link_delay_ms: 200,
-            queue_delay_ms: 0,
             max_example_count: 3,
         }
     }

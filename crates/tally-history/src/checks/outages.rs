@@ -1,6 +1,7 @@
 //! An outage shortens no period: no set closes during one, it holds the result if it hits the
 //! close, and it suspends the claim period.
 
+use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
 use tally_protocol::NodeId;
@@ -14,16 +15,45 @@ const DETECTION_TIMEOUT_MS: i64 = 2_500;
 const MIN_OUTAGE_MS: i64 = 10_000;
 const OUTAGE_WINDOW_MS: i64 = 120_000;
 
+/// Returns whether `node` may hear `peer` in `period`.
+fn is_audible(period: &Period, node: NodeId, peer: NodeId) -> bool {
+    let state = period.get_state(peer);
+    period.get_state(node).is_running()
+        && state.is_running()
+        && !state.unreachable_peers.contains(node)
+}
+
 impl Run<'_> {
     /// Returns how many nodes `node` may hear in `period`, itself included.
     fn count_audible_nodes(&self, period: &Period, node: NodeId) -> usize {
-        let is_audible = |peer: &NodeId| {
-            let state = period.get_state(*peer);
-            period.get_state(node).is_running()
-                && state.is_running()
-                && !state.unreachable_peers.contains(node)
-        };
-        self.committee.nodes().iter().filter(is_audible).count()
+        let nodes = self.committee.nodes().iter();
+        nodes.filter(|peer| is_audible(period, node, *peer)).count()
+    }
+
+    /// Returns until when some node may take itself to have a quorum in `period`, if heartbeats from and
+    /// to the nodes in `fresh_until_ms` count until those times.
+    fn find_stale_quorum_end_ms(
+        &self,
+        period: &Period,
+        fresh_until_ms: &HashMap<NodeId, i64>,
+    ) -> i64 {
+        let nodes = self.committee.nodes();
+        let get_end_ms = |node| *fresh_until_ms.get(&node).unwrap_or(&i64::MIN);
+        let running_nodes = (nodes.iter()).filter(|node| period.get_state(*node).is_running());
+        let ends_ms = running_nodes.map(|node| {
+            let mut ends_ms =
+                Vec::from_iter(
+                    nodes
+                        .iter()
+                        .map(|peer| match is_audible(period, node, peer) {
+                            true => i64::MAX,
+                            false => get_end_ms(node).max(get_end_ms(peer)),
+                        }),
+                );
+            ends_ms.sort_unstable();
+            ends_ms[nodes.len() - self.committee.threshold()]
+        });
+        ends_ms.max().unwrap_or(i64::MIN)
     }
 
     /// Returns whether some node may hear a quorum in `period`.
@@ -35,19 +65,23 @@ impl Run<'_> {
     /// Returns the most time in `interval` that a node can have counted as time with a quorum.
     fn measure_quorum_time_ms(&self, interval: &RangeInclusive<i64>) -> i64 {
         let (mut total_ms, mut undetected_until_ms) = (0, i64::MIN);
+        let mut fresh_until_ms = HashMap::new();
         for (times, period) in self.history.timeline.list_periods() {
             if self.has_quorum(period) {
-                // A heartbeat stays fresh for two round trips longer.
-                let nodes = self.committee.nodes();
-                let jitter_ms = nodes
-                    .iter()
-                    .map(|node| period.get_state(node).jitter_ms)
-                    .max();
-                let timeout_ms = DETECTION_TIMEOUT_MS + 4 * i64::from(jitter_ms.unwrap_or(0));
-                undetected_until_ms =
-                    undetected_until_ms.max(times.end().saturating_add(timeout_ms));
+                undetected_until_ms = times.end().saturating_add(DETECTION_TIMEOUT_MS);
+                // On a link with jitter, a heartbeat stays fresh for two round trips longer.
+                for node in self.committee.nodes().iter() {
+                    let jitter_ms = i64::from(period.get_state(node).jitter_ms);
+                    let end_ms = fresh_until_ms.entry(node).or_insert(i64::MIN);
+                    *end_ms = undetected_until_ms
+                        .saturating_add(4 * jitter_ms)
+                        .max(*end_ms);
+                }
             }
-            let end_ms = undetected_until_ms.min(*times.end()).min(*interval.end());
+            let end_ms = undetected_until_ms
+                .max(self.find_stale_quorum_end_ms(period, &fresh_until_ms))
+                .min(*times.end())
+                .min(*interval.end());
             total_ms += end_ms
                 .saturating_sub(*times.start().max(interval.start()))
                 .max(0);

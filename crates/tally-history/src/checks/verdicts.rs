@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use tally_protocol::{ItemKind, NodeSet, Reason, Refusal, RefusalScope};
+use tally_protocol::{Committee, ItemKind, NodeSet, Reason, Refusal, RefusalScope};
 
 use super::clocks::Direction;
 use super::receipts::is_certified;
@@ -13,6 +13,10 @@ use crate::{History, SendRecord, Upload};
 
 /// How long after the result a client that keeps asking must have a verdict.
 pub const VERDICT_TIMEOUT: Duration = Duration::from_secs(12);
+/// How long a client may wait for an entry node that is cut off, before it reports a bid as `late`.
+const CUT_OFF_ENTRY_NODE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The same for one that does not run.
+const STOPPED_ENTRY_NODE_TIMEOUT: Duration = Duration::from_secs(6);
 
 pub(super) fn means_absent(reason: Reason) -> bool {
     matches!(reason, Reason::Late | Reason::NotRecordedBeforeClose)
@@ -254,22 +258,57 @@ impl History {
                 .count()
                 == 1
     }
+
+    /// Returns whether the client of `send` waited for over [`VERDICT_TIMEOUT`] after `decided_at_ms`,
+    /// while there was a quorum, no API was stalled and no fault started or ended. `reason` is that of its refusal.
+    pub fn is_verdict_overdue(
+        &self,
+        committee: &Committee,
+        send: &SendRecord,
+        reason: Option<Reason>,
+        decided_at_ms: i64,
+    ) -> bool {
+        let nodes = committee.nodes();
+        let decided_at_ms = decided_at_ms.max(self.last_api_stall_ms.unwrap_or(i64::MIN));
+        self.timeline.list_periods().any(|(times, period)| {
+            let start_ms = decided_at_ms.max(send.sent_at_ms).max(*times.start());
+            let duration_ms = send.ended_at_ms.min(*times.end()).saturating_sub(start_ms);
+            let has_quorum = |node| {
+                let peers = nodes
+                    .iter()
+                    .filter(|peer| period.are_connected(node, *peer));
+                peers.count() >= committee.threshold()
+            };
+            let get_wait = |node| match period.get_state(node).is_running() {
+                _ if reason != Some(Reason::Late) || has_quorum(node) => Duration::ZERO,
+                true => CUT_OFF_ENTRY_NODE_TIMEOUT,
+                false => STOPPED_ENTRY_NODE_TIMEOUT,
+            };
+            let timeout = VERDICT_TIMEOUT + nodes.iter().map(get_wait).max().unwrap_or_default();
+            duration_ms > timeout.as_millis() as i64 && nodes.iter().any(has_quorum)
+        })
+    }
 }
 
-/// In a round with a result, only the lack of a quorum excuses a client's timeout.
+/// In a round with a result, only the lack of a quorum excuses a client's timeout or a slow verdict.
 pub(super) fn check_unknown_verdicts(run: &Run, check: &mut Check) {
     let history = run.history;
+    let Some((result_ms, _)) = history.result else {
+        return;
+    };
     let had_quorum = |send: &SendRecord| {
         let start_ms = send.ended_at_ms - VERDICT_TIMEOUT.as_millis() as i64;
         let mut nodes = run.committee.nodes().iter();
         nodes.any(|node| run.is_in_quorum(node, &(start_ms..=send.ended_at_ms)))
     };
-    for (send, answer) in history.sends.iter().filter(|_| history.result.is_some()) {
+    for (send, answer) in &history.sends {
         let is_dropped = matches!(answer, Answer::Unknown)
             && (had_quorum(send) || history.is_verdict_due(send.sent_at_ms, send.ended_at_ms));
-        check.add_case(!is_dropped, || {
+        let is_overdue =
+            history.is_verdict_overdue(run.committee, send, answer.get_reason(), result_ms);
+        check.add_case(!is_dropped && !is_overdue, || {
             format!(
-                "{} had no verdict at {} ms",
+                "{} had no verdict until {} ms; the result came at {result_ms} ms",
                 describe_send(send),
                 send.ended_at_ms
             )

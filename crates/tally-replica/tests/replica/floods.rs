@@ -118,3 +118,27 @@ fn burst_of_commit_requests_gets_the_first_and_the_latest_answered() {
     let heights: Vec<_> = node.sent.iter().filter_map(get_first_height).collect();
     assert_eq!(heights, [1, 8, 100]);
 }
+
+/// The node's own acknowledgement completes each weak certificate, which frees the sender's quota.
+#[test]
+#[should_panic(expected = "known issue: six nodes get any number of bytes stored")]
+fn known_issue_six_peers_exceed_their_quotas() {
+    const QUOTA: usize = 10_000;
+    let limits = Limits {
+        max_uncertified_bytes: QUOTA,
+        ..Limits::default()
+    };
+    let mut node = Harness::new(limits, StoredState::default());
+    let mut stored_size = 0;
+    for size in QUOTA / 2..QUOTA / 2 + 100 {
+        let batch = node.create_batch(2, size);
+        node.acknowledge(2..=7, batch.id());
+        node.receive(2, Message::Batch(batch.clone()));
+        node.advance_time(100);
+        stored_size += size * usize::from(node.has_stored(batch.id()));
+    }
+    assert!(
+        stored_size <= 6 * QUOTA,
+        "known issue: six nodes get any number of bytes stored: {stored_size}"
+    );
+}

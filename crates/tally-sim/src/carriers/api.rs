@@ -151,6 +151,9 @@ impl Simulation<'_> {
         }
         let api = self.carriers.get_api(node);
         let is_stalled = !api.listen_queue.is_empty() && now >= api.idle_at + MAX_LISTEN_DELAY;
+        if is_stalled {
+            self.checker.last_api_stall_time = Some(now);
+        }
         if std::mem::replace(&mut api.is_stalled, is_stalled) != is_stalled {
             self.queue_event(node, Event::ApiStalled(is_stalled));
         }

@@ -95,6 +95,8 @@ pub(crate) struct SentSubmission {
     pub(crate) started_at: Duration,
     /// When its delivery was last active.
     pub(crate) polled_at: Duration,
+    /// Whether only one node gets its uploads.
+    pub(crate) is_pinned: bool,
     /// The number of items without a final verdict.
     undecided_count: usize,
 }
@@ -282,6 +284,7 @@ impl Simulation<'_> {
                 items: Vec::new(),
                 started_at: now,
                 polled_at: now,
+                is_pinned,
                 undecided_count: submission.header().item_ids.len(),
             });
         }

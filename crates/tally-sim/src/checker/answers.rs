@@ -14,6 +14,9 @@ use crate::fixture::{get_round_index, to_milliseconds};
 use crate::host::TIMER_RESOLUTION;
 use crate::{Promise, Violation};
 
+/// How long a node may take to learn of an extension from a peer.
+const EXTENSION_TIMEOUT: Duration = Duration::from_secs(4);
+
 /// A request that a node has received and not answered.
 pub(super) struct OpenRequest {
     client_index: usize,
@@ -28,7 +31,7 @@ pub(super) struct OpenRequest {
 pub(super) struct Arrival {
     pub(super) node: NodeId,
     pub(super) time: Duration,
-    /// The latest close that the node had learned of, in any run.
+    /// The latest close that the node had to know of.
     pub(super) close_time: Option<Timestamp>,
     /// Whether it came before the close on the node's clock, and the node did not decline it.
     pub(super) is_admitted: bool,
@@ -93,16 +96,35 @@ impl Checker<'_> {
             let (round, status) = (submission.header().round, replica.get_status());
             let is_admitted =
                 round == status.round && Some(host.read_clocks(now).wall) < status.close_time;
-            let record = &mut self.rounds[get_round_index(round)];
+            let key = (open.client_index, id);
             let arrival = Arrival {
                 node,
                 time: now,
-                close_time: record.known_close_times.get(&node).copied(),
+                close_time: self.find_expected_close(round, node, now),
                 is_admitted,
                 is_excused: false,
             };
-            record.arrivals.insert((open.client_index, id), arrival);
+            self.get_round_mut(round).arrivals.insert(key, arrival);
         }
+    }
+
+    /// Returns the latest close that `node` knows, or that a peer has known while the two were connected
+    /// for the last [`EXTENSION_TIMEOUT`].
+    fn find_expected_close(
+        &self,
+        round: RoundId,
+        node: NodeId,
+        now: Duration,
+    ) -> Option<Timestamp> {
+        let known_times = &self.get_round(round).known_close_times;
+        let (own_time, _) = *known_times.get(&node)?;
+        let start = now.saturating_sub(EXTENSION_TIMEOUT);
+        let interval = to_milliseconds(start)..=to_milliseconds(now);
+        let peers = (self.timeline).find_connected_nodes(node, self.scenario.nodes(), &interval);
+        let entries = peers.iter().filter_map(|peer| known_times.get(&peer));
+        let times =
+            entries.filter_map(|(time, learned_at)| (*learned_at <= start).then_some(*time));
+        Some(times.fold(own_time, Timestamp::max))
     }
 
     pub(crate) fn take_unanswered(&mut self, node: NodeId) -> Vec<RequestId> {

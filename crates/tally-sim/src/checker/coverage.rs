@@ -90,11 +90,23 @@ impl Checker<'_> {
             let delay = replication_time.saturating_sub(record.items[id].created_at);
             report.max_replication_delay = report.max_replication_delay.max(delay);
         }
+        report.max_erasure_delay = report.max_erasure_delay.max(record.max_erasure_delay);
         for check in checks {
             *report.case_counts.entry(check.name).or_default() += check.case_count;
         }
         let p7_checks = checks.iter().filter(|check| check.promise == Promise::P7);
         report.guaranteed_bid_count += p7_checks.map(|check| check.case_count).sum::<u64>();
+        let list_items = |is_match: fn(Reason) -> bool| {
+            let refusals = record
+                .refusals
+                .iter()
+                .filter(|(_, reason)| is_match(**reason));
+            BTreeSet::from_iter(refusals.map(|((_, _, id), _)| id))
+        };
+        let late_items = list_items(|reason| reason == Reason::Late);
+        let invalid_items =
+            list_items(|reason| reason.is_screening_result() && reason != Reason::Duplicate);
+        report.conflicting_reason_count += late_items.intersection(&invalid_items).count() as u64;
         let get_slot = |facts: &ItemFacts| {
             (facts.kind == ItemKind::Bid && facts.defect.is_none())
                 .then_some((facts.carrier_index, facts.content.item.lane))

@@ -37,7 +37,7 @@ impl Checker<'_> {
                         (record.round.as_ref()).map(|round| round.manifest().close_time);
                     record
                         .known_close_times
-                        .extend(close_time.map(|time| (node, time)));
+                        .extend(close_time.map(|time| (node, (time, Duration::ZERO))));
                 }
             }
         }
@@ -188,6 +188,7 @@ impl Checker<'_> {
         let convert_time = |time: Option<Duration>| Some(self.to_history_time(round, time?));
         history.closed_set_ms = convert_time(record.closed_set_time);
         history.claim_period_end_ms = convert_time(record.claim_seal_time);
+        history.last_api_stall_ms = convert_time(self.last_api_stall_time);
         history.extension_ms = convert_time(record.extension_time);
         let close_time = record.model.close_time.unwrap_or_default();
         history.hold_ms = convert_time(record.hold_times.get(&close_time).copied());
@@ -245,7 +246,8 @@ impl Checker<'_> {
             .unwrap_or(now);
         let mut history = self.create_history(round, manifest, end_time);
         let mut coverage = Coverage::default();
-        let link_model = self.create_link_model(round);
+        let link_models = self.create_link_models(round);
+        history.min_heartbeat_delays_ms = self.list_min_heartbeat_delays_ms(round);
         let clients = clients.iter().enumerate();
         for (index, client) in
             clients.filter(|(_, client)| client.submission.header().round == round)
@@ -264,12 +266,23 @@ impl Checker<'_> {
                             (self.holders.get(&send.id), self.send_times.get(&send.id));
                         tracing::debug!(?reason, ?holders, ?first_sent, ?send, "uncounted bid");
                     }
+                    if !client.is_pinned {
+                        self.check_failover(round, &history, &send)?;
+                    }
                     self.add_coverage(&mut coverage, round, &send, &item.verdict);
-                    link_model
-                        .apply_to_send(&send, history.link_effects.entry(send.id).or_default());
+                    for (node, model) in &link_models {
+                        let effects = history.link_effects.entry(send.id).or_default();
+                        model.apply_to_send(&send, effects.entry(*node).or_default());
+                    }
                     history.add_send(send, &item.verdict);
-                } else if item.verdict.receipt().is_none() {
-                    report.unrecorded_claim_count += 1;
+                } else {
+                    // The shared checks know only bids. A claim can wait for the end of the round.
+                    require!(
+                        Promise::P2,
+                        !history.is_verdict_overdue(&self.committee, &send, reason, history.end_ms),
+                        "the verdict on the claim {send:?} is overdue"
+                    );
+                    report.unrecorded_claim_count += u64::from(item.verdict.receipt().is_none());
                 }
             }
         }
@@ -285,7 +298,6 @@ impl Checker<'_> {
         let options = CheckOptions {
             clock_tolerance_ms: 0,
             link_delay_ms: *self.scenario.delay_ms.end() as u32,
-            queue_delay_ms: self.find_max_queue_delay_ms(round),
             max_example_count: 1,
         };
         let checks = check_verdicts(&self.committee, &history, Some(&counted_bids), options);

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_history::{LinkEffect, SendRecord};
-use tally_protocol::{ItemId, ItemKind, RoundId};
+use tally_history::{LinkEffect, ProcessState, SendRecord};
+use tally_protocol::{ItemId, ItemKind, NodeId, RoundId};
 
 use super::Checker;
 use crate::Fault;
-use crate::fixture::to_milliseconds;
+use crate::fixture::{to_milliseconds, to_simulated_time};
 
 /// The bytes that a link may carry for each byte of a bid, with uploads, hints and votes.
 const LINK_OVERHEAD: f64 = 1.5;
@@ -17,9 +17,8 @@ const LINK_OVERHEAD: f64 = 1.5;
 const MAX_BATCH_QUEUE: Duration = Duration::from_millis(500);
 /// The time in which a node announces a bid, or repeats that on a link that has healed.
 const ANNOUNCEMENT_TIMEOUT_MS: i64 = 500;
-/// When the heartbeats were sent that are fresh at the close.
-const CLOCK_READING_PERIOD_MS: std::ops::Range<i64> = -4_000..0;
 
+/// The inbound link of one node.
 pub(super) struct LinkModel {
     grace_ms: i64,
     transfer_ends_ms: BTreeMap<ItemId, i64>,
@@ -43,60 +42,109 @@ impl LinkModel {
 }
 
 impl Checker<'_> {
-    /// Notes that a link delays every message by `delay`, and that uploads alone would give it a queue
+    /// Notes that the link of `node` delays every message by `delay`, and that uploads alone would give it a queue
     /// of `upload_backlog`.
     pub(crate) fn observe_link_queue(
         &mut self,
+        node: NodeId,
         now: Duration,
         delay: Duration,
         upload_backlog: Duration,
     ) {
-        let peak = self.peak_queues.entry(now.as_secs()).or_default();
+        let peak = self.peak_queues.entry((node, now.as_secs())).or_default();
         *peak = delay.max(*peak);
         let excused_delay = delay.min(upload_backlog + upload_backlog.min(MAX_BATCH_QUEUE));
         if !excused_delay.is_zero() {
-            self.upload_queues.push((now, excused_delay));
+            self.upload_queues
+                .entry(node)
+                .or_default()
+                .push((now, excused_delay));
         }
     }
 
-    /// Returns the longest queue of a link in the last seconds before the close of `round`.
-    pub(super) fn find_max_queue_delay_ms(&self, round: RoundId) -> u32 {
-        let peaks = self.peak_queues.iter().filter(|(second, _)| {
-            CLOCK_READING_PERIOD_MS
-                .contains(&self.to_history_time(round, Duration::from_secs(**second)))
-        });
-        peaks
-            .map(|(_, delay)| delay.as_millis() as u32)
-            .max()
-            .unwrap_or(0)
+    /// Returns [`tally_history::History::min_heartbeat_delays_ms`]. A node keeps its most precise reading
+    /// of a peer's clock until either of them restarts, so one second without a queue suffices.
+    pub(super) fn list_min_heartbeat_delays_ms(&self, round: RoundId) -> BTreeMap<NodeId, i64> {
+        let close_time =
+            to_simulated_time(self.get_round(round).model.close_time.unwrap_or_default());
+        let get_interval = |second: u64| second as i64 * 1_000..=(second as i64 + 1) * 1_000;
+        let find_min_delay = |pair @ [node, peer]: [NodeId; 2]| {
+            let get_peak = |second| {
+                pair.map(|node| self.peak_queues.get(&(node, second)))
+                    .into_iter()
+                    .max()
+                    .flatten()
+            };
+            let is_same_run = |second: &u64| {
+                let interval = *get_interval(*second).start()..=to_milliseconds(close_time);
+                let mut states = pair
+                    .iter()
+                    .flat_map(|node| self.timeline.get_states(*node, &interval));
+                states.all(|state| state.process != ProcessState::Killed)
+            };
+            let is_connected = |second: &u64| {
+                (self
+                    .timeline
+                    .find_connected_nodes(node, peer.into(), &get_interval(*second)))
+                .contains(peer)
+            };
+            let last_second = close_time.as_secs().saturating_sub(1);
+            let seconds = (0..last_second)
+                .rev()
+                .take_while(is_same_run)
+                .filter(is_connected);
+            seconds.chain([last_second]).map(get_peak).min().flatten()
+        };
+        let nodes = self.scenario.nodes();
+        let find_delay_ms = |node: NodeId| {
+            let peers = nodes.difference(node.into()).iter();
+            let delay = peers
+                .filter_map(|peer| find_min_delay([node, peer]))
+                .max()?;
+            Some((node, to_milliseconds(*delay)))
+        };
+        nodes.iter().filter_map(find_delay_ms).collect()
     }
 
-    pub(super) fn create_link_model(&self, round: RoundId) -> LinkModel {
+    /// Returns a model of each link that a fault limits at some time.
+    pub(super) fn create_link_models(&self, round: RoundId) -> BTreeMap<NodeId, LinkModel> {
+        let create_model = |node| {
+            let rates =
+                (self.scenario.faults.iter()).filter_map(|scheduled| match scheduled.fault {
+                    Fault::LimitedBandwidth {
+                        nodes,
+                        bytes_per_second,
+                        ..
+                    } if nodes.contains(node) => Some(bytes_per_second),
+                    _ => None,
+                });
+            Some((node, self.create_link_model(round, node, rates.min()?)))
+        };
+        self.scenario
+            .nodes()
+            .iter()
+            .filter_map(create_model)
+            .collect()
+    }
+
+    fn create_link_model(&self, round: RoundId, node: NodeId, bytes_per_second: u64) -> LinkModel {
         let mut max_delay_ms = 0;
-        let delays_ms = self.upload_queues.iter().map(|(time, delay)| {
+        let queues = self.upload_queues.get(&node).into_iter().flatten();
+        let delays_ms = queues.map(|(time, delay)| {
             let time_ms = self.to_history_time(round, *time);
             max_delay_ms = max_delay_ms.max(to_milliseconds(*delay) + time_ms.min(0));
             (time_ms, max_delay_ms)
         });
         LinkModel {
             grace_ms: self.scenario.grace_ms.into(),
-            transfer_ends_ms: self.list_transfer_ends(round),
+            transfer_ends_ms: self.list_transfer_ends(round, bytes_per_second),
             queue_delays_ms: delays_ms.collect(),
         }
     }
 
-    /// Returns for each bid when the slowest limited link can have carried all bids, or when a quorum
+    /// Returns for each bid when a link of `bytes_per_second` can have carried all bids, or when a quorum
     /// had it if that is earlier. So the nodes' own queues never make it later.
-    fn list_transfer_ends(&self, round: RoundId) -> BTreeMap<ItemId, i64> {
-        let rates = (self.scenario.faults.iter()).filter_map(|scheduled| match scheduled.fault {
-            Fault::LimitedBandwidth {
-                bytes_per_second, ..
-            } => Some(bytes_per_second),
-            _ => None,
-        });
-        let Some(bytes_per_second) = rates.min() else {
-            return BTreeMap::new();
-        };
+    fn list_transfer_ends(&self, round: RoundId, bytes_per_second: u64) -> BTreeMap<ItemId, i64> {
         let items = self.get_round(round).items.iter();
         let mut bids = Vec::from_iter(items.filter(|(_, facts)| facts.kind == ItemKind::Bid));
         bids.sort_by_key(|(_, facts)| facts.created_at);

@@ -27,11 +27,16 @@ impl Checker<'_> {
             if can_be_held && replica.get_status().hold.is_some() {
                 record.hold_times.entry(time).or_insert(now);
             }
-            let times = &mut record.known_close_times;
-            times.insert(
-                node,
-                times.get(&node).map_or(time, |known| time.max(*known)),
-            );
+            let known = record.known_close_times.entry(node).or_insert((time, now));
+            if time > known.0 {
+                *known = (time, now);
+            }
+        }
+        if let Some(time) = self.milestones.get(&(round_index, Milestone::Result))
+            && result.is_none()
+            && replica.get_status().has_key_share
+        {
+            self.rounds[round_index].max_erasure_delay = now - *time;
         }
         if let Some(round) = round {
             let known = self.rounds[round_index]

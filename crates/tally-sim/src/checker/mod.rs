@@ -7,6 +7,7 @@
 //! | [`votes`] | Each vote and proposal of an honest node, as it happens. |
 //! | [`answers`] | Each answer to a client, as it happens. |
 //! | [`history`] | The clients' bids and the time of the close, by the rules of `tally-history`. |
+//! | [`failover`] | That a client with time to spare finds the nodes that can take its bid. |
 //! | [`awards`] | What the exchange derives and each carrier is told, against the plaintext bids. |
 //! | [`conclusion`] | The result, shares, archives and claims of each round, after the run. |
 //! | [`liveness`] | That a round stalls only without a quorum of share holders. |
@@ -15,6 +16,7 @@ mod answers;
 mod awards;
 mod conclusion;
 mod coverage;
+mod failover;
 mod history;
 mod links;
 mod liveness;
@@ -86,10 +88,12 @@ pub(crate) struct RoundRecord {
     arrivals: BTreeMap<(usize, RequestId), Arrival>,
     /// The nodes that have the certified round on their disks, or are writing it.
     plan_writers: NodeSet,
+    /// See [`Report::max_erasure_delay`](crate::Report::max_erasure_delay).
+    max_erasure_delay: Duration,
     /// The nodes that have served the result.
     result_servers: NodeSet,
-    /// The latest close that each honest node has learned of.
-    known_close_times: BTreeMap<NodeId, Timestamp>,
+    /// The latest close that each honest node has learned of since it last lost data, and when it did.
+    known_close_times: BTreeMap<NodeId, (Timestamp, Duration)>,
     /// When a node first committed the block that closes the set.
     closed_set_time: Option<Duration>,
     closed_set_digest: OnceCell<Digest>,
@@ -143,10 +147,10 @@ pub(crate) struct Checker<'a> {
     replication_times: BTreeMap<ItemId, Duration>,
     /// The acknowledgements that peers have relayed to their signers since those last crashed.
     returned_acknowledgements: BTreeMap<NodeId, HashSet<Signature>>,
-    /// When uploads delayed the messages on a limited link, and by how much.
-    upload_queues: Vec<(Duration, Duration)>,
-    /// The longest queue of a link in each second.
-    peak_queues: BTreeMap<u64, Duration>,
+    /// When uploads delayed the messages on each node's limited link, and by how much.
+    upload_queues: BTreeMap<NodeId, Vec<(Duration, Duration)>>,
+    /// The longest queue of each node's link in each second.
+    peak_queues: BTreeMap<(NodeId, u64), Duration>,
     /// When a node first sent each item to a peer.
     send_times: BTreeMap<ItemId, Duration>,
     requests: BTreeMap<RequestId, OpenRequest>,
@@ -158,6 +162,7 @@ pub(crate) struct Checker<'a> {
     milestones: BTreeMap<(usize, Milestone), Duration>,
     /// The milestones that the simulation has not taken yet, with their round indices.
     pub(crate) new_milestones: Vec<(usize, Milestone, Duration)>,
+    pub(crate) last_api_stall_time: Option<Duration>,
     commit_times: Vec<Duration>,
     repair_request_count: u64,
     accused_nodes: NodeSet,
@@ -175,7 +180,7 @@ impl<'a> Checker<'a> {
             holders: BTreeMap::new(),
             replication_times: BTreeMap::new(),
             returned_acknowledgements: BTreeMap::new(),
-            upload_queues: Vec::new(),
+            upload_queues: BTreeMap::new(),
             peak_queues: BTreeMap::new(),
             send_times: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -184,6 +189,7 @@ impl<'a> Checker<'a> {
             key_losers: NodeSet::default(),
             milestones: BTreeMap::new(),
             new_milestones: Vec::new(),
+            last_api_stall_time: None,
             commit_times: Vec::new(),
             repair_request_count: 0,
             accused_nodes: NodeSet::default(),

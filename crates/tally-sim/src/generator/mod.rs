@@ -1,5 +1,6 @@
 //! Derives a random scenario from a seed, inside the fault bound of the promises.
 
+mod lasting_faults;
 mod schedules;
 
 use std::ops::Range;
@@ -38,6 +39,11 @@ impl Scenario {
             has_absence: false,
         };
         generator.choose_environment();
+        // The divisor is coprime to those that select the committee and the shared search.
+        if seed.is_multiple_of(11) {
+            generator.choose_lasting_fault();
+            return generator.scenario;
+        }
         generator.choose_rounds();
         generator.choose_faulty_nodes();
         if generator.random.random_bool(0.4) {

@@ -31,7 +31,7 @@ impl Generator {
     }
 
     /// The number of nodes without which a quorum is left.
-    fn get_spare_count(&self) -> usize {
+    pub(super) fn get_spare_count(&self) -> usize {
         (self.scenario.node_count - self.scenario.threshold).into()
     }
 

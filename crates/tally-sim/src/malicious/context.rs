@@ -31,7 +31,6 @@ pub(crate) struct Context<'a> {
     pub(super) random: &'a mut Random,
     pub(super) outbox: Vec<(NodeSet, Message)>,
     pub(super) action_count: &'a mut u64,
-    pub(super) forged_batches: &'a mut BTreeSet<(NodeId, BatchId)>,
 }
 
 impl Context<'_> {
@@ -65,11 +64,6 @@ impl Context<'_> {
     /// Sends a message that an honest node would not send.
     pub(super) fn send_forgery(&mut self, recipients: NodeSet, message: Message) {
         self.count_action();
-        if let Message::Batch(batch) = &message
-            && batch.id().kind.is_some()
-        {
-            self.forged_batches.insert((self.node, batch.id()));
-        }
         self.forward_message(recipients, message);
     }
 

@@ -173,7 +173,6 @@ impl Simulation<'_> {
             random: &mut self.random,
             outbox: Vec::new(),
             action_count: &mut self.report.malicious_action_count,
-            forged_batches: &mut self.forged_batches,
         };
         let output = hook(behaviour.as_mut(), &mut context);
         for (recipients, message) in context.outbox {

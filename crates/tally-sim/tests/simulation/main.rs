@@ -10,6 +10,7 @@ mod deadlines;
 mod decryption;
 mod faults;
 mod key_shares;
+mod known_issues;
 mod malicious;
 mod outages;
 mod overload;

@@ -60,7 +60,11 @@ fn ids_do_not_queue_behind_batches_with_clock_skew() {
 }
 
 /// Returns a large round on links of `bytes_per_second` with a buffer of `buffer_ms`.
-fn limit_links(mut scenario: Scenario, bytes_per_second: u64, buffer_ms: u64) -> Scenario {
+pub(crate) fn limit_links(
+    mut scenario: Scenario,
+    bytes_per_second: u64,
+    buffer_ms: u64,
+) -> Scenario {
     scenario.enlarge_first_round();
     let links = Fault::LimitedBandwidth {
         nodes: scenario.nodes(),
@@ -118,34 +122,64 @@ fn batches_that_trail_their_ids_by_several_grace_periods_are_counted() {
     assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
 }
 
+/// Returns four distant nodes, between whose halves no batch passes from just before the expiry on.
+fn create_split_at_expiry(seed: u64) -> Scenario {
+    let mut scenario = Scenario::new(seed, 4, 3);
+    scenario.delay_ms = 1_000..=1_020;
+    scenario.rounds[0] = RoundPlan {
+        bidding_period_ms: 60_000,
+        burst_period_ms: 2_500,
+        claim_period_ms: 0,
+        carrier_count: 12,
+        ..RoundPlan::default()
+    };
+    let links = Fault::SlowBulkLinks(scenario.nodes(), 950);
+    let split = Fault::BulkPartition(select_nodes(1..=2));
+    scenario
+        .with_fault(
+            Milestone::Close.offset_by(-5_000),
+            end_at(Milestone::Shares),
+            links,
+        )
+        .with_fault(
+            Milestone::Close.offset_by(1_900),
+            FaultEnd::After(35_000),
+            split,
+        )
+}
+
+/// Busy peers grant no credit, so the last batches leave only on request, after the split has begun.
+#[test]
+fn batch_that_leaves_after_the_expiry_keeps_the_set_open_during_a_split() {
+    let mut delayed_round_count = 0;
+    for seed in 0..6 {
+        let mut scenario = create_split_at_expiry(seed);
+        (
+            scenario.rounds[0].carrier_count,
+            scenario.rounds[0].lane_count,
+        ) = (30, 33);
+        (scenario.worker_count, scenario.portable_nodes) = (1, select_nodes([]));
+        let workers = Fault::JobBacklog(scenario.nodes());
+        let report = run_to_result(&scenario.with_fault(
+            Milestone::Close.offset_by(-30_000),
+            FaultEnd::After(32_000),
+            workers,
+        ));
+        assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
+        delayed_round_count += usize::from(
+            report.delayed_bid_count > 0 && report.max_replication_delay > Duration::from_secs(35),
+        );
+    }
+    assert!(delayed_round_count >= 3, "{delayed_round_count}");
+}
+
 /// A batch that leaves at the expiry is acknowledged 2.95 s later, which is within the proviso of P7.
 /// Only its entry node and one peer get it, and the set closes if either of them seals without it.
 #[test]
 fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
     let (mut bid_count, mut delayed_round_count) = (0, 0);
     for seed in 0..50 {
-        let mut scenario = Scenario::new(seed, 4, 3);
-        scenario.delay_ms = 1_000..=1_020;
-        scenario.rounds[0] = RoundPlan {
-            bidding_period_ms: 60_000,
-            burst_period_ms: 2_500,
-            claim_period_ms: 0,
-            carrier_count: 12,
-            ..RoundPlan::default()
-        };
-        let links = Fault::SlowBulkLinks(scenario.nodes(), 950);
-        let split = Fault::BulkPartition(select_nodes(1..=2));
-        let scenario = scenario
-            .with_fault(
-                Milestone::Close.offset_by(-5_000),
-                end_at(Milestone::Shares),
-                links,
-            )
-            .with_fault(
-                Milestone::Close.offset_by(1_900),
-                FaultEnd::After(35_000),
-                split,
-            );
+        let scenario = create_split_at_expiry(seed);
         let report = run_to_result(&scenario);
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
         bid_count += report.admitted_bid_count;
@@ -237,7 +271,7 @@ fn backlog_of_a_long_split_drains_steadily_from_the_heal_on() {
 /// Returns 10 nodes and 150 carriers without faults of their own. Each carrier costs the API as
 /// much as 130, which gives a node its share of 40,000 in a committee of 21. Two thirds of the bids
 /// come in the last 10 s.
-fn create_crowd(seed: u64) -> Scenario {
+pub(crate) fn create_crowd(seed: u64) -> Scenario {
     let mut scenario = Scenario::new(seed, 10, 7);
     scenario.enlarge_first_round();
     scenario.api_cost_factor = 130;
@@ -252,7 +286,7 @@ fn create_crowd(seed: u64) -> Scenario {
 }
 
 /// Adds a fault without an effect, which keeps the clients running for a minute after the round.
-fn extend_run(scenario: Scenario) -> Scenario {
+pub(crate) fn extend_run(scenario: Scenario) -> Scenario {
     let (start, end) = (Milestone::Checkpoint.offset_by(0), FaultEnd::After(60_000));
     scenario.with_fault(start, end, Fault::JobBacklog(select_nodes([])))
 }

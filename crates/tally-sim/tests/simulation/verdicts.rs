@@ -81,3 +81,21 @@ fn omitted_duplicate_of_a_lost_bid_is_refused_as_not_recorded() {
         );
     }
 }
+
+/// Some clients can upload only to node 3 or 4, and so return to those nodes many times.
+#[test]
+fn client_that_has_left_many_isolated_nodes_gets_its_verdict_from_the_quorum() {
+    for seed in 0..4 {
+        let split = Fault::Partition(select_nodes(3..=4));
+        let mut scenario = Scenario::new(seed, 6, 4).with_fault(
+            Close.offset_by(-20_000),
+            FaultEnd::After(70_000),
+            split,
+        );
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.burst_period_ms) = (25_000, 20_000);
+        (plan.carrier_count, plan.claim_period_ms) = (60, 0);
+        let report = run_to_result(&scenario);
+        assert!(report.refusal_counts[&Reason::NotRecordedBeforeClose] > 0);
+    }
+}

@@ -217,7 +217,6 @@ impl Observations<'_> {
         let options = CheckOptions {
             clock_tolerance_ms: record.clock_skew_ms,
             link_delay_ms: record.max_rtt_ms,
-            queue_delay_ms: 0,
             max_example_count: MAX_LISTED_VIOLATIONS,
         };
         // The proviso of P7 cannot be evaluated with faults that the timeline lacks.

@@ -154,6 +154,7 @@ fn slow_clock_admits_a_late_bid_only_without_a_quorum() {
 /// Node 1 gets the bid at -3,000 ms, the set is closed at 20,500 ms, and the bid is `late`.
 fn lose_timely_bid(run: &mut Fixture) {
     run.set_send_time(LATE, -3_000);
+    run.history.sends[LATE].0.ended_at_ms = 20_500;
     run.history.result.as_mut().unwrap().0 = 30_000;
 }
 
@@ -194,12 +195,15 @@ fn precondition_of_p7_needs_a_group_around_the_close_and_no_quorum() {
 }
 
 #[test]
-fn limited_link_narrows_p7_only_for_the_bid_that_it_delays() {
-    for (index, transfer_end_ms, queue_delay_ms, is_violated) in [
-        (LATE, 4_000, 1_000, true),
-        (LATE, 5_000, 0, false),
-        (LATE, 0, 2_000, false),
-        (0, 5_000, 2_000, true),
+fn limited_link_narrows_p7_only_for_the_bid_and_the_node_that_it_delays() {
+    for (index, nodes, transfer_end_ms, queue_delay_ms, is_violated) in [
+        (LATE, 1..=4, 4_000, 1_000, true),
+        (LATE, 1..=4, 5_000, 0, false),
+        (LATE, 1..=4, 0, 2_000, false),
+        (0, 1..=4, 5_000, 2_000, true),
+        (LATE, 3..=4, 5_000, 0, true),
+        (LATE, 3..=4, 0, 2_000, true),
+        (LATE, 2..=4, 0, 2_000, false),
     ] {
         let mut run = Fixture::new();
         lose_timely_bid(&mut run);
@@ -211,7 +215,8 @@ fn limited_link_narrows_p7_only_for_the_bid_that_it_delays() {
                 queue_delay_ms,
             },
         );
-        run.history.link_effects.insert(id, effect);
+        let effects = nodes.map(|number| (NodeId(number), effect));
+        run.history.link_effects.insert(id, effects.collect());
         let names = run.get_failed_names();
         assert_eq!(
             names.contains(&"admitted_bid_is_counted"),
@@ -232,6 +237,44 @@ fn restart_of_the_entry_node_does_not_make_a_synced_bid_late() {
             (&[(-2_000, &[down; 4]), (9_000, &[])], false),
             (&[(-1_000, &[down; 4]), (9_000, &[wiped])], false),
             (&[(-1_000, &[down])], false),
+        ],
+    );
+}
+
+#[test]
+fn corrected_clock_excuses_no_timely_bid() {
+    let fast = create_clock(1_500);
+    let isolated = NodeState {
+        clock_offset_ms: 1_500,
+        ..create_cut_off_from(3..=4)
+    };
+    assert_cases(
+        "admitted_bid_is_counted",
+        |run| {
+            lose_timely_bid(run);
+            run.set_send_time(LATE, -1_200);
+        },
+        &[
+            (&[(-60_000, &[fast]), (-30_000, &[isolated])], false),
+            (
+                &[(-60_000, &[fast]), (-30_000, &[create_cut_off_from(3..=4)])],
+                true,
+            ),
+        ],
+    );
+}
+
+#[test]
+fn verdict_is_due_within_its_timeout_unless_there_is_no_quorum() {
+    let [_, down, _] = create_states();
+    assert_cases(
+        "bid_is_not_dropped_silently",
+        |run| run.history.sends[LATE].0.ended_at_ms = 100_000,
+        &[
+            (&[], true),
+            (&[(9_000, &[down])], true),
+            (&[(9_000, &[down; 2]), (90_000, &[])], false),
+            (&[(9_000, &[down; 2]), (87_000, &[])], true),
         ],
     );
 }

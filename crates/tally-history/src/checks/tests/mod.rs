@@ -143,7 +143,7 @@ fn create_history(committee: &Committee) -> History {
         step: [Some(0), Some(1)].get(index).copied().flatten(),
         defect: (index == INVALID).then_some(Reason::InvalidProof),
         sent_at_ms,
-        ended_at_ms: sent_at_ms + 20_000,
+        ended_at_ms: i64::min(sent_at_ms + 20_000, 17_000),
         uploads: vec![create_upload(sent_at_ms)],
     };
     let first = create_receipt(committee, &create_send(0, 0, 0), None);

@@ -1,0 +1,78 @@
+//! Checks that a client finds the nodes that can take its bid.
+//!
+//! P7 starts at the entry node, so it excuses a bid that a client left with nodes that are cut off.
+
+use tally_history::{History, NodeState, SendRecord};
+use tally_protocol::{NodeId, NodeSet, RoundId};
+
+use super::{Checker, require};
+use crate::{Fault, Promise, Violation};
+
+/// How long a client may take to find a usable node, after its start or the last change of the faults.
+const FAILOVER_TIMEOUT_MS: i64 = 4_000;
+
+impl Checker<'_> {
+    /// Checks that the valid bid of `send`, whose client can reach every node, counts if enough
+    /// nodes to keep the set open stayed connected from [`FAILOVER_TIMEOUT_MS`] before the close on.
+    pub(super) fn check_failover(
+        &self,
+        round: RoundId,
+        history: &History,
+        send: &SendRecord,
+    ) -> Result<(), Violation> {
+        let record = self.get_round(round);
+        let is_lost = record.model.is_closed
+            && !record.model.is_cancelled
+            && send.defect.is_none()
+            && send.sent_at_ms < -FAILOVER_TIMEOUT_MS
+            && !record.model.is_counted(&send.id)
+            && record.find_counted_bid(send.carrier.0, send.lane).is_none();
+        require!(
+            Promise::P7,
+            !(is_lost && self.can_serve_clients() && self.has_steady_group(history, send)),
+            "the client of {send:?} did not fail over to the connected nodes"
+        );
+        Ok(())
+    }
+
+    /// Returns whether no node is malicious, and no link, quota or API thread limits the uploads.
+    fn can_serve_clients(&self) -> bool {
+        let scenario = self.scenario;
+        let mut faults = scenario.faults.iter();
+        scenario.malicious.is_empty()
+            && !scenario.has_tight_limits
+            && scenario.api_cost_factor == 1
+            && !faults.any(|scheduled| matches!(scheduled.fault, Fault::LimitedBandwidth { .. }))
+    }
+
+    /// Returns whether the faults are constant before the close, no data is lost after the start of
+    /// `send`, and a blocking minority of nodes without faults of their own is connected around the close.
+    fn has_steady_group(&self, history: &History, send: &SendRecord) -> bool {
+        let (timeline, nodes) = (&history.timeline, self.scenario.nodes());
+        let grace_ms = i64::from(self.scenario.grace_ms);
+        let closed_set_ms = history.closed_set_ms.unwrap_or(history.end_ms);
+        let interval = -FAILOVER_TIMEOUT_MS..=closed_set_ms.min(3 * grace_ms);
+        let is_steady = |node| {
+            let count_losses = |time_ms| timeline.get_state(node, time_ms).data_loss_count;
+            count_losses(send.sent_at_ms) == count_losses(closed_set_ms)
+                && (timeline.get_states(node, &(-FAILOVER_TIMEOUT_MS..=-1)))
+                    .all(|state| state == timeline.get_state(node, -1))
+        };
+        let is_timely = |state: NodeState| {
+            state.added_delay_ms <= self.scenario.grace_ms / 4
+                && state.clock_offset_ms.abs() <= grace_ms / 4
+        };
+        let timely_nodes: NodeSet = (nodes.iter())
+            .filter(|node| timeline.get_states(*node, &interval).all(is_timely))
+            .collect();
+        let find_peers =
+            |node: NodeId| timeline.find_connected_nodes(node, timely_nodes, &interval);
+        nodes.iter().all(is_steady)
+            && timely_nodes.iter().map(find_peers).any(|group| {
+                group.len() >= self.committee.blocking_minority()
+                    && group
+                        .iter()
+                        .all(|node| group.difference(find_peers(node)).is_empty())
+            })
+    }
+}

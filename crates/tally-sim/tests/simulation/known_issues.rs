@@ -1,0 +1,256 @@
+//! Open bugs of the close, of uploads and of erasure. Each test states the expected behaviour, and fails. Where a
+//! test has a control run without the trigger, that run must pass.
+
+use std::time::Duration;
+
+use tally_history::ERASURE_TIMEOUT;
+use tally_protocol::NodeId;
+use tally_replica::Directory;
+use tally_sim::Milestone::{Checkpoint, Close, Open, Proposal, Shares};
+use tally_sim::{
+    Damage, Fault, FaultEnd, MaliciousBehaviour, Promise, Report, Scenario, select_nodes,
+};
+
+use crate::overload::{create_crowd, extend_run, limit_links};
+use crate::{end_at, get_interval_ms, run_scenario, run_to_result};
+
+/// Returns whether `scenario` loses a bid inside the proviso of P7. It must keep the other promises.
+fn violates_p7(scenario: Scenario) -> bool {
+    let violation = scenario.run().err();
+    violation
+        .inspect(|violation| assert_eq!(violation.promise, Promise::P7, "{violation}"))
+        .is_some()
+}
+
+/// Returns how long before the close the first bid was sent that is not accepted.
+fn get_max_loss_lead(report: &Report) -> Duration {
+    let close_time = report.get_time(Close).expect("the round opens");
+    close_time.saturating_sub(report.first_unaccepted_bid_time.unwrap_or(close_time))
+}
+
+#[test]
+#[should_panic(expected = "known issue: batches beyond a peer's credit displace timely bids")]
+fn known_issue_malicious_node_floods_the_links() {
+    let create_control = |seed| {
+        limit_links(
+            Scenario {
+                grace_ms: 1_000,
+                ..Scenario::new(seed, 4, 3)
+            },
+            300_000,
+            10_000,
+        )
+    };
+    run_to_result(&create_control(0));
+    let create_flood = |seed| Scenario {
+        malicious: vec![(NodeId(3), MaliciousBehaviour::LateBidInjection)],
+        ..create_control(seed)
+    };
+    assert!(
+        !(0..8).map(create_flood).any(violates_p7),
+        "known issue: batches beyond a peer's credit displace timely bids"
+    );
+}
+
+/// Nodes 5 and 6 cannot replay their logs, and node 4 alone is no weak quorum.
+#[test]
+#[should_panic(expected = "known issue: a restored node does not take an extension from one peer")]
+fn known_issue_restored_nodes_decline_bids_during_an_extension() {
+    let create_scenario = |seed, data| {
+        let (nodes, start, key) = (select_nodes(5..=6), Close.offset_by(-1_000), Damage::Intact);
+        let mut scenario = Scenario::new(seed, 6, 4)
+            .with_fault(
+                start,
+                FaultEnd::After(100),
+                Fault::Crash { nodes, data, key },
+            )
+            .with_fault(start, FaultEnd::After(20_000), Fault::JobBacklog(nodes))
+            .with_fault(
+                start,
+                FaultEnd::After(20_000),
+                Fault::Partition(select_nodes(4..=6)),
+            );
+        scenario.rounds[0].extension_ms = Some((-4_000, 10_000));
+        scenario
+    };
+    assert!(!(0..8).any(|seed| violates_p7(create_scenario(seed, Damage::Intact))));
+    assert!(
+        !(0..256).any(|seed| violates_p7(create_scenario(
+            seed,
+            Damage::Backup(Close.offset_by(-5_000))
+        ))),
+        "known issue: a restored node does not take an extension from one peer"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a corrected clock keeps its lead without a quorum")]
+fn known_issue_clock_that_is_corrected_in_a_split_declines_timely_bids() {
+    let create_scenario = |seed, correction_ms| {
+        let correction = FaultEnd::At(Close.offset_by(correction_ms));
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_fault(
+                Open.offset_by(0),
+                correction,
+                Fault::ClockStep(select_nodes(3..=4), 900),
+            )
+            .with_fault(
+                Close.offset_by(-9_000),
+                FaultEnd::After(18_000),
+                Fault::Partition(select_nodes(3..=4)),
+            );
+        (
+            scenario.rounds[0].bidding_period_ms,
+            scenario.rounds[0].carrier_count,
+        ) = (15_000, 20);
+        scenario
+    };
+    assert!(!(0..4).any(|seed| violates_p7(create_scenario(seed, -11_000))));
+    assert!(
+        !(0..4).any(|seed| violates_p7(create_scenario(seed, -4_000))),
+        "known issue: a corrected clock keeps its lead without a quorum"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: censors make a bid late in an overload")]
+fn known_issue_client_stays_with_censors_in_an_overload() {
+    let run_overload = |seed, censor_count| {
+        let mut scenario = create_crowd(seed);
+        scenario.rounds[0].lane_count = 33;
+        let censors =
+            (1..=censor_count).map(|number| (NodeId(number), MaliciousBehaviour::WithheldBatch));
+        scenario.malicious = censors.collect();
+        let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+        get_max_loss_lead(&run_to_result(&scenario.with_fault(
+            Open.offset_by(0),
+            end_at(Shares),
+            workers,
+        )))
+    };
+    let failover_time = Duration::from_secs(4);
+    assert!(run_overload(0, 0) < failover_time);
+    assert!(
+        (0..8).all(|seed| run_overload(seed, 3) < failover_time),
+        "known issue: censors make a bid late in an overload"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: opening pages multiply their connections")]
+fn known_issue_opening_pages_amplify_a_slow_api() {
+    let count_connections_per_client = |api_cost_factor| {
+        let report = run_to_result(&extend_run(Scenario {
+            api_cost_factor,
+            ..create_crowd(1)
+        }));
+        get_max_loss_lead(&report);
+        report.connection_count as f64 / report.client_count as f64
+    };
+    assert!(count_connections_per_client(130) <= 5.0);
+    assert!(
+        count_connections_per_client(400) <= 5.0,
+        "known issue: opening pages multiply their connections"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: declined polls multiply the clients' traffic")]
+fn known_issue_clients_repeat_queries_that_cannot_wait() {
+    let measure_traffic = |has_tight_limits| {
+        let mut scenario = Scenario {
+            has_tight_limits,
+            ..Scenario::new(1, 7, 5)
+        };
+        (
+            scenario.rounds[0].carrier_count,
+            scenario.rounds[0].has_faulty_carriers,
+        ) = (100, false);
+        let split = Fault::Partition(select_nodes(1..=3));
+        let report = run_to_result(&scenario.with_fault(
+            Open.offset_by(500),
+            FaultEnd::After(60_000),
+            split,
+        ));
+        report.sent_size as f64 / report.payload_size as f64
+    };
+    assert!(
+        measure_traffic(true) <= 2.0 * measure_traffic(false),
+        "known issue: declined polls multiply the clients' traffic"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: clients alone can force a hold")]
+fn known_issue_clients_delay_the_result_of_healthy_nodes() {
+    let mut scenario = Scenario {
+        api_cost_factor: 800,
+        ..create_crowd(1)
+    };
+    scenario.rounds[0].outage_hold_ms = 60_000;
+    let report = run_to_result(&extend_run(scenario));
+    assert!(
+        get_interval_ms(&report, Close, Shares) < 60_000,
+        "known issue: clients alone can force a hold"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an invalid bid is also refused as late")]
+fn known_issue_nodes_give_different_reasons_for_an_invalid_bid() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::new(seed, 7, 5);
+        scenario.rounds[0].carrier_count = 60;
+        assert_eq!(
+            run_to_result(&scenario).conflicting_reason_count,
+            0,
+            "known issue: an invalid bid is also refused as late"
+        );
+    }
+}
+
+/// Nodes 5 and 6 miss key generation, and node 1 stops before they are repaired. Three holders cannot
+/// decrypt, and two nodes without shares cannot void the round.
+#[test]
+#[should_panic(
+    expected = "known issue: a quorum of live nodes can neither finish nor void the round"
+)]
+fn known_issue_closed_round_waits_for_one_stopped_holder() {
+    let mut scenario = Scenario::new(1, 6, 4)
+        .with_outage(
+            Proposal.offset_by(0),
+            [(select_nodes(5..=6), Open.offset_by(500))],
+        )
+        .with_outage(
+            Open.offset_by(500),
+            [(select_nodes([1]), Checkpoint.offset_by(0))],
+        );
+    (
+        scenario.rounds[0].bidding_period_ms,
+        scenario.rounds[0].voiding_ms,
+    ) = (15_000, Some(10_000));
+    assert_eq!(
+        run_scenario(&scenario).stall_count,
+        0,
+        "known issue: a quorum of live nodes can neither finish nor void the round"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stalled data disk delays the erasure")]
+fn known_issue_node_with_a_stalled_data_disk_keeps_its_key_share() {
+    let measure_erasure_delay = |sync_delay_ms| {
+        let disk = Fault::SlowDisk(select_nodes([4]), Directory::Data, sync_delay_ms);
+        let scenario = Scenario::new(1, 4, 3).with_fault(
+            Close.offset_by(-1_000),
+            FaultEnd::After(40_000),
+            disk,
+        );
+        run_to_result(&scenario).max_erasure_delay
+    };
+    assert!(measure_erasure_delay(0) < ERASURE_TIMEOUT);
+    assert!(
+        measure_erasure_delay(60_000) < ERASURE_TIMEOUT,
+        "known issue: a stalled data disk delays the erasure"
+    );
+}
