@@ -8,4 +8,7 @@ bid.
 
 **Fix.** It fetches the verdicts if a list contests an undecided bid. The commands compare the lists of a weak quorum.
 
-**Test.** `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.
+**Limit.** A page that opens before the result still asks one node, and says so. Seven requests from every page would come when
+the nodes are busiest. Its button **Check for new bids** asks a weak quorum.
+
+**Test.** `web/tests/interruptions.test.ts` and `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.

@@ -1,4 +1,4 @@
-// A carrier's bid in the browser engines other than Chromium.
+// A carrier's bid and claim over HTTPS, in the browser engines other than Chromium.
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
@@ -27,21 +27,29 @@ const ENGINES = [
 const CARRIER_IDS = ["B", "C", "D", "E"];
 
 const committee = new Committee();
+const drivers = ENGINES.map((engine) => ({ ...engine, driver: new WebDriver() }));
+let stopExtending: (() => Promise<void>) | undefined;
 
 before(async () => {
-  await committee.start(4);
+  await committee.start(4, "https");
   await committee.openRound(
     "lane_id,origin,destination,min_price,price_step,demand,Equipment\nL1,Reno NV,Boise ID,USD 1000,5,1,Reefer\n",
+    "--close +45s --claim-period 1h",
   );
+  stopExtending = committee.keepRoundOpen();
+  const otherIds = ["carrier", "F", ...CARRIER_IDS.slice(ENGINES.length)];
+  for (const id of otherIds) await committee.submitPrices(id, "L1,1900");
 });
 
-after(() => committee.stop());
+after(async () => {
+  await stopExtending?.();
+  for (const { driver } of drivers) await driver.stop();
+  committee.stop();
+});
 
-for (const [index, { name, program, capabilities }] of ENGINES.entries()) {
-  test(`${name} encrypts a sheet, gets its receipt and keeps it over a reload`, async (context) => {
-    const driver = new WebDriver();
-    context.after(() => driver.stop());
-    await driver.start(program, capabilities);
+for (const [index, { name, program, capabilities, driver }] of drivers.entries()) {
+  test(`${name} encrypts a sheet, gets its receipt and keeps it over a reload`, async () => {
+    await driver.start(program, { ...capabilities, acceptInsecureCerts: true });
     const chooseFile = (label: string, path: string) =>
       driver.enterText(`//button[.="${label}"]/following-sibling::input`, path);
     const enterPassphrase = (label: string) =>
@@ -80,5 +88,17 @@ for (const [index, { name, program, capabilities }] of ENGINES.entries()) {
         await driver.sendCommand<string>("/screenshot"),
         "base64",
       );
+  });
+}
+
+for (const { name, driver } of drivers) {
+  test(`${name} claims after the result`, async () => {
+    await stopExtending?.();
+    // The button is replaced at each step of the search for other bids.
+    await driver.waitForElement(
+      `//section[contains(., "Claim 1 lane") and not(contains(., "still looking"))]`,
+    );
+    await driver.clickButton("Claim 1 lane");
+    await driver.waitForElement(`//p[contains(., "has received your claim on 1 lane")]`);
   });
 }

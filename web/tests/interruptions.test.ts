@@ -88,6 +88,22 @@ test("a review is sent although another device turns out to have bid on one of i
   await waitForBid(secondDevice, "L100", "1,200.00", "does not count: the first bid is final");
 });
 
+test("a check for new bids finds one that the first node omits", async () => {
+  let firstOrigin: string | undefined;
+  const page = await openCarrierPage("D", async (page) => {
+    await page.route(RECORDED_BIDS, async (route) => {
+      const url = new URL(route.request().url());
+      // A node answers with an empty list if the request counts every accepted bid.
+      if (url.origin === (firstOrigin ??= url.origin)) url.searchParams.set("known_bids", "1");
+      await route.fulfill({ response: await route.fetch({ url: url.href }) });
+    });
+  });
+  await clickButton(page, "Check for new bids");
+  await waitForBid(page, "L100", "Accepted");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.context().close();
+});
+
 test("a tab shows the bids that another tab has sent for it", async () => {
   firstTab = await openCarrierPage("carrier");
   await firstTab.getByLabel("Price for lane L102").fill("1100");

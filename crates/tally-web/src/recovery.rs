@@ -1,7 +1,9 @@
 //! The recovery of the carrier's bids from its key.
 
+use serde::Deserialize;
 use tally_client::{RecordedItems, RecoveryScope, RecoveryStep};
 use tally_protocol::{ItemKind, Timestamp};
+use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::book::{Book, split_jobs};
@@ -17,20 +19,33 @@ const RECOVERY_STEP: &str = r#"
 export type RecoveryStep = "copy" | Kind | Uint8Array[] | "done";
 "#;
 
+/// Those of [`RecoveryScope`] that the page uses.
+#[derive(Clone, Copy, Debug, Deserialize, Tsify)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    /// For a page that opens.
+    OneNode,
+    /// For a check that the carrier asks for.
+    Display,
+    /// Before declarations.
+    ClosedSet,
+}
+
 /// See [`tally_client::Recovery`].
 #[wasm_bindgen]
 pub struct Recovery(tally_client::Recovery);
 
 #[wasm_bindgen]
 impl Recovery {
-    /// Starts the recovery that precedes declarations if it `is_thorough`, or else one for display.
+    /// Starts a recovery.
     #[wasm_bindgen(constructor)]
-    pub fn new(round: &Round, is_thorough: bool) -> Self {
-        let scope = match is_thorough {
-            true => RecoveryScope::ClosedSet,
-            false => RecoveryScope::OneNode,
+    pub fn new(round: &Round, scope: Ts<Scope>) -> Result<Self, JsError> {
+        let scope = match scope.to_rust()? {
+            Scope::OneNode => RecoveryScope::OneNode,
+            Scope::Display => RecoveryScope::Display,
+            Scope::ClosedSet => RecoveryScope::ClosedSet,
         };
-        Self(tally_client::Recovery::new(&round.verified, scope))
+        Ok(Self(tally_client::Recovery::new(&round.verified, scope)))
     }
 
     /// Returns the download of the next node's list, which continues the `previous` one.

@@ -199,7 +199,7 @@ export function createRestoreCard(session: Session): HTMLElement {
   return createCard(
     "Bids made elsewhere",
     createHint(
-      "Accepted bids return from the committee when you unlock the key. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
+      "Accepted bids return from one node when you unlock the key. A check compares several nodes, as the page does before a claim. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
     ),
     recoveryErrors,
     createRow(

@@ -12,6 +12,7 @@ import {
   type OutcomeView,
   Recovery,
   type SavedLaneView,
+  type Scope,
   type Transfer,
 } from "tally-web";
 
@@ -134,8 +135,9 @@ export class Session extends Observable {
   followRound(): void {
     const { monitor, round } = this;
     if (monitor.round !== round || round.terms.hasPublicClaims || this.isCancelled) return;
-    if (round.results) void this.#runStep("recovery", () => this.#recoverItems(true));
-    else if (monitor.phase) void this.#runStep("early recovery", () => this.#recoverItems(false));
+    if (round.results) void this.#runStep("recovery", () => this.#recoverItems("closed_set"));
+    else if (monitor.phase)
+      void this.#runStep("early recovery", () => this.#recoverItems("one_node"));
     if (monitor.hasAwards && !this.#isAwardReported) {
       this.#isAwardReported = true;
       this.checkAwardsNow();
@@ -160,7 +162,7 @@ export class Session extends Observable {
   async checkOtherDevices(): Promise<void> {
     if (this.round.terms.hasPublicClaims || this.isCancelled) return;
     // `recoveryError` reports a failure.
-    await this.#recoverItems(this.round.results !== undefined).catch(() => undefined);
+    await this.#recoverItems(this.round.results ? "closed_set" : "display").catch(() => undefined);
   }
 
   checkAwardsNow(): void {
@@ -301,17 +303,18 @@ export class Session extends Observable {
     }
   }
 
-  /** Adds the accepted items that the book lacks. See `Recovery` for `isThorough`. */
-  #recoverItems(isThorough: boolean): Promise<void> {
-    const recovery = this.#lastRecovery.then(() => this.#runRecovery(isThorough));
+  /** Adds the accepted items that the book lacks. */
+  #recoverItems(scope: Scope): Promise<void> {
+    const recovery = this.#lastRecovery.then(() => this.#runRecovery(scope));
     this.#lastRecovery = recovery.catch(() => undefined);
     return recovery;
   }
 
-  async #runRecovery(isThorough: boolean): Promise<void> {
+  async #runRecovery(scope: Scope): Promise<void> {
+    const isThorough = scope === "closed_set";
     const { identity, round } = this;
     await this.adoptSavedBook();
-    using recovery = new Recovery(round.core, isThorough);
+    using recovery = new Recovery(round.core, scope);
     const { network } = this.monitor;
     let download: Download | undefined;
     const fetchCopy = () => {
@@ -504,7 +507,7 @@ export class Session extends Observable {
     const duplicates = this.lanes.filter(({ bid }) => bid.refusal?.code === "duplicate");
     if (duplicates.length > 0 && !this.round.terms.hasPublicClaims)
       void this.#runStep(`duplicates ${duplicates.map(({ lane }) => lane).join()}`, () =>
-        this.#recoverItems(false),
+        this.#recoverItems("display"),
       );
   }
 }

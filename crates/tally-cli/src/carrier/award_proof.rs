@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use tally_client::{AwardProof, AwardRecord, MAX_DOCUMENT_SIZE};
-use tally_protocol::Committee;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{Committee, VerifiedRound};
 
 use super::session::{Carrier, Session};
 use crate::exit::ExitStatus;
@@ -30,12 +30,18 @@ impl ExportArguments {
         session: &Session,
         carrier: &Carrier,
         record: Option<AwardRecord>,
+        is_final: bool,
     ) -> anyhow::Result<Option<&Path>> {
         let Some(path) = &self.export else {
             return Ok(None);
         };
         let (round, name) = (&session.round, session.describe_round());
         let record = record.ok_or_else(|| {
+            if is_final {
+                return ExitStatus::Failed.attach(anyhow!(
+                    "you get no notice for {name}, so there is nothing to export"
+                ));
+            }
             let error =
                 anyhow!("there is nothing to export without the exchange's notice for {name}");
             ExitStatus::Unavailable.attach(error)
@@ -67,8 +73,15 @@ pub fn verify_award(
     let proof: AwardProof = read_file(path, MAX_DOCUMENT_SIZE as u64)
         .and_then(|bytes| Ok(decode_versioned(&bytes)?))
         .with_context(|| format!("cannot read --award {}", path.display()))?;
-    let proven = (proof.verify(committee))
-        .map_err(|error| ExitStatus::Failed.attach(anyhow!("the file proves no award: {error}")))?;
+    let proven = proof.verify(committee).map_err(|error| {
+        ExitStatus::Failed.attach(match VerifiedRound::new(committee, proof.round.clone()) {
+            Ok(_) => anyhow!("the file proves no award: {error}"),
+            Err(_) => anyhow!(
+                "the file proves no award: no committee in your committee file has certified its round. \
+                 If the committee has a successor, run `tally committee update`"
+            ),
+        })
+    })?;
     output.print_result(&proven, || {
         let rows = proven.lanes.iter().map(|lane| {
             let price = format!("{} {}", lane.clearing_price, lane.currency);

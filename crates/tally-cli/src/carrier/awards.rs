@@ -1,9 +1,10 @@
 //! `tally carrier awards`: the carrier's outcome on each lane, with the exchange's notice checked.
 
 use serde::Serialize;
-use tally_client::{AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind};
+use tally_client::{AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind, decode_openings};
 use tally_protocol::api::Phase;
-use tally_protocol::{LaneStatus, LaneSummary, Price};
+use tally_protocol::encoding::encode_versioned;
+use tally_protocol::{Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, LaneSummary, Price};
 
 use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
@@ -114,6 +115,24 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
     })
 }
 
+/// Reads the exchange's saved openings, or else downloads and saves them.
+fn load_openings(
+    session: &Session,
+    checkpoint: &Checkpoint,
+) -> anyhow::Result<ExchangeSigned<LaneOpenings>> {
+    let (directory, round) = (&session.directory, &session.round);
+    let saved = directory.read_openings(round)?;
+    if let Some(Ok(openings)) = saved.map(|bytes| decode_openings(round, checkpoint, &bytes)) {
+        return Ok(openings);
+    }
+    let openings = session
+        .runtime
+        .block_on(session.client.get_openings(round, checkpoint))?;
+    // It is only a cache for offline use.
+    _ = directory.save_openings(round, &encode_versioned(&openings));
+    Ok(openings)
+}
+
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(
         arguments.options,
@@ -144,9 +163,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     if let Some(standing) = &awards.standing
         && outcomes.iter().any(LaneOutcome::needs_openings)
     {
-        let openings =
-            (session.client).get_openings(&session.round, &standing.checkpoint.statement);
-        match session.runtime.block_on(openings) {
+        match load_openings(&session, &standing.checkpoint.statement) {
             Ok(openings) => awards.openings = Some(openings),
             Err(error) => output.print_message(&format!(
                 "Warning: the exchange's list of re-listed lanes is not checked: {error}."
@@ -167,7 +184,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .map(|dispute| session.directory.save_dispute(&session.round, &dispute))
         .transpose()?
         .map(|path| path.display().to_string());
-    let proof_path = arguments.export.export_proof(&session, &carrier, record)?;
+    let proof_path =
+        arguments
+            .export
+            .export_proof(&session, &carrier, record, awards.is_final())?;
     let proof_path = proof_path.map(|path| path.display().to_string());
 
     let value = serde_json::json!({
@@ -193,7 +213,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             ),
             (Some(cause), _) if !awards.has_ended() => format!(
                 "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
-                carrier.book.list_undeclared_bids(&summaries).len() + carrier.book.list_unconfirmed_lanes(&summaries).len()
+                carrier.book.list_open_lanes(&summaries).len() + carrier.book.list_unconfirmed_lanes(&summaries).len()
             ),
             (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
             (None, _) => format!("Lanes awarded in {round}: {} of {}.", count_outcomes(OutcomeKind::Awarded), rows.len()),

@@ -126,7 +126,9 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
         arguments.overwrite || !arguments.sheet.exists(),
         "{name} exists and may hold your prices: choose another name, or pass --overwrite"
     );
-    let session = Session::open(arguments.options, DefaultRound::Current, output)?;
+    let mut session = Session::open(arguments.options, DefaultRound::Current, output)?;
+    session.status =
+        (session.get_committee_status()).filter(|status| status.round == session.round.id());
     // This saves the roster entry for an offline `prepare`. The lanes are public, so it may fail.
     _ = session.read_carrier();
     let manifest = session.round.manifest();
@@ -136,7 +138,7 @@ pub fn run_lanes(arguments: LanesArguments, output: &Output) -> anyhow::Result<E
     let value = serde_json::json!({
         "round": session.round.id(),
         "title": manifest.title,
-        "withdrawn_lanes": crate::round::list_lane_ids(manifest, &withdrawn_lanes),
+        "withdrawn_lanes": session.status.map(|_| crate::round::list_lane_ids(manifest, &withdrawn_lanes)),
         "award_rule": manifest.award_rule,
         "bidder_list": manifest.bidder_list,
         "close_time": get_close_time(&session),
@@ -360,6 +362,10 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
             .all(|saved| matches!(saved.bid().verdict(), Verdict::Accepted(_)));
     if !has_new_receipts || session.status.is_none() {
         session.refresh_status()?;
+        let is_new = |lane: &_| {
+            carrier.book.lanes().contains_key(lane) && !session.withdrawn_lanes.contains(lane)
+        };
+        warn_about_withdrawals(&session, session.status, is_new, output);
     }
     check_saved_round(&session, is_round_named || has_undecided_bids, output)?;
     Ok(print_submission(&session, &mut carrier, output))

@@ -10,6 +10,7 @@
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
 //! | `rounds/COMMITTEE-ROUND.offers` | The lanes and steps of a confirmed sheet, until the book has them |
 //! | `rounds/COMMITTEE-ROUND.notice` | The [`AwardRecord`], verified on every read |
+//! | `rounds/COMMITTEE-ROUND.openings` | The exchange's public statement, if an outcome needs it |
 //! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -238,6 +239,15 @@ impl Directory {
         record: &AwardRecord,
     ) -> anyhow::Result<()> {
         self.save_file(round, "notice", &encode_versioned(record))
+    }
+
+    /// Returns the saved openings of `round`, unverified.
+    pub fn read_openings(&self, round: &VerifiedRound) -> anyhow::Result<Option<Vec<u8>>> {
+        read_optional_file(&self.get_round_path(round.committee(), round.id(), "openings"))
+    }
+
+    pub fn save_openings(&self, round: &VerifiedRound, bytes: &[u8]) -> anyhow::Result<()> {
+        self.save_file(round, "openings", bytes)
     }
 
     /// Saves the evidence against the exchange, and returns its path.

@@ -13,7 +13,7 @@ use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
 use tally_sheets::{is_lane_id, read_receipts};
 
-use super::progress::fetch_ending;
+use super::progress::{describe_kind, fetch_ending};
 use super::verify::audit_round;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
@@ -189,20 +189,22 @@ pub fn verify_receipts(
     if let Some(report) = &archive {
         crate::archive::require_full_archive(report, "--receipts with --archive")?;
     }
-    let (round, is_cancelled) = match &archive {
+    let (round, is_cancelled, ending) = match &archive {
         Some(report) => (
             (report.round.clone())
                 .context("the archive's round was cancelled before it took bids")?,
             Some(report.result.is_none()),
+            describe_kind(report.cancellation.as_ref()),
         ),
         None => block_on(async {
             let client = Client::new(committee)?;
             let round = client.get_round(id).await?;
+            let ending = fetch_ending(&client, id).await;
+            let text = (ending.as_ref()).map(|ending| ending.describe(client.committee(), id));
             Ok((
                 round,
-                fetch_ending(&client, id)
-                    .await
-                    .map(|ending| ending.is_cancelled),
+                ending.map(|ending| ending.is_cancelled),
+                text.unwrap_or_default(),
             ))
         })?,
     };
@@ -248,14 +250,19 @@ pub fn verify_receipts(
         };
         let table = format_table(["lane", "status", "reason", "finding"], items.iter().map(format_row));
         match is_valid {
-            true if is_cancelled == Some(true) => format!("{table}\nCANCELLED: round {id} was cancelled, so none of its bids counts."),
+            true if is_cancelled == Some(true) => format!("{table}\nCANCELLED: round {id} {ending}, so none of its bids counts."),
             true => format!("{table}\nEvery receipt and refusal of round {id} in the file has valid signatures."),
             false => format!("{table}\nVerification FAILED."),
         }
     });
-    Ok(if is_valid && is_cancelled != Some(true) {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Failed
+    Ok(match (is_valid, is_cancelled) {
+        (true, Some(false)) => ExitStatus::Success,
+        (true, None) => {
+            output.print_message(&format!(
+                "Warning: too few nodes say whether round {id} was cancelled."
+            ));
+            ExitStatus::Unavailable
+        }
+        _ => ExitStatus::Failed,
     })
 }

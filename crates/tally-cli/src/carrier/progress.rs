@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::anyhow;
 use tally_client::{Client, DocumentError, RoundStatus, decode_ending};
 use tally_protocol::api::Phase;
-use tally_protocol::{CancellationKind, Committee, LaneSummary, RoundEnding, RoundId};
+use tally_protocol::{
+    Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId,
+};
 
 use super::session::Session;
 use crate::exit::ExitStatus;
@@ -18,6 +20,30 @@ pub struct Ending {
     pub is_cancelled: bool,
     /// The certified ending, if the round has one and a node still keeps it.
     document: Option<Vec<u8>>,
+}
+
+impl Ending {
+    /// Returns the predicate of a sentence about the cancelled `round`.
+    pub fn describe(&self, committee: &Committee, round: RoundId) -> String {
+        describe_saved_ending(
+            committee,
+            round,
+            self.document.as_deref().unwrap_or_default(),
+        )
+    }
+}
+
+fn describe_saved_ending(committee: &Committee, round: RoundId, bytes: &[u8]) -> String {
+    match decode_ending(committee, round, bytes) {
+        Ok(RoundEnding::Cancelled { cancellation, .. }) => describe_kind(Some(&cancellation)),
+        _ => describe_kind(None),
+    }
+}
+
+/// Returns `was cancelled`, or how the round was voided and who may know its result.
+pub fn describe_kind(cancellation: Option<&Cancellation>) -> String {
+    let void = cancellation.filter(|cancellation| cancellation.kind != CancellationKind::Cancel);
+    void.map_or("was cancelled".to_owned(), Cancellation::describe)
 }
 
 /// Verifies the certified ending in `bytes`, and returns whether the round was cancelled.
@@ -105,13 +131,7 @@ impl Session {
     /// Returns the predicate of a sentence about the cancelled round, from its saved ending.
     pub fn describe_ending(&self) -> String {
         let bytes = self.directory.read_ending(&self.round).unwrap_or_default();
-        match decode_ending(self.client.committee(), self.round.id(), &bytes) {
-            Ok(RoundEnding::Cancelled {
-                cancellation: ending,
-                ..
-            }) if ending.kind != CancellationKind::Cancel => ending.describe(),
-            _ => "was cancelled".to_owned(),
-        }
+        describe_saved_ending(self.client.committee(), self.round.id(), &bytes)
     }
 
     /// Returns whether the round was cancelled, unless too few nodes answer.

@@ -118,6 +118,26 @@ pub struct RefreshOptions {
 }
 
 impl RefreshOptions {
+    /// Returns `status`, unless it is a success although the nodes that answer cannot tell whether the
+    /// round was cancelled. Without any node, the command works as with `--offline`.
+    pub fn qualify_status(
+        &self,
+        session: &Session,
+        status: ExitStatus,
+        is_cancelled: Option<bool>,
+    ) -> ExitStatus {
+        if status != ExitStatus::Success || is_cancelled.is_some() || self.offline {
+            return status;
+        }
+        let results = session.runtime.block_on(session.client.get_statuses());
+        let is_offline = (results.iter())
+            .all(|(_, result)| result.as_ref().is_err_and(|error| error.code().is_none()));
+        match is_offline {
+            true => status,
+            false => ExitStatus::Unavailable,
+        }
+    }
+
     /// Loads the carrier's state, and whether the round was cancelled, if that is known.
     pub fn load_carrier(
         &self,

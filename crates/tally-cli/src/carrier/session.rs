@@ -12,6 +12,7 @@ use tally_protocol::{
 use tokio::runtime::Runtime;
 
 use super::directory::Directory;
+use super::progress::fetch_ending;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::{attach_status, create_runtime};
@@ -169,10 +170,21 @@ impl RoundLoader {
             (result, _) => result.map_err(attach_status)?,
         };
         let reached = RoundId(status.round.0.saturating_sub((status.phase < phase).into()));
-        let id = reached
-            .max(saved_round.unwrap_or_default())
+        let earliest = saved_round
+            .unwrap_or_default()
             .max(committee.get_earliest_round());
-        Ok((self.load_round(id)?, Some(status)))
+        let mut id = reached.max(earliest);
+        let is_cancelled = |id| {
+            let ending = self.runtime.block_on(fetch_ending(&self.client, id));
+            ending.is_some_and(|ending| ending.is_cancelled)
+        };
+        loop {
+            match self.load_round(id) {
+                // A round that was cancelled before it had keys has no terms, and never opened.
+                Err(_) if id > earliest && is_cancelled(id) => id = RoundId(id.0 - 1),
+                result => return Ok((result?, Some(status))),
+            }
+        }
     }
 
     fn load_default_round(

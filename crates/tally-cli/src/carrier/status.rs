@@ -22,7 +22,8 @@ use crate::output::{Output, format_table};
   tally carrier status
   tally carrier status --round 7 --output receipts.xlsx
 
-Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known or not sent.")]
+Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known or not sent,
+or too few nodes say whether the round was cancelled.")]
 pub struct Arguments {
     /// Also write the lanes and their receipts to this .xlsx or .csv file. It has no prices.
     #[arg(long, value_name = "FILE")]
@@ -262,7 +263,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .print(&session, output);
     let offers = (session.directory).read_offers(&session.round, carrier.key.public_key());
     if is_cancelled == Some(true) || matches!(offers, Ok(None)) {
-        return Ok(status);
+        return Ok(arguments
+            .refresh_options
+            .qualify_status(&session, status, is_cancelled));
     }
     output.print_message("A sheet is confirmed, but NOT SENT: run `tally carrier submit`.");
     Ok(ExitStatus::Unavailable)

@@ -25,7 +25,7 @@ use crate::output::{Output, format_table};
   tally carrier verify --award round-7.award
 
 Exit codes: 0 everything agrees, 1 a receipt or the archive is invalid, they contradict each other,
-or the round was cancelled.")]
+or the round was cancelled, 3 too few nodes say whether it was.")]
 pub struct Arguments {
     /// Audit this archive, and check that it counts exactly the accepted bids and claims.
     #[arg(long, value_name = "FILE")]
@@ -259,7 +259,11 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     };
     output.print_result(&summary, || summary.format_text(&session));
     Ok(if is_valid && summary.is_cancelled != Some(true) {
-        ExitStatus::Success
+        (arguments.refresh_options).qualify_status(
+            &session,
+            ExitStatus::Success,
+            summary.is_cancelled,
+        )
     } else {
         ExitStatus::Failed
     })

@@ -14,6 +14,9 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     for id in &ids[1..] {
         workspace.run_command(&format!("carrier submit prices.csv --directory {id}"), 0);
     }
+    workspace.run_command("carrier restore A/secret.key --directory laptop", 0);
+    workspace.write_file("laptop.csv", "lane_id,price\nTIE,400\n");
+    workspace.run_command("carrier submit laptop.csv --directory laptop", 0);
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_tally")).parent().unwrap();
     let search_path = std::env::var_os("PATH").unwrap();
     let search_path = [binary_directory.into()]
@@ -25,7 +28,7 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
             env!("CARGO_MANIFEST_DIR"),
             "/../../examples/bid.py"
         ))
-        .args(["007=101.50", "TIE=400"])
+        .arg("007=101.50")
         .env("PATH", std::env::join_paths(search_path).unwrap())
         .env("TALLY_COMMITTEE", workspace.get_path("committee.toml"))
         .env("TALLY_CARRIER_DIRECTORY", workspace.get_path("A"))
@@ -38,7 +41,7 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
         .kill()
         .and_then(|()| interrupted.wait())
         .unwrap();
-    workspace.run_command("carrier claim --wait 3m --directory A", 0);
+    workspace.run_command("carrier claim --wait 3m --directory A", 1);
     workspace.wait_for_status(|status| status["round"] == 2);
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
     let mut example = command.spawn().expect("python3 starts");
@@ -62,7 +65,7 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     assert!(output.status.success(), "{award:?} {next_bids}");
     assert_eq!(
         String::from_utf8([&first_byte, &output.stdout[..]].concat()).unwrap(),
-        "007: requested 101.50, bid 110.00, accepted\nTIE: requested 400, bid 400.00, accepted\n\
+        "007: requested 101.50, bid 110.00, accepted\nTIE: requested None, bid 400.00, accepted\n\
          007: awarded at 300.00\nTIE: above_clearing_price at 300.00\n"
     );
 }

@@ -11,6 +11,7 @@ mod example;
 mod exchange;
 mod interruptions;
 mod lanes;
+mod offline;
 mod operators;
 mod outages;
 mod proposals;

@@ -202,7 +202,12 @@ fn void_after_shares_are_released_is_late_and_says_so() {
     assert_eq!(audit["cancellation_kind"], "late_void");
     assert_eq!(audit["defaulters"], json!([1, 2]));
     workspace.assert_output("round result --round 1", 1, "any node may know its result");
-    for command in ["status", "verify", "awards"] {
+    for command in [
+        "status --output a.csv",
+        "verify",
+        "verify --receipts a.csv",
+        "awards",
+    ] {
         let line = format!("carrier {command} --directory A");
         workspace.assert_output(&line, 1, "any node may know its result");
     }

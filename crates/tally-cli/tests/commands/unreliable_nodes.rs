@@ -194,6 +194,7 @@ fn other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice() {
         0,
     );
     assert_declared(start_claim(&workspace, "--directory restored"), 1);
+    assert_declared(start_claim(&workspace, "--directory C"), 1);
 
     let (sender, targets) = std::sync::mpsc::channel();
     proxies.intercept_requests(move |_, uri| sender.send(uri.to_string()).ok().and(None));

@@ -62,3 +62,16 @@ fn download_ends_although_one_node_keeps_sending_what_no_other_has() {
         assert_eq!(harness.operation.next_wakeup(), None, "{rate} bytes/s");
     }
 }
+
+#[test]
+fn page_at_a_paused_node_gets_the_result_although_its_second_node_is_down() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let order = harness.health.rank_nodes(ms(0));
+    harness.open_round(ms(1_000), |_, _| {});
+    harness.watch_until(CLOSE + ms(17_000), order[1].into(), |_, status| {
+        if status.node == order[0] {
+            (status.phase, status.claim_deadline) = (Phase::Bidding, None);
+        }
+    });
+    assert_eq!(harness.operation.status().unwrap().phase, Phase::Claiming);
+}
