@@ -7,7 +7,7 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import type { Browser, Page } from "playwright-core";
+import type { Browser, Page, Route } from "playwright-core";
 
 import {
   PASSPHRASE,
@@ -252,12 +252,16 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
   const pausedNodes = committee.nodes.slice(2);
   for (const node of pausedNodes) node.process?.kill("SIGSTOP");
   try {
+    // A bid that a node reports as stored is not uploaded again, so the first uploads are lost.
+    const dropUpload = (route: Route) => route.abort();
+    await carrier.route("**/v1/submissions*", dropUpload);
     await reviewPrice(carrier, "007", "900");
     await waitForBid(carrier, "007", "Not yet known");
     await waitUntil("the bid is uploaded", () => uploads.length > 0);
     await waitForText(visitor, "Receipts are delayed: 2 of 4 nodes answer, and 3 are needed.");
     await checkLayout(carrier, "no-quorum");
     await carrier.reload();
+    await carrier.unroute("**/v1/submissions*", dropUpload);
     const uploadCount = uploads.length;
     await unlockKey(carrier, "not the passphrase");
     await waitForText(carrier, "The passphrase is wrong.");
