@@ -12,3 +12,4 @@
 | The second of two devices exited with 1 for duplicate declarations | It now recovers those that count. | The same |
 | `--json` printed nothing for an invalid argument | The parser exited first. | `invalid_argument_is_reported_as_json` |
 | The example stopped at another device's bid | It took exit code 1 of `claim` for fatal. It lists those lanes and continues. | `python_example_bids_reconciles_receipts_and_reads_awards` |
+| `import` added unsent drafts, which the next `submit` made final unseen | It printed only their number. It lists their prices. | `import_lists_the_unsent_prices_that_it_adds` |

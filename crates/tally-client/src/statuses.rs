@@ -42,11 +42,12 @@ pub(crate) fn has_adopted_successor(status: &NodeStatus) -> bool {
         && status.proposals.iter().any(|proposal| proposal.is_adopted)
 }
 
-/// Returns whether `status` follows `other` by a step that is never taken back. A hold and the end of
-/// the claim period are each node's own judgement, so they are left out.
+/// Returns whether `status` follows `other` by a step that is never taken back. A hold and the passing
+/// of a deadline are each node's own judgement, so they are left out.
 pub(crate) fn is_irreversibly_after(status: RoundStatus, other: RoundStatus) -> bool {
     let get_position = |status: RoundStatus| {
         let phase = match status.phase {
+            Phase::Closing => Phase::Bidding,
             Phase::Concluding => Phase::Claiming,
             phase => phase,
         };

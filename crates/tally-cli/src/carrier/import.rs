@@ -8,9 +8,10 @@ use zeroize::Zeroizing;
 
 use super::confirmed::finish_encryption;
 use super::session::{DefaultRound, Options, Session};
+use super::status::format_bid_price;
 use crate::exit::ExitStatus;
 use crate::files::read_file;
-use crate::output::Output;
+use crate::output::{Output, format_table};
 
 /// Above the size of a bid and a claim with their receipts on each of 50,000 lanes.
 const MAX_BOOK_SIZE: u64 = 1 << 30;
@@ -50,6 +51,24 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         "undecided": list_ids(&report.undecided),
     });
     output.print_result(&value, || report.describe(&session.round).join("\n"));
+    let format_unsent_bid = |lane: &LaneIndex| {
+        let (saved, terms) = (&carrier.book.lanes()[lane], session.get_lane(*lane));
+        let price = saved.step().map(|step| terms.get_price(step));
+        (!saved.bid().is_sent()).then(|| [terms.id.clone(), format_bid_price(price)])
+    };
+    let rows = Vec::from_iter(
+        report
+            .added
+            .iter()
+            .chain(&report.replaced)
+            .filter_map(format_unsent_bid),
+    );
+    if !rows.is_empty() {
+        output.print_message(&format!(
+            "Warning: these bids of the file are NOT SENT. `tally carrier submit` without a sheet makes them final.\n{}",
+            format_table(["lane", "bid"], rows)
+        ));
+    }
     Ok(match report.undecided.is_empty() {
         true => ExitStatus::Success,
         false => ExitStatus::Unavailable,

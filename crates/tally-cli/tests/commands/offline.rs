@@ -55,3 +55,18 @@ fn final_awards_stay_final_after_an_unopened_round_and_offline() {
     let line = "carrier verify --award B.award --committee other.toml";
     workspace.assert_output(line, 1, "tally committee update");
 }
+
+#[test]
+fn import_lists_the_unsent_prices_that_it_adds() {
+    let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
+    workspace.write_file("prices.csv", "lane_id,price\nTIE,120\n");
+    workspace.run_command("carrier prepare prices.csv", 0);
+    workspace.run_command("carrier restore carrier/secret.key --directory laptop", 0);
+    let fingerprint = workspace.run_json("committee show", 0)["fingerprint"].take();
+    let path = format!(
+        "carrier/rounds/{:.12}-1.bids",
+        fingerprint.as_str().unwrap()
+    );
+    let line = format!("carrier import {path} --directory laptop");
+    workspace.assert_output(&line, 0, "120.00");
+}
