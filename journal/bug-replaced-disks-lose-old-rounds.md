@@ -16,4 +16,4 @@ and a lost archive made it fail whenever one peer was down.
 
 **Cost.** A new disk gets every unexported archive, however old. An ending that an earlier release's retention has deleted on all nodes stays lost; the exports have it.
 
-**Tests.** `old_rounds_survive_the_replacement_of_every_data_disk`, and those of `backfill/attempts.rs`.
+**Tests.** `old_rounds_survive_the_replacement_of_every_data_disk`, `awards_of_a_round_that_ended_after_the_last_pass_are_pending`, and those of `backfill/attempts.rs`.

@@ -26,7 +26,7 @@ const MAX_PLAN_SIZE: usize = 256 << 20;
 const MAX_PLAN_SIZE_PER_BID: usize = 128;
 
 /// Returns the largest size of the plan that starts with `prefix`, from its certified number of bids.
-fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
+pub(super) fn get_max_plan_size(chain: &Committee, mut prefix: &[u8]) -> Result<usize> {
     type Ids = Vec<BatchId>;
     let (round, _, _, _, result): (
         Option<CertifiedRound>,

@@ -18,6 +18,17 @@ use super::*;
 const ROUND: RoundId = RoundId(1);
 const CENTURY: Duration = Duration::from_secs(100 * 365 * 86_400);
 
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "backfill does not finish");
+        std::thread::sleep(Duration::from_millis(5));
+    }
+}
+
 fn copy_directory(source: &Path, target: &Path) {
     let mut command = std::process::Command::new("cp");
     assert!(
@@ -125,17 +136,10 @@ fn run_backfill_without(
         .unwrap();
 
     let _backfill = start_backfill(source, &target, alter_reply);
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while target.find_pending().is_some() {
-        assert!(Instant::now() < deadline, "backfill does not settle");
-        std::thread::sleep(Duration::from_millis(5));
-    }
+    wait_until(|| target.find_pending().is_none());
     let restored = target.storage.open_ended_round(ROUND).unwrap();
     if let Some(stored) = restored.as_ref().filter(|_| lost_file.is_some()) {
-        while StoredOutcomes::load(&*stored.files, &stored.plan).is_none() {
-            assert!(Instant::now() < deadline, "the outcomes are not restored");
-            std::thread::sleep(Duration::from_millis(5));
-        }
+        wait_until(|| StoredOutcomes::load(&*stored.files, &stored.plan).is_some());
     }
     let read_standings = |root: &Path| std::fs::read(root.join("data/round-1/standings")).ok();
     (
@@ -255,7 +259,7 @@ fn documents_do_not_replace_a_plan_that_cannot_be_read() {
         _ => {}
     });
     // A second transfer shows that the first has failed.
-    (0..2).for_each(|_| plans.recv_timeout(Duration::from_secs(120)).unwrap());
+    (0..2).for_each(|_| plans.recv_timeout(TIMEOUT).unwrap());
     assert!(path.is_symlink());
     assert_eq!(target.list_missing(), [ROUND]);
 }
@@ -311,9 +315,41 @@ fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired(
         Reply::State(state) if !observed.is_expired(ROUND) => *state = ArchiveState::Expired,
         _ => {}
     });
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })) {
-        assert!(Instant::now() < deadline, "the archive is not restored");
-        std::thread::sleep(Duration::from_millis(5));
+    wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
+}
+
+#[test]
+fn awards_of_a_round_that_ended_after_the_last_pass_are_pending() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = open_fixture("0.3.0", &directory.path().join("source"));
+    source.inspect_round(ROUND);
+    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
+    let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
+    let _backfill = start_backfill(source, &target, move |reply| {
+        if matches!(reply, Reply::Awarded(_)) {
+            _ = sender.send(Some(observed.find_pending()));
+        } else if matches!(reply, Reply::Openings(_)) {
+            _ = sender.send(None);
+        }
+    });
+    wait_until(|| target.find_pending().is_none());
+    (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
+    while let Some(pending) = pending_parts.recv_timeout(TIMEOUT).unwrap() {
+        assert!(pending.is_some());
     }
+}
+
+#[test]
+fn plan_limit_grows_only_with_the_certified_bids() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = open_fixture("0.3.0", &directory.path().join("source"));
+    let (mut plan, _) = source.storage.read_final_plan(ROUND).unwrap().unwrap();
+    let get_limit =
+        |plan: &ArchivePlan| super::restore::get_max_plan_size(&source.committee, &encode(plan));
+    assert!(get_limit(&plan).unwrap() > 256 << 20);
+    Arc::make_mut(plan.result.as_mut().unwrap()).lanes[0]
+        .bids
+        .bid_count += 1;
+    assert!(get_limit(&plan).is_err());
 }

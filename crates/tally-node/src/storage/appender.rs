@@ -7,12 +7,12 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-/// The alignment of the address, offset and length of a direct write.
-const BLOCK_SIZE: usize = 4 << 10;
+use super::record::BLOCK_SIZE;
+
 const BUFFER_SIZE: usize = 2 << 20;
 
 /// Buffers appended bytes and writes whole blocks. The file's last block is padded with zeros, and
-/// the next write repeats it with more content, as write-back from the page cache would.
+/// the next write repeats it with more content, unless [`Self::end_block`] comes first.
 pub(super) struct Appender {
     pub(super) file: File,
     /// Contains the aligned buffer.
@@ -55,6 +55,12 @@ impl Appender {
             }
         }
         Ok(())
+    }
+
+    /// Pads the last block with zeros, so that no later write repeats it.
+    pub fn end_block(&mut self) -> io::Result<()> {
+        let size = self.buffered_size.next_multiple_of(BLOCK_SIZE) - self.buffered_size;
+        self.append(&[0; BLOCK_SIZE][..size])
     }
 
     /// Writes the buffered bytes. They are durable only after a sync.

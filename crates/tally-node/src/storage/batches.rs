@@ -258,7 +258,7 @@ impl BatchWriter {
             unindexed.push(record);
             locations.extend(Location::from_record(reader, &record));
         }
-        appender.flush().with_path("write", path)?;
+        (appender.end_block().and_then(|()| appender.flush())).with_path("write", path)?;
         appender.file.sync_data().with_path("sync", path)?;
         if let [.., last] = unindexed[..]
             && unindexed.len() >= INDEX_INTERVAL

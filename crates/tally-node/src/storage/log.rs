@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 
 use super::files::{PathContext, open_or_create, sync_and_evict, sync_parent};
-use super::record::{Header, Record, RecordCodec};
+use super::record::{Header, Record, RecordCodec, align_offset};
 
 /// The file grows by this many zeros at a time. A sync that overwrites them changes no metadata, so
 /// it needs no file system journal commit. See `journal/storage.md`.
@@ -18,13 +18,13 @@ pub(super) struct Log {
     pub(super) file: File,
     path: PathBuf,
     codec: RecordCodec,
-    /// The end of the last written record.
+    /// Where the first record of `buffer` is written.
     length: u64,
     file_size: u64,
     /// Records that the next sync writes.
     buffer: Vec<u8>,
-    /// Whether bytes of an earlier run follow `length`.
-    has_old_tail: bool,
+    /// The start of the bytes of an earlier run that follow its last record.
+    old_tail_offset: Option<u64>,
     /// Whether the file has changed since its last sync.
     is_dirty: bool,
 }
@@ -60,7 +60,11 @@ impl Log {
         let mut bytes = vec![0; file_size.saturating_sub(offset) as usize];
         file.read_exact_at(&mut bytes, offset)
             .with_path("read", path)?;
-        let (payloads, length) = codec.parse_records(&bytes.into(), offset, path);
+        let bytes = Bytes::from(bytes);
+        let (payloads, end) = codec.parse_records(&bytes, offset, path);
+        let length = align_offset(end);
+        let tail = bytes.iter().skip((end - offset) as usize);
+        let is_padded = tail.take((length - end) as usize).all(|byte| *byte == 0);
         let log = Self {
             file,
             path: path.to_owned(),
@@ -68,7 +72,8 @@ impl Log {
             length,
             file_size,
             buffer: Vec::new(),
-            has_old_tail: file_size > length,
+            old_tail_offset: Some(if is_padded { length } else { end })
+                .filter(|start| *start < file_size),
             is_dirty: false,
         };
         Ok((log, payloads))
@@ -76,11 +81,11 @@ impl Log {
 
     /// A torn record's header must not outlive the records that overwrite its payload.
     fn truncate(&mut self) -> Result<()> {
-        if self.has_old_tail {
+        if let Some(offset) = self.old_tail_offset {
             self.file
-                .set_len(self.length)
+                .set_len(offset)
                 .with_path("truncate", &self.path)?;
-            (self.file_size, self.has_old_tail, self.is_dirty) = (self.length, false, true);
+            (self.file_size, self.old_tail_offset, self.is_dirty) = (offset, None, true);
         }
         Ok(())
     }
@@ -100,6 +105,8 @@ impl Log {
         self.flush()?;
         if std::mem::take(&mut self.is_dirty) {
             self.file.sync_data().with_path("sync", &self.path)?;
+            // A torn write of a later record must not reach the synced ones.
+            self.length = align_offset(self.length);
         }
         Ok(())
     }

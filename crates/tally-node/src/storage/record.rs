@@ -18,8 +18,23 @@ use super::files::{PathContext, allow_missing, replace_file, sync_and_evict};
 /// The first bytes of a header. The last one is the format version.
 const MARKER: [u8; 4] = *b"TLR\x01";
 pub(super) const HEADER_SIZE: usize = 64;
+/// The most that a power loss tears. Writes that follow a sync start at a multiple of it.
+pub(super) const BLOCK_SIZE: usize = 4 << 10;
 const CHECKSUM_OFFSET: usize = 49;
 const SEARCH_WINDOW_SIZE: usize = 64 << 10;
+
+/// Returns the first start of a block at or after `offset`.
+pub(super) fn align_offset(offset: u64) -> u64 {
+    offset.next_multiple_of(BLOCK_SIZE as u64)
+}
+
+/// Logs the bytes from `offset` to `record`, unless they can be the padding of a block.
+fn report_gap(path: &Path, offset: u64, record: &Record) {
+    if ![offset, align_offset(offset)].contains(&record.offset) {
+        let byte_count = record.offset - offset;
+        tracing::warn!(path = %path.display(), offset, byte_count, "skipped damaged bytes");
+    }
+}
 
 /// What precedes a record's payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -111,7 +126,7 @@ impl RecordCodec {
                 }
                 offset += 1;
             }
-            window_size = SEARCH_WINDOW_SIZE;
+            window_size = SEARCH_WINDOW_SIZE.min(2 * window_size + BLOCK_SIZE);
         }
         Ok(None)
     }
@@ -132,10 +147,7 @@ impl RecordCodec {
             .find_header(file, offset, end)
             .with_path("read", path)?
         {
-            if record.offset > offset {
-                let byte_count = record.offset - offset;
-                tracing::warn!(path = %path.display(), offset, byte_count, "skipped damaged bytes");
-            }
+            report_gap(path, offset, &record);
             offset = record.end();
             records.extend((offset <= end).then_some(record));
         }
@@ -157,9 +169,7 @@ impl RecordCodec {
                 .get(range.clone())
                 .is_some_and(|payload| blake3::hash(payload) == record.header.digest)
             {
-                if record.offset > end {
-                    tracing::warn!(path = %path.display(), offset = end, byte_count = record.offset - end, "skipped damaged bytes");
-                }
+                report_gap(path, end, &record);
                 payloads.push(bytes.slice(range));
                 end = record.end();
             }

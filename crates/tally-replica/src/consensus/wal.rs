@@ -16,6 +16,8 @@ use crate::Write;
 use crate::context::{Context, WriteTicket};
 
 const ROTATION_SIZE: usize = 1 << 20;
+/// The least that a frame counts towards [`ROTATION_SIZE`], since the host pads each sync to 4 KiB.
+const MIN_FRAME_SIZE: usize = 512;
 
 /// A step of a view that ends by timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -72,7 +74,10 @@ impl Wal {
     /// Loads stored frames, and returns the commits in them.
     pub fn load(frames: &[Bytes]) -> (Self, Vec<Commit>) {
         let mut log = Self {
-            file_size: frames.iter().map(Bytes::len).sum(),
+            file_size: frames
+                .iter()
+                .map(|frame| frame.len().max(MIN_FRAME_SIZE))
+                .sum(),
             ..Self::default()
         };
         let mut commits = Vec::new();
@@ -161,7 +166,7 @@ impl Wal {
             commits,
             records: std::mem::take(&mut self.unwritten_records),
         });
-        self.file_size += bytes.len();
+        self.file_size += bytes.len().max(MIN_FRAME_SIZE);
         self.frame_ticket = context.write(Write::Votes(bytes.into()));
     }
 

@@ -13,7 +13,7 @@ use tally_protocol::{Conclusion, Digest};
 use tally_replica::{Batch, BatchId, BatchSource, Write};
 use tempfile::TempDir;
 
-use super::record::{HEADER_SIZE, Header};
+use super::record::{BLOCK_SIZE, HEADER_SIZE, Header};
 use super::*;
 use crate::test_support::{create_batch, create_committee, create_key};
 
@@ -73,10 +73,11 @@ fn write_group(store: &mut impl Store, writes: impl IntoIterator<Item = Write>) 
     store.sync().unwrap();
 }
 
-/// Returns batches of equal size, and the size of one record.
+/// Returns batches whose records each fill one block, and the size of one record.
 fn create_batches(count: u8) -> (Vec<Arc<Batch>>, u64) {
+    let bid_size = BLOCK_SIZE - HEADER_SIZE - create_batch(&[]).bytes().len();
     let batches: Vec<_> = (0..count)
-        .map(|index| create_batch(&[index; 1000]))
+        .map(|index| create_batch(&vec![!index; bid_size]))
         .collect();
     let record_size = HEADER_SIZE + batches[0].bytes().len();
     (batches, record_size as u64)
@@ -255,7 +256,7 @@ fn record_embedded_in_a_payload_is_not_found_after_damage() {
         &mut disk.open_round().data_store,
         [Write::Commit(copy.into()), Write::Commit("last".into())],
     );
-    disk.flip_byte("data/round-1/commits", HEADER_SIZE as u64 + 5);
+    disk.flip_byte("data/round-1/commits", BLOCK_SIZE as u64);
     assert_eq!(disk.open_round().state.commits, ["first", "last"]);
 }
 
@@ -570,6 +571,44 @@ fn write_that_is_not_synced_becomes_a_stall() {
     });
     store.sync().unwrap();
     assert!(has_stalled && !timer.is_stalled());
+}
+
+#[test]
+fn torn_block_of_a_later_write_destroys_no_synced_record() {
+    for has_restart in [false, true] {
+        let (disk, batches) = (Disk::new(), [b"a", b"b"].map(|bid| create_batch(bid)));
+        let store_group = |round: &mut OpenRound, index: usize| {
+            let bytes = Bytes::from(index.to_string());
+            write_group(
+                &mut round.data_store,
+                [
+                    Write::Batch(batches[index].clone()),
+                    Write::Commit(bytes.clone()),
+                ],
+            );
+            write_group(&mut round.key_store, [Write::Votes(bytes)]);
+        };
+        let mut round = disk.open_round();
+        store_group(&mut round, 0);
+        let paths = [SEGMENT, "data/round-1/commits", "keys/round-1/votes-0"]
+            .map(|name| disk.get_path(name));
+        let synced = paths.clone().map(|path| fs::read(path).unwrap());
+        if has_restart {
+            round = disk.open_round();
+        }
+        store_group(&mut round, 1);
+        for (path, synced) in paths.iter().zip(synced) {
+            let mut bytes = fs::read(path).unwrap();
+            let blocks = bytes.chunks_mut(BLOCK_SIZE).zip(synced.chunks(BLOCK_SIZE));
+            blocks
+                .filter(|(new, old)| new != old)
+                .for_each(|(new, _)| new.fill(0xff));
+            fs::write(path, bytes).unwrap();
+        }
+        let state = disk.open_round().state;
+        assert!(state.batches.starts_with(&[batches[0].id()]));
+        assert_eq!([state.commits, state.votes], [["0"], ["0"]]);
+    }
 }
 
 proptest! {
