@@ -7,5 +7,6 @@ Found by a model that tested release 0.3.0 on node processes.
 **Cause.** A weak quorum's `expired` was final.
 
 **Fix.** A node keeps asking until its own period is over, and until then any offer wins.
+A second model showed that `/ready` still passed meanwhile, so that the next replacement lost the round. Within its own period, the archive is now missing while a peer is silent or offers it.
 
 **Test.** `archive_within_the_own_period_is_restored_after_peers_have_called_it_expired`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tally_protocol::{Certificate, Checkpoint, RoundId};
-use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica};
+use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica, Write};
 use tokio::time::Instant;
 
 use crate::backfill::{Backfill, Inventory};
@@ -139,6 +139,9 @@ impl Host {
             }
             let actions = current.replica.poll_actions(get_now());
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();
+            if (actions.iter()).any(|action| matches!(action, Action::Write(Write::Commit(_)))) {
+                self.storage.confirm_committee()?;
+            }
             let has_messages = actions
                 .iter()
                 .any(|action| matches!(action, Action::Send(..)));

@@ -394,7 +394,8 @@ async fn enforce_retention(api: Arc<Api>, period: Duration) {
             Ok(false) => {}
             Ok(true) => api.release_archives(),
             Err(error) => {
-                tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds")
+                tracing::error!(error = format!("{error:#}"), "cannot delete expired rounds");
+                api.release_archives();
             }
         }
         tokio::time::sleep(RETENTION_INTERVAL).await;

@@ -160,10 +160,11 @@ impl Inventory {
         let (storage, summary, end_time) =
             (&self.storage, &mut state.summary, self.get_end_time(round));
         summary.end_time = storage.get_checkpoint(round).map(|_| end_time);
+        let _guard = storage.pause_retention();
+        if self.is_past_retention(round)? {
+            state.archive = ArchiveState::Expired;
+        }
         let Some(stored) = storage.open_ended_round(round)? else {
-            if self.is_past_retention(round)? {
-                state.archive = ArchiveState::Expired;
-            }
             if let Some((plan, _)) = storage.read_documents(round)? {
                 (summary.has_documents, summary.has_manifest) = (true, plan.round.is_some());
             }

@@ -79,16 +79,23 @@ impl Repair<'_> {
     }
 
     /// Fetches the blocks of each peer whose list differs. The list is complete once it includes the
-    /// intact lists of a quorum, since one of those nodes is honest and has signed the checkpoint.
+    /// intact lists of a quorum, since one of those nodes is honest and has signed the checkpoint, or
+    /// the complete lists of a weak quorum.
     fn merge_lists(&mut self, reports: &Reports) -> Result<()> {
         let holders =
             reports.select_peers(|report| matches!(report.archive, ArchiveState::Complete { .. }));
+        let complete = reports
+            .select_by_summary(|summary| summary.outcomes.is_some_and(|list| list.is_complete));
+        let weak_quorum = self.client.inventory.committee.weak_quorum();
         let (mut merged, mut previous_count) = (NodeSet::default(), None);
         loop {
             let own = self.merger.get_summary();
             if own.is_complete {
                 return Ok(());
-            } else if own.is_intact && self.client.is_quorum(merged.len()) {
+            } else if own.is_intact
+                && (self.client.is_quorum(merged.len())
+                    || merged.intersection(complete).len() >= weak_quorum)
+            {
                 let write = self.merger.mark_complete();
                 return self.store_writes([write]);
             } else if previous_count.replace(own.certified_count) == Some(own.certified_count) {

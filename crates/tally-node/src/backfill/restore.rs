@@ -65,10 +65,16 @@ impl Client {
         });
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. })
             && exporters.len() >= self.inventory.committee.weak_quorum()
-            && (is_past_period || sources.is_empty());
+            && (is_past_period || sources.is_empty() && reports.by_peer.len() == self.peers.len());
         self.attempt_part(round, Part::Archive, (reports, sources), || {
             if has_expired && state.archive == ArchiveState::Missing {
                 return self.inventory.storage.mark_expired(round).map(|()| true);
+            } else if state.archive == ArchiveState::Expired
+                && !is_past_period
+                && !sources.is_empty()
+            {
+                self.inventory.storage.unmark_expired(round)?;
+                self.inventory.update_state(round);
             }
             let restore_archive =
                 |peer| self.restore_archive(round, peer, sources, reports.end_time);

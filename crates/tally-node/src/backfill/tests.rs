@@ -313,6 +313,11 @@ fn archive_within_the_own_period_is_restored_after_peers_have_called_it_expired(
     let observed = target.clone();
     let _backfill = start_backfill(source, &target, move |reply| match reply {
         Reply::State(state) if !observed.is_expired(ROUND) => *state = ArchiveState::Expired,
+        Reply::Batches(_) => assert!(
+            observed
+                .find_pending()
+                .is_some_and(|part| part.contains("archive"))
+        ),
         _ => {}
     });
     wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
@@ -352,4 +357,47 @@ fn plan_limit_grows_only_with_the_certified_bids() {
         .bids
         .bid_count += 1;
     assert!(get_limit(&plan).is_err());
+}
+
+#[test]
+fn read_error_does_not_make_an_exported_and_expired_archive_missing() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("fixture");
+    let mut inventory = Arc::into_inner(open_fixture("0.3.0", &root)).unwrap();
+    inventory.retention_period = Duration::ZERO;
+    let (round, mut checkpoint) = (RoundId(2), inventory.storage.get_checkpoint(ROUND).unwrap());
+    checkpoint.statement.round = round;
+    inventory
+        .storage
+        .end_round(checkpoint, Timestamp(0))
+        .unwrap();
+    inventory.storage.mark_exported(round, "elsewhere").unwrap();
+    let path = root.join("data/round-2/archive-plan");
+    std::fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    inventory.inspect_round(round);
+    assert!(inventory.is_expired(round));
+}
+
+#[test]
+fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] =
+        ["source", "target"].map(|name| open_fixture("0.3.0", &directory.path().join(name)));
+    let stored = source.storage.open_ended_round(ROUND).unwrap().unwrap();
+    let write = tally_replica::OutcomeMerger::load(&*stored.files, &stored.plan).mark_complete();
+    stored.files.cache.write(write).unwrap();
+    source.inspect_round(ROUND);
+    std::fs::remove_file(directory.path().join("target/data/round-1/commits")).unwrap();
+    let reply_count = AtomicUsize::new(0);
+    // One of the three peers has deleted the round.
+    let _backfill = start_backfill(source, &target, move |reply| match reply {
+        Reply::Summary(summary) if reply_count.fetch_add(1, Ordering::Relaxed) % 3 == 2 => {
+            summary.outcomes = None
+        }
+        _ => {}
+    });
+    wait_until(|| target.find_pending().is_none());
+    let summary = target.get_round_state(ROUND).unwrap().summary;
+    assert!(summary.outcomes.unwrap().is_complete);
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::Ordering;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use super::{Storage, SuccessionKeys};
 const FILE_NAME: &str = "committees.toml";
 const CHECKSUM_PREFIX: &str = "\n# BLAKE3: ";
 
-fn read_stored_chain(key_directory: &Path) -> Result<Option<Committee>> {
+pub(super) fn read_stored_chain(key_directory: &Path) -> Result<Option<Committee>> {
     let path = key_directory.join(FILE_NAME);
     let Some(bytes) = allow_missing(fs::read(&path)).with_path("read", &path)? else {
         return Ok(None);
@@ -106,8 +107,18 @@ impl Storage {
         SuccessionKeys::new(&self.key_rounds.directory)
     }
 
+    /// Notes that a quorum runs this committee, and erases the succession keys of earlier ones. Without a
+    /// certificate, only that shows that the node was not started with a wrong file.
+    pub fn confirm_committee(&self) -> Result<()> {
+        if self.is_confirmed.swap(true, Ordering::Relaxed) {
+            return Ok(());
+        }
+        let chain = self.chain.upgradable_read();
+        self.get_succession_keys().erase_retired_keys(&chain.0)
+    }
+
     /// Durably replaces the chain with what `update` makes of it, and then erases the succession
-    /// keys of replaced committees.
+    /// keys of committees that a certified or confirmed one has replaced.
     pub fn update_chain(&self, update: impl FnOnce(&Committee) -> Committee) -> Result<()> {
         let mut chain = self.chain.upgradable_read();
         let updated = update(&chain.0);
@@ -119,7 +130,9 @@ impl Storage {
             &self.key_rounds.directory.join(FILE_NAME),
             &[&text, format_checksum(&text).as_bytes()],
         )?;
-        self.get_succession_keys().erase_retired_keys(&updated)?;
+        if updated.succession().is_some() || self.is_confirmed.load(Ordering::Relaxed) {
+            self.get_succession_keys().erase_retired_keys(&updated)?;
+        }
         chain.with_upgraded(|chain| *chain = (updated, text));
         Ok(())
     }

@@ -15,7 +15,7 @@ use super::index::{IndexWriter, read_prefix};
 use super::log::Log;
 use super::record::{Record, RecordCodec};
 
-const LOG_FILE_NAME: &str = "commits";
+pub(super) const LOG_FILE_NAME: &str = "commits";
 const INDEX_FILE_NAME: &str = "commit-index";
 /// The files that retention deletes.
 pub(super) const FILE_NAMES: [&str; 2] = [LOG_FILE_NAME, INDEX_FILE_NAME];

@@ -43,7 +43,7 @@ impl Storage {
     }
 
     /// Selects the ending from the records of the archive, unless one of them is missing.
-    fn derive_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
+    pub(super) fn derive_ending(&self, round: RoundId) -> Result<Option<PublishedEnding>> {
         Ok(self.open_ended_round(round)?.and_then(|stored| {
             let batches = (stored.plan.records.iter()).map(|id| stored.files.read_batch(id));
             let batches = batches.collect::<Option<Vec<_>>>()?;
@@ -62,10 +62,5 @@ impl Storage {
             None => self.derive_ending(round),
             stored => Ok(stored),
         }
-    }
-
-    /// Stores the ending of the archive of `round` apart from its batches.
-    pub(super) fn preserve_ending(&self, round: RoundId) -> Result<()> {
-        (self.derive_ending(round)?).map_or(Ok(()), |ending| self.store_ending(&ending))
     }
 }

@@ -4,9 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Committee, RoundId, SigningKey};
+use tally_protocol::{Committee, Digest, RoundId, SigningKey};
 
+use super::chain::read_stored_chain;
+use super::commits::LOG_FILE_NAME;
 use super::files::{PathContext, Series, allow_missing, check_existence, sync_directory};
 use super::keys::{erase_round, has_key_share};
 use super::owner::Owner;
@@ -29,8 +32,10 @@ impl Storage {
             Owner::new(committee, identity.public_key()),
             RecordCodec::new(identity),
         );
-        let in_keys = owner.check_directory(key_directory)?;
-        let in_data = owner.check_directory(data_directory)?;
+        let unused_successor =
+            find_unused_successor(&owner, [key_directory, data_directory], codec)?;
+        let in_keys = owner.check_directory(key_directory, unused_successor)?;
+        let in_data = owner.check_directory(data_directory, unused_successor)?;
         let next_round = read_next_round([key_directory, data_directory], codec)?;
         Self::check_chain(key_directory, committee, next_round)?;
         let Some(previous) = in_data.or(in_keys) else {
@@ -38,7 +43,11 @@ impl Storage {
         };
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
         if in_data.is_some() {
-            check_first_round(&owner, &data_rounds, codec)?;
+            check_first_round(
+                owner.first_round.max(previous.first_round),
+                &data_rounds,
+                codec,
+            )?;
         }
         let is_certified_successor = |link: &Committee| {
             link.succession().is_some()
@@ -68,6 +77,38 @@ impl Storage {
     }
 }
 
+/// Reads a log without changing it.
+fn read_records(path: &Path, codec: RecordCodec) -> Result<Vec<Bytes>> {
+    let bytes = allow_missing(fs::read(path)).with_path("read", path)?;
+    Ok(codec
+        .parse_records(&bytes.unwrap_or_default().into(), 0, path)
+        .0)
+}
+
+/// Returns the uncertified committee that has replaced that of `owner` on this node, if the node has
+/// seen it decide nothing.
+fn find_unused_successor(
+    owner: &Owner,
+    directories: [&Path; 2],
+    codec: RecordCodec,
+) -> Result<Option<Digest>> {
+    let [key_directory, data_directory] = directories;
+    let is_successor = |stored: &Committee| {
+        stored.succession().is_none()
+            && stored.predecessor().map(Committee::id) == Some(&owner.committee)
+    };
+    let Some(successor) = read_stored_chain(key_directory)?.filter(is_successor) else {
+        return Ok(None);
+    };
+    let round = successor.file().first_round;
+    let path = Series::new(data_directory, ROUND_PREFIX)
+        .get_path(round.0)
+        .join(LOG_FILE_NAME);
+    let is_unused =
+        read_next_round(directories, codec)? <= round && read_records(&path, codec)?.is_empty();
+    Ok(is_unused.then_some(*successor.id()))
+}
+
 /// Returns the round after the last checkpoint of either directory.
 fn read_next_round(
     [key_directory, data_directory]: [&Path; 2],
@@ -78,9 +119,7 @@ fn read_next_round(
         key_directory.join(LAST_ENDING_FILE_NAME),
         data_directory.join(CHECKPOINTS_FILE_NAME),
     ] {
-        let bytes = allow_missing(fs::read(&path)).with_path("read", &path)?;
-        let (records, _) = codec.parse_records(&bytes.unwrap_or_default().into(), 0, &path);
-        for record in records {
+        for record in read_records(&path, codec)? {
             round = round.max(decode_versioned::<Ending>(&record)?.round().next());
         }
     }
@@ -93,8 +132,7 @@ fn has_items(directory: &Path, codec: RecordCodec) -> Result<bool> {
     Ok(ids.iter().any(|id| id.kind.is_some()))
 }
 
-fn check_first_round(owner: &Owner, data_rounds: &Series, codec: RecordCodec) -> Result<()> {
-    let round = owner.first_round;
+fn check_first_round(round: RoundId, data_rounds: &Series, codec: RecordCodec) -> Result<()> {
     ensure!(
         !has_items(&data_rounds.get_path(round.0), codec)?,
         "the previous committee has taken bids in round {round}; the new committee's first_round \
@@ -111,16 +149,18 @@ pub(super) fn claim_directories(
     data_rounds: &Series,
     codec: RecordCodec,
 ) -> Result<()> {
-    let succeeds_in_keys = owner.check_directory(&key_rounds.directory)?.is_some();
-    let succeeds_in_data = owner.check_directory(&data_rounds.directory)?.is_some();
-    let round = owner.first_round;
+    let directories = [&*key_rounds.directory, &data_rounds.directory];
+    let unused_successor = find_unused_successor(owner, directories, codec)?;
+    let in_keys = owner.check_directory(&key_rounds.directory, unused_successor)?;
+    let in_data = owner.check_directory(&data_rounds.directory, unused_successor)?;
+    let round = (owner.first_round).max(in_data.or(in_keys).unwrap_or(*owner).first_round);
     let (key_path, data_path) = (key_rounds.get_path(round.0), data_rounds.get_path(round.0));
-    if succeeds_in_data && check_existence(&data_path)? {
-        check_first_round(owner, data_rounds, codec)?;
+    if in_data.is_some() && check_existence(&data_path)? {
+        check_first_round(round, data_rounds, codec)?;
         fs::remove_dir_all(&data_path).with_path("delete", &data_path)?;
         sync_directory(&data_rounds.directory)?;
     }
-    if succeeds_in_keys && check_existence(&key_path)? {
+    if in_keys.is_some() && check_existence(&key_path)? {
         erase_round(&key_path)?;
     }
     owner.write(&key_rounds.directory)?;

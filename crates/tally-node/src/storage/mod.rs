@@ -26,6 +26,7 @@ mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use anyhow::{Context, Result};
@@ -97,6 +98,9 @@ pub(crate) struct Storage {
     endings: RwLock<Vec<Ending>>,
     /// Locked while a round's `ending` file is written.
     ending_lock: Mutex<()>,
+    retention_lock: Mutex<()>,
+    /// Whether a quorum has been seen to run the committee.
+    is_confirmed: AtomicBool,
     damaged_rounds: Arc<Mutex<BTreeSet<RoundId>>>,
     /// The rounds of which a read has found a part missing since their last inspection.
     suspect_rounds: Mutex<BTreeSet<RoundId>>,
@@ -144,6 +148,8 @@ impl Storage {
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
             ending_lock: Mutex::default(),
+            retention_lock: Mutex::default(),
+            is_confirmed: AtomicBool::new(false),
             damaged_rounds: Arc::default(),
             suspect_rounds: Mutex::default(),
             suspect_awards: Arc::default(),

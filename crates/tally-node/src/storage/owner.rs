@@ -34,7 +34,12 @@ impl Owner {
     }
 
     /// Checks that this owner may use `directory`, and returns the earlier owner that it succeeds there.
-    pub fn check_directory(&self, directory: &Path) -> Result<Option<Self>> {
+    /// It may take the directory back from `unused_successor`.
+    pub fn check_directory(
+        &self,
+        directory: &Path,
+        unused_successor: Option<Digest>,
+    ) -> Result<Option<Self>> {
         let (name, path) = (directory.display(), directory.join(FILE_NAME));
         let last_round = Series::new(directory, ROUND_PREFIX).list_numbers()?.pop();
         let Some(text) = allow_missing(fs::read_to_string(&path)).with_path("read", &path)? else {
@@ -59,7 +64,7 @@ impl Owner {
         }
         let lowest_round = stored.first_round.max(RoundId(last_round.unwrap_or(0)));
         ensure!(
-            self.first_round >= lowest_round,
+            self.first_round >= lowest_round || unused_successor == Some(stored.committee),
             "{name} belongs to committee {}, but the committee file has fingerprint {}; a \
              committee that succeeds it needs a first_round of at least {lowest_round}, not {}",
             stored.committee,

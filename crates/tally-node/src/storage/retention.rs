@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::MutexGuard;
 use serde::{Deserialize, Serialize};
 use tally_protocol::api::encode_base64;
 use tally_protocol::{RoundId, Timestamp};
@@ -71,6 +72,13 @@ impl Storage {
         replace_file(&self.get_expiry_marker_path(round), &[])
     }
 
+    pub fn unmark_expired(&self, round: RoundId) -> Result<()> {
+        let path = self.get_expiry_marker_path(round);
+        allow_missing(fs::remove_file(&path))
+            .with_path("delete", &path)
+            .map(drop)
+    }
+
     pub fn is_marked_expired(&self, round: RoundId) -> Result<bool> {
         check_existence(&self.get_expiry_marker_path(round))
     }
@@ -116,28 +124,46 @@ impl Storage {
     /// `now`. The plan, the ending and the awards stay, so the round's documents are still served.
     /// It returns whether anything was deleted.
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
-        let mut has_deleted = false;
+        let (mut has_deleted, mut first_error) = (false, None);
         for stored in self.list_ended_rounds()? {
             if !stored.is_exported || stored.batch_bytes == 0 || now < stored.end_time + period {
                 continue;
             }
-            self.preserve_ending(stored.round)?;
-            let directory = self.data_rounds.get_path(stored.round.0);
-            let names = ["omissions", "announcements"]
-                .into_iter()
-                .chain(super::commits::FILE_NAMES)
-                .chain(super::cache::FILE_NAMES);
-            for path in names
-                .map(|name| directory.join(name))
-                .chain(Series::new(&directory, INDEX_PREFIX).list_paths()?)
-                .chain(self.list_segments(stored.round)?)
-            {
-                allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
+            match self.delete_bids(stored.round) {
+                Ok(()) => {
+                    tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids")
+                }
+                Err(error) => _ = first_error.get_or_insert(error),
             }
-            tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids");
             has_deleted = true;
         }
-        Ok(has_deleted)
+        first_error.map_or(Ok(has_deleted), Err)
+    }
+
+    /// Keeps retention from deleting files until the result is dropped.
+    pub fn pause_retention(&self) -> MutexGuard<'_, ()> {
+        self.retention_lock.lock()
+    }
+
+    /// An ending that cannot be stored does not keep the bids, since peers and the export have it.
+    fn delete_bids(&self, round: RoundId) -> Result<()> {
+        let _guard = self.pause_retention();
+        let unstored_ending = (self.derive_ending(round))
+            .map(|ending| ending.filter(|ending| self.store_ending(ending).is_err()));
+        let directory = self.data_rounds.get_path(round.0);
+        let names = ["omissions", "announcements"]
+            .into_iter()
+            .chain(super::commits::FILE_NAMES)
+            .chain(super::cache::FILE_NAMES);
+        for path in names
+            .map(|name| directory.join(name))
+            .chain(Series::new(&directory, INDEX_PREFIX).list_paths()?)
+            .chain(self.list_segments(round)?)
+        {
+            allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
+        }
+        // A full disk has space now.
+        unstored_ending?.map_or(Ok(()), |ending| self.store_ending(&ending))
     }
 }
 

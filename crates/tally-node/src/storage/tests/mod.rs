@@ -454,6 +454,10 @@ fn later_committee_starts_its_first_round_empty() {
         (RoundId(3), 1)
     );
     assert!(state.commits.is_empty() && state.secrets.is_none());
+    write_group(
+        &mut storage.open_round().unwrap().data_store,
+        [Write::Commit("new committee".into())],
+    );
     drop(storage);
     assert!(
         get_error(disk.open_as(1, &create_committee(&[1, 2, 3], 1)))
@@ -609,6 +613,69 @@ fn torn_block_of_a_later_write_destroys_no_synced_record() {
         assert!(state.batches.starts_with(&[batches[0].id()]));
         assert_eq!([state.commits, state.votes], [["0"], ["0"]]);
     }
+}
+
+#[test]
+fn start_with_an_uncertified_successor_can_be_undone_until_a_quorum_runs_it() {
+    let (disk, (batches, _), secret) = (Disk::new(), create_batches(1), create_key(9));
+    let mut file = create_committee(&[1, 2, 3], 1).file().clone();
+    file.members[0].succession_key = Some(tally_protocol::SuccessionKey::new(
+        &create_key(1),
+        secret.public_key(),
+    ));
+    let first = Committee::new(file).unwrap();
+    let second = create_committee(&[1, 2, 4], 2).continue_chain(&first);
+    disk.store_batches(&[&batches]);
+    (disk
+        .open_storage()
+        .end_round(create_checkpoint(1), Timestamp(0)))
+    .unwrap();
+    SuccessionKeys::new(&disk.get_path("keys"))
+        .add_key(&secret)
+        .unwrap();
+    let start_node = |committee| {
+        Storage::check_owner(
+            [&disk.get_path("keys"), &disk.get_path("data")],
+            committee,
+            &create_key(1),
+            None,
+        )
+        .unwrap();
+        let storage = disk.open_as(1, committee).unwrap();
+        drop(storage.open_round().unwrap());
+        storage
+    };
+    drop(start_node(&second));
+    assert!(!start_node(&first).lacks_succession_key);
+    assert!(disk.get_path(SEGMENT).exists());
+    start_node(&second).confirm_committee().unwrap();
+    assert!(!disk.get_path("keys/succession-0").exists());
+}
+
+#[test]
+fn error_in_one_round_does_not_stop_retention() {
+    let (disk, (batches, _)) = (Disk::new(), create_batches(1));
+    for round in 1..=2 {
+        disk.store_batches(&[&batches]);
+        let storage = disk.open_storage();
+        storage
+            .end_round(create_checkpoint(round), Timestamp(0))
+            .unwrap();
+        storage.mark_exported(RoundId(round), "elsewhere").unwrap();
+    }
+    let (storage, path) = (
+        disk.open_storage(),
+        disk.get_path("data/round-1/archive-plan"),
+    );
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    assert!(
+        get_error(storage.delete_expired_rounds(Duration::ZERO, Timestamp(1)))
+            .contains("archive-plan")
+    );
+    assert_eq!(
+        [1, 2].map(|round| storage.has_batches(RoundId(round)).unwrap()),
+        [false; 2]
+    );
 }
 
 proptest! {
