@@ -581,3 +581,32 @@ fn archive_of_another_network_is_no_export() {
         "another checkpoint",
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a carrier is not told that its round was abandoned")]
+fn known_issue_abandoned_round_is_reported_to_its_carriers() {
+    let mut workspace = cancel_first_round();
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.write_file("A.csv", "lane_id,price\nONE,1100\n");
+    workspace.run_command("carrier submit A.csv --directory A", 0);
+    workspace.assemble_firms(
+        &[1, 2, 3, 4],
+        "exchange.key",
+        "--first-round 3 --previous committee.toml",
+    );
+    for name in (1..=4).map(|node| format!("node-{node}.toml")) {
+        workspace.write_file(
+            &name,
+            format!("abandoned_round = 2\n{}", workspace.read_text(&name)),
+        );
+    }
+    workspace.restart_nodes(&[1, 2, 3, 4]);
+    let output = workspace
+        .create_command("carrier status --round 2 --directory A")
+        .output()
+        .unwrap();
+    assert!(
+        output.status.code() == Some(1),
+        "known issue: a carrier is not told that its round was abandoned: {output:?}"
+    );
+}

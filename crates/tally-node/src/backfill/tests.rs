@@ -389,10 +389,16 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
     stored.files.cache.write(write).unwrap();
     source.inspect_round(ROUND);
     std::fs::remove_file(directory.path().join("target/data/round-1/commits")).unwrap();
-    let reply_count = AtomicUsize::new(0);
-    // One of the three peers has deleted the round.
+    // Among seven nodes with a threshold of 5, three peers have the round.
+    let mut target = Arc::into_inner(target).unwrap();
+    let mut file = crate::test_support::create_committee(&[1, 2, 3, 4, 5, 6, 7], 1)
+        .file()
+        .clone();
+    (file.threshold, file.members[0].public_key) = (5, target.identity.public_key());
+    target.committee = Committee::new(file).unwrap();
+    let (target, reply_count) = (Arc::new(target), AtomicUsize::new(0));
     let _backfill = start_backfill(source, &target, move |reply| match reply {
-        Reply::Summary(summary) if reply_count.fetch_add(1, Ordering::Relaxed) % 3 == 2 => {
+        Reply::Summary(summary) if reply_count.fetch_add(1, Ordering::Relaxed) % 2 == 1 => {
             summary.outcomes = None
         }
         _ => {}
