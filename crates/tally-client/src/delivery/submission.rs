@@ -54,7 +54,7 @@ pub(super) struct Delivery {
     batch: Option<Digest>,
     /// Whether a node has said that enough nodes hold it to keep the set open.
     is_replicated: bool,
-    /// Whether the last node to say that it holds the submission had no quorum.
+    /// Whether the last node to say that it holds the submission had no quorum, but was not isolated.
     is_quorum_lost: bool,
     /// The nodes that have answered `missing`, and are asked again. No later question cancels that.
     confirming: NodeSet,
@@ -71,6 +71,8 @@ pub(super) struct Delivery {
     uploaded: NodeSet,
     /// The nodes that answered with a final error.
     rejecting: NodeSet,
+    /// Once a node has deleted the round, the nodes that may still have it.
+    unasked_holders: Option<NodeSet>,
     is_over_quota: bool,
     budget: Budget,
     next_poll_at: Duration,
@@ -102,6 +104,7 @@ impl Delivery {
             tried: NodeSet::default(),
             uploaded: NodeSet::default(),
             rejecting: NodeSet::default(),
+            unasked_holders: None,
             is_over_quota: false,
             budget: Budget::default(),
             next_poll_at: Duration::ZERO,
@@ -160,7 +163,7 @@ impl Delivery {
     pub fn send_requests(&mut self, context: &mut Context, may_ask: bool) -> bool {
         // A final error is unsigned, so it ends the delivery but proves no verdict.
         if self.rejecting.len() >= context.health.committee.weak_quorum() {
-            return false;
+            return self.ask_remaining_nodes(context);
         }
         if self.tracker.is_complete() {
             return self.check_late_items(context);
@@ -232,6 +235,23 @@ impl Delivery {
         );
         self.send_polls(context, may_ask);
         true
+    }
+
+    /// Asks each node once that may not have deleted the round, and returns whether one is awaited.
+    fn ask_remaining_nodes(&mut self, context: &mut Context) -> bool {
+        let Some(unasked) = self.unasked_holders.filter(|_| !self.tracker.is_complete()) else {
+            return false;
+        };
+        self.cancel_attempts(context, |attempt| attempt.purpose != Purpose::FirstQuery);
+        let answered = self.rejecting.union(self.tracker.get_refusing_nodes());
+        let count = MAX_PARALLEL_ASKS.saturating_sub(self.attempts.len());
+        let nodes: NodeSet = unasked.difference(answered).iter().take(count).collect();
+        self.unasked_holders = Some(unasked.difference(nodes));
+        for node in nodes.iter() {
+            let ids = self.tracker.get_unknown_ids();
+            self.start_query(context, node, Purpose::FirstQuery, ids, FETCH_WAIT);
+        }
+        !self.attempts.is_empty()
     }
 
     /// Returns when to copy a stalled upload of the last moments, if there is one and nothing else to send.
@@ -589,6 +609,10 @@ impl Delivery {
                 .health
                 .demote_node(node, context.now + DECLINE_DELAY);
         }
+        if error.code == ErrorCode::RoundEnded {
+            self.unasked_holders
+                .get_or_insert(context.health.committee.nodes());
+        }
         if !error.code.is_retryable() {
             self.rejecting.insert(node);
         }
@@ -682,7 +706,7 @@ impl Delivery {
             if let Some(storage) = storage {
                 context.health.record_success();
                 self.batch = storage.batch.or(self.batch);
-                self.is_quorum_lost = !storage.has_quorum;
+                self.is_quorum_lost = !storage.has_quorum && !storage.is_lagging;
                 self.is_replicated |=
                     storage.state == StorageState::Replicated && !storage.is_lagging;
                 if attempt.is_upload() && !storage.is_lagging {

@@ -1,10 +1,10 @@
 //! The failover rules in the committee model. All times are simulated.
 
-use tally_client::{Call, Command, DeliveryOptions, NodeHealth, Operation, Transfer};
+use tally_client::{Call, Command, DeliveryOptions, NodeHealth, Operation, Response, Transfer};
 use tally_protocol::Reason;
-use tally_protocol::api::ErrorCode;
+use tally_protocol::api::{ApiError, ErrorCode};
 
-use crate::fixture::{create_offline_committee, create_submission};
+use crate::fixture::{accept_items, create_offline_committee, create_submission};
 use crate::model::{Fault, Scenario, ms};
 
 /// Returns 200 submissions over two seconds, from one shared client and from 200 new ones.
@@ -381,4 +381,33 @@ fn answer_that_fills_the_downlink_postpones_questions_for_half_of_the_time_left(
         let time_ms = find_first_query_ms(bytes_per_second, deadline_ms);
         assert!(matches!(time_ms, Some(..=1_500)), "{time_ms:?}");
     }
+}
+
+#[test]
+fn receipts_are_fetched_from_the_last_node_that_has_not_deleted_the_round() {
+    let committee = create_offline_committee();
+    let submission = create_submission(&committee, 0);
+    let answers = accept_items(&committee, &submission.header().item_ids);
+    let (mut now, health) = (ms(0), NodeHealth::new(&committee, 1));
+    let holder = health.rank_nodes(now)[20];
+    let mut transfer = Transfer::new(
+        &committee,
+        vec![submission],
+        now,
+        DeliveryOptions::default(),
+    );
+    while transfer.next_wakeup().is_some() {
+        for command in transfer.poll_commands(now, &health) {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let response = match request.node == holder {
+                true => Response::Answers(answers.clone()),
+                false => Response::Error(ApiError::new(ErrorCode::RoundEnded, "deleted")),
+            };
+            transfer.handle_response(now, &health, id, response);
+        }
+        now += ms(50);
+    }
+    assert!(transfer.get_items(0)[0].verdict.receipt().is_some());
 }

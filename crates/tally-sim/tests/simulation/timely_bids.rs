@@ -160,10 +160,11 @@ fn held_round_counts_the_backlog_that_was_announced_before_a_split() {
 
 #[test]
 fn clients_leave_a_weak_quorum_of_nodes_whose_data_disks_stall() {
+    // The other six are no quorum, so the fault must end before the result can come.
     let disks = Fault::SlowDisk(select_nodes(1..=4), Directory::Data, 80_000);
     let scenario = add_carriers(Scenario::new(8, 10, 7), 3, 16_000).with_fault(
         Open.offset_by(300),
-        end_at(Result),
+        end_at(Close),
         disks,
     );
     assert_timely_bids_count(&scenario, 3_000);
