@@ -24,6 +24,7 @@ only that node knows whether the bid was in time. The limit for `late` is 30 s l
 And the limit starts only when no simulated API is stalled: in an [overload that clients multiply](bug-clients-multiply-an-overload.md), a verdict took 34 s.
 
 The limit failed 3 of the first 2,060 seeds at once, before the [client's polls in a split](bug-no-verdict-in-a-split.md) were fixed. The other changes failed none of them.
+With the fixes and all these checks, those 2,060 seeds pass, and so do 1,500 new ones from 81,000,000.
 
 **Not restored.** The client's test of a slow committee allows 7,000 queries, where 0.2.0 allowed 1,000. That client believed one node's report
 of a backlog. The present one asks a weak quorum unless the delay is certified.

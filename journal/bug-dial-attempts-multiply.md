@@ -8,4 +8,7 @@ every timeout. If one attempt hung and later ones were refused, the node rediall
 
 **Fix.** While an attempt is pending, at most one more starts each second. So a link has about 15. A reconnection can come up to 1 s later than before in that state.
 
+In the same run with the fix, the unread handshakes stayed at about 5,890 and the replay's descriptors at 7,270 from 56 s on. After two minutes the largest node had 187 MiB, against 302 MiB.
+That is one run each, and the second build had other fixes too.
+
 **Test:** `failed_attempt_is_not_replaced_early_while_another_is_pending` in `tally-node`, which fails without the fix.
