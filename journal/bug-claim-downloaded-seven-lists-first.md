@@ -8,4 +8,7 @@ downloaded 4.2 MB at 1 Mbit/s before it declared any.
 **Fix.** Bids with a verdict are declared first. Each request has the current count, so only the first list is long. The page
 shares that request.
 
+**Regression.** A model that tested the fix found that a second device then declared again what was already declared, and
+without a quorum reported no receipts. So the saved bids go first only if the lists take over 3 s.
+
 **Test.** `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.

@@ -20,5 +20,9 @@ connections for each of 40,000 pages, and could find nothing. In the tests a pag
 connection, and in a total outage one every 16 s. The first version counted a node as live if half of the last reports did,
 so eight isolated nodes added up to none, and the page said that no node answers. An existing test caught that.
 
+**Regression.** A model that tested the fix found that `submit` failed with one of four nodes running, although that node
+admits bids. A doubtful first status is now taken if no better one comes within about a second, and is marked as a minority's
+(`last_live_node_gives_a_first_status_before_the_others_time_out`).
+
 **Test.** `watch::doubt` in tally-client, `one_node_does_not_pass_a_cancelled_round_off_as_the_current_one`, and
 `web/tests/cut-off.test.ts`.

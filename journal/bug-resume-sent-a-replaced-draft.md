@@ -12,4 +12,8 @@ and `status` says that they are not sent. The file is removed once the saved boo
 changed, and exit with 0 for a part of the sheet. `submit SHEET` now makes three synced writes before it sends, instead of
 one.
 
+**Regression.** A model that tested the fix found that a `prepare` aborted with Ctrl-C was resumed too, while `status` listed the
+old draft. Either guess can be wrong there, so neither is sent (`interrupted_prepare_leaves_no_prices_to_send`). `status` now lists
+the prices that `submit` would send.
+
 **Test.** `resumed_submit_sends_the_confirmed_sheet_and_not_the_draft`.

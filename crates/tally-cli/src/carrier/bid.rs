@@ -256,7 +256,7 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
     let session = Session::open(options, DefaultRound::Current, output)?;
     let mut carrier = session.lock_carrier()?;
     let offers = read_sheet(&session, &carrier, &sheet, &sheet_options, output)?;
-    encrypt_offers(&session, &mut carrier, &offers, output)?;
+    encrypt_offers(&session, &mut carrier, &offers, false, output)?;
     let preview = Preview::new(&session, &carrier, &offers);
     output.print_result(&preview, || {
         preview.format_text(&session)
@@ -333,7 +333,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> anyhow::Result
         }
         carrier = session.lock_carrier()?;
         check_offers(&session, &carrier, &offers)?;
-        encrypt_offers(&session, &mut carrier, &offers, output)?;
+        encrypt_offers(&session, &mut carrier, &offers, true, output)?;
     } else {
         carrier = session.lock_carrier()?;
         finish_encryption(&session, &mut carrier, output)?;

@@ -8,8 +8,9 @@ use serde::Serialize;
 use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp};
+use tokio::time::error::Elapsed;
 
-use super::recover::recover_items;
+use super::recover::{recover_items, recover_items_within};
 use super::retry::Retry;
 use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
@@ -18,6 +19,10 @@ use crate::exit::ExitStatus;
 use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::time::{format_time, parse_duration};
+
+/// After this time without the nodes' lists, the saved bids are declared first. A large carrier's list
+/// can take a slow link longer than the claim period.
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Take part in the awards, by declaring every bid on a cleared lane to the exchange
 #[derive(clap::Args)]
@@ -214,15 +219,13 @@ impl<'a> Claimant<'a> {
         Ok(())
     }
 
-    /// Adds the bids of the other devices. If that fails, the saved bids are still declared.
-    fn recover_bids(
+    /// Takes the `result` of a recovery. If that has failed, the saved bids are still declared.
+    fn finish_recovery(
         &mut self,
-        scope: RecoveryScope,
-        options: &SendOptions,
+        result: anyhow::Result<()>,
         output: &Output,
     ) -> anyhow::Result<()> {
-        let Err(error) = recover_items(self.session, &mut self.carrier, scope, options, output)
-        else {
+        let Err(error) = result else {
             self.is_complete = true;
             return Ok(());
         };
@@ -271,7 +274,7 @@ impl<'a> Claimant<'a> {
     }
 }
 
-/// Locks the carrier's state, declares the bids that it has receipts for, and finds the others.
+/// Locks the carrier's state, and adds the bids of its other devices.
 fn load_claimant<'a>(
     session: &'a Session,
     summaries: &[LaneSummary],
@@ -290,20 +293,34 @@ fn load_claimant<'a>(
             .filter(|status| status.round == session.round.id())
             .and_then(|status| status.claim_deadline),
     };
-    // The list of a large carrier's bids can take a slow link longer than the claim period.
     let saved_ids = claimant.list_cleared_ids();
     let can_declare = !arguments.dry_run
         && !has_ended
         && !claimant.carrier.book.has_undecided_items(ItemKind::Bid)
         && arguments.lane_ids.iter().all(|id| saved_ids.contains(id));
-    if can_declare {
-        claimant.declare_bids(&arguments.send_options, output)?;
-    }
     let scope = match arguments.dry_run {
         true => RecoveryScope::DryRun,
         false => RecoveryScope::ClosedSet,
     };
-    claimant.recover_bids(scope, &arguments.send_options, output)?;
+    let options = &arguments.send_options;
+    let timeout = if can_declare {
+        LIST_TIMEOUT
+    } else {
+        Duration::MAX
+    };
+    let mut result = recover_items_within(
+        session,
+        &mut claimant.carrier,
+        scope,
+        timeout,
+        options,
+        output,
+    );
+    if result.as_ref().is_err_and(anyhow::Error::is::<Elapsed>) {
+        claimant.declare_bids(options, output)?;
+        result = recover_items(session, &mut claimant.carrier, scope, options, output);
+    }
+    claimant.finish_recovery(result, output)?;
     let cleared_ids = claimant.list_cleared_ids();
     for id in &arguments.lane_ids {
         ensure!(

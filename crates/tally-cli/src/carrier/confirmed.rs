@@ -1,17 +1,23 @@
 //! Turns a confirmed sheet into the unsent bids of the book, also across an interruption.
 //!
 //! The sheet's offers are saved before their encryption starts, and removed once the saved book has
-//! them. So a resumed `submit` sends that sheet, and never the draft that it replaces.
+//! them. So a resumed `submit` sends that sheet, and never the draft that it replaces. Nobody has
+//! confirmed the sheet of a `prepare`, so it saves an empty list, after which neither is sent.
 
+use anyhow::bail;
 use tally_client::{BidPlan, prepare_bid};
 use tally_protocol::LaneIndex;
 use tally_sheets::Offer;
 
 use super::send::prove_in_parallel;
 use super::session::{Carrier, Session};
-use crate::output::Output;
+use super::status::format_bid_price;
+use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::round::format_lanes;
+
+const INTERRUPTED_PREPARE: &str =
+    "an interrupted `prepare` has discarded the unsent bids: pass their sheet again";
 
 /// A lane, and the step of its price or `None` for a decoy.
 pub type LaneStep = (LaneIndex, Option<u16>);
@@ -21,11 +27,13 @@ pub fn encrypt_offers(
     session: &Session,
     carrier: &mut Carrier,
     offers: &[Offer],
+    is_confirmed: bool,
     output: &Output,
 ) -> anyhow::Result<()> {
     let offers = Vec::from_iter(offers.iter().map(|offer| (offer.lane, offer.step)));
-    (session.directory).save_offers(&session.round, carrier.key.public_key(), &offers)?;
-    finish_encryption(session, carrier, output)
+    let saved: &[_] = if is_confirmed { &offers } else { &[] };
+    (session.directory).save_offers(&session.round, carrier.key.public_key(), saved)?;
+    replace_unsent_bids(session, carrier, offers, output)
 }
 
 /// Does the rest of an [`encrypt_offers`] that has started, if there is one.
@@ -34,10 +42,55 @@ pub fn finish_encryption(
     carrier: &mut Carrier,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let (round, key) = (&session.round, &carrier.key);
-    let Some(mut offers) = session.directory.read_offers(round, key.public_key())? else {
-        return Ok(());
+    let (directory, round) = (&session.directory, &session.round);
+    match directory.read_offers(round, carrier.key.public_key())? {
+        None => Ok(()),
+        Some(offers) if offers.is_empty() => {
+            carrier.book.replace_unsent_bids(&[], Vec::new())?;
+            session.save_book(carrier)?;
+            directory.remove_offers(round)?;
+            bail!("nothing was done, since {INTERRUPTED_PREPARE}")
+        }
+        Some(offers) => replace_unsent_bids(session, carrier, offers, output),
+    }
+}
+
+/// Returns what to say about an interrupted sheet, if there is one. It removes the drafts that the
+/// sheet replaces from the book, without saving that.
+pub fn describe_interrupted_sheet(
+    session: &Session,
+    carrier: &mut Carrier,
+) -> anyhow::Result<Option<String>> {
+    let key = carrier.key.public_key();
+    let Some(offers) = session.directory.read_offers(&session.round, key)? else {
+        return Ok(None);
     };
+    let (kept, new): (Vec<_>, Vec<_>) = (offers.iter().copied())
+        .partition(|(lane, step)| carrier.book.plan_bid(*lane, *step) == BidPlan::Keep);
+    carrier.book.replace_unsent_bids(&kept, Vec::new())?;
+    let rows = new.into_iter().map(|(lane, step)| {
+        let terms = session.get_lane(lane);
+        [
+            terms.id.clone(),
+            format_bid_price(step.map(|step| terms.get_price(step))),
+        ]
+    });
+    Ok(Some(match offers.is_empty() {
+        true => format!("Warning: {INTERRUPTED_PREPARE}."),
+        false => format!(
+            "These prices are confirmed, but NOT SENT: run `tally carrier submit`.\n{}",
+            format_table(["lane", "bid"], rows)
+        ),
+    }))
+}
+
+fn replace_unsent_bids(
+    session: &Session,
+    carrier: &mut Carrier,
+    mut offers: Vec<LaneStep>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (round, key) = (&session.round, &carrier.key);
     let conflicts = offers.extract_if(.., |(lane, step)| {
         matches!(carrier.book.plan_bid(*lane, *step), BidPlan::Conflict(_))
     });

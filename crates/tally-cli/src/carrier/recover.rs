@@ -1,5 +1,7 @@
 //! `tally carrier recover`: the carrier's bids, prices and receipts, from its key alone.
 
+use std::time::{Duration, Instant};
+
 use tally_client::{Recovery, RecoveryScope, RecoveryStep, recover_bid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, get_wall_time};
@@ -37,7 +39,20 @@ pub fn recover_items(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let round = &session.round;
+    recover_items_within(session, carrier, scope, Duration::MAX, options, output)
+}
+
+/// Does [`recover_items`], but fails with [`Elapsed`](tokio::time::error::Elapsed) if the lists
+/// have not arrived within `list_timeout`.
+pub fn recover_items_within(
+    session: &Session,
+    carrier: &mut Carrier,
+    scope: RecoveryScope,
+    list_timeout: Duration,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (round, started_at) = (&session.round, Instant::now());
     let mut recovery = Recovery::new(round, scope);
     let get_document = |recovery: &Recovery, carrier: &Carrier| {
         let committee = session.client.committee();
@@ -55,13 +70,22 @@ pub fn recover_items(
         match recovery.take_step(&mut carrier.book) {
             RecoveryStep::FetchCopy => {
                 let request = reader.read_copy(round, get_document(&recovery, carrier));
-                let copy = session.runtime.block_on(request);
+                let timeout = list_timeout.saturating_sub(started_at.elapsed());
+                let copy = (session.runtime)
+                    .block_on(async { tokio::time::timeout(timeout, request).await })?;
                 recovery.add_copy(copy.map_err(attach_status)?);
             }
             // A command that only reads takes the lock this late, so that it does not fail a `submit`.
             RecoveryStep::OpenBids(_) | RecoveryStep::FetchVerdicts(_) if !carrier.is_locked() => {
                 *carrier = session.lock_carrier()?;
-                return recover_items(session, carrier, scope, options, output);
+                return recover_items_within(
+                    session,
+                    carrier,
+                    scope,
+                    list_timeout,
+                    options,
+                    output,
+                );
             }
             RecoveryStep::OpenBids(items) => {
                 let open_bid = |item: &_| Ok(recover_bid(round, &carrier.key, item));

@@ -10,6 +10,7 @@ use tally_protocol::api::encode_base64;
 use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
 use tally_sheets::{DECOY, Format, write_receipts};
 
+use super::confirmed::describe_interrupted_sheet;
 use super::recover::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use crate::exit::ExitStatus;
@@ -250,7 +251,8 @@ impl<'a> VerdictSummary<'a> {
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(arguments.options, DefaultRound::LatestSaved, output)?;
-    let (carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
+    let (mut carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
+    let interruption = describe_interrupted_sheet(&session, &mut carrier)?;
     if let Some(path) = &arguments.output {
         let bytes = write_receipts(
             Format::from_path(path)?,
@@ -261,12 +263,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     }
     let status = VerdictSummary::new(&session, &carrier, ItemKind::Bid, is_cancelled)
         .print(&session, output);
-    let offers = (session.directory).read_offers(&session.round, carrier.key.public_key());
-    if is_cancelled == Some(true) || matches!(offers, Ok(None)) {
-        return Ok(arguments
-            .refresh_options
-            .qualify_status(&session, status, is_cancelled));
-    }
-    output.print_message("A sheet is confirmed, but NOT SENT: run `tally carrier submit`.");
+    let Some(message) = interruption.filter(|_| is_cancelled != Some(true)) else {
+        return Ok((arguments.refresh_options).qualify_status(&session, status, is_cancelled));
+    };
+    output.print_message(&message);
     Ok(ExitStatus::Unavailable)
 }

@@ -1,10 +1,13 @@
-//! A `tally carrier submit` that is killed before it has sent anything.
+//! A `tally carrier submit` or `prepare` that is killed before it has sent anything.
+
+#![allow(clippy::unwrap_used, reason = "helper functions of tests")]
 
 use crate::carrier::{list_field, open_round};
 use crate::operators::wait_until;
+use crate::workspace::Workspace;
 
-#[test]
-fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
+/// Prepares a draft, and kills the `command` that replaces it while that encrypts.
+fn interrupt_replacement(command: &str) -> Workspace {
     let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
     workspace.run_command("exchange cancel --round 1 --reason Small", 0);
     let write_sheet = |name, header: &str, lane_count, cells| {
@@ -25,7 +28,7 @@ fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
     workspace.run_command("carrier prepare draft.csv", 0);
 
-    let mut command = workspace.create_command("carrier submit final.csv");
+    let mut command = workspace.create_command(&format!("carrier {command} final.csv"));
     command
         .env("RAYON_NUM_THREADS", "1")
         .stdout(std::process::Stdio::null());
@@ -44,6 +47,23 @@ fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
         "the sheet was not saved before its encryption"
     );
 
+    workspace
+}
+
+#[test]
+fn interrupted_prepare_leaves_no_prices_to_send() {
+    let workspace = interrupt_replacement("prepare");
+    let lanes = workspace.run_json("carrier status", 3)["lanes"].take();
+    // On a busy machine, the command can finish before it is killed.
+    if list_field(&lanes, "bid_price") != serde_json::json!(vec!["190.00"; 500]) {
+        assert_eq!(lanes, serde_json::json!([]));
+        workspace.assert_output("carrier submit", 2, "pass their sheet again");
+    }
+}
+
+#[test]
+fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
+    let workspace = interrupt_replacement("submit");
     let prices = list_field(
         &workspace.run_json("carrier submit", 0)["lanes"],
         "bid_price",

@@ -55,6 +55,33 @@ impl Watch {
                 || statuses.any(|(_, status)| has_adopted_successor(status)))
     }
 
+    /// Takes a doubtful report of open bidding as the first status, because no better one has come.
+    /// Its node still admits bids. Returns whether there was one, and no confirmation was asked for.
+    pub(super) fn accept_doubtful_report(
+        &mut self,
+        now: Duration,
+        health: &mut HealthTable,
+    ) -> bool {
+        if self.accepted.is_some() || self.next_read_at.is_some() {
+            return false;
+        }
+        let reports = (self.table.list_statuses(Duration::ZERO)).filter_map(|(node, status)| {
+            Some((
+                node,
+                self.find_news(now, status.into(), status.get_certificate())?,
+            ))
+        });
+        let Some((node, (status, is_certified))) = reports.max_by_key(|(_, news)| news.1) else {
+            return false;
+        };
+        self.end_quorum_read(now, health);
+        (self.is_certified, self.is_from_minority) = (is_certified, true);
+        self.accept_status(now, health, status);
+        self.select_home(now, health, node, Some(status));
+        self.update_survey(now, health, node);
+        true
+    }
+
     /// Starts, advances or ends the survey after an answer or a failure of `node`.
     pub(super) fn update_survey(&mut self, now: Duration, health: &mut HealthTable, node: NodeId) {
         let status = (self.table.get_status(node)).filter(|status| {

@@ -88,6 +88,12 @@ impl Watch {
         let is_decided = matching_count >= weak_quorum
             || reports.len() >= threshold
             || (summary.is_some() && is_overdue && read.width >= threshold && !is_from_minority);
+        // A first status need not be confirmed, and waiting for more would delay an upload.
+        let is_exhausted = !is_decided && is_overdue && read.width > weak_quorum;
+        if is_exhausted && self.accept_doubtful_report(now, health) {
+            return None;
+        }
+        let read = self.quorum_read.as_mut()?;
         if !is_decided {
             if is_overdue || reports.len() >= read.width {
                 if is_overdue && read.width >= weak_quorum {
@@ -121,7 +127,9 @@ impl Watch {
             }
         }
         let started_at = read.started_at;
-        self.finish_quorum_read(now, health, started_at, summary);
+        if summary.is_some() || !self.accept_doubtful_report(now, health) {
+            self.finish_quorum_read(now, health, started_at, summary);
+        }
         self.next_read_at
     }
 

@@ -69,6 +69,25 @@ fn status_of_a_minority_is_marked_if_no_other_node_answers() {
 }
 
 #[test]
+fn last_live_node_gives_a_first_status_before_the_others_time_out() {
+    for is_paused in [false, true] {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        let (committee, live_node) = (harness.committee.clone(), harness.first_node);
+        harness.run_until(ms(2_000), |now, request| {
+            let mut status = create_connected_status(&committee, live_node, |_| false);
+            (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+            match request.node == live_node {
+                true => Reply::Complete(Response::Status(status.into())),
+                false if is_paused => Reply::Nothing,
+                false => Reply::Complete(Response::Failed("refused".into())),
+            }
+        });
+        assert_eq!(harness.get_round(), Some(ROUND));
+        assert!(harness.operation.is_from_minority() && !harness.operation.is_confirming());
+    }
+}
+
+#[test]
 fn open_page_leaves_a_node_that_is_cut_off() {
     for node_count in [1, 7] {
         let mut harness = Harness::start_watch(Timestamp(0));
