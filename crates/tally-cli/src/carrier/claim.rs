@@ -7,7 +7,7 @@ use anyhow::{anyhow, ensure};
 use serde::Serialize;
 use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
-use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp};
+use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp, get_wall_time};
 use tokio::time::error::Elapsed;
 
 use super::recover::{recover_items, recover_items_within};
@@ -20,9 +20,9 @@ use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::time::{format_time, parse_duration};
 
-/// After this time without the nodes' lists, the saved bids are declared first. A large carrier's list
-/// can take a slow link longer than the claim period.
-const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this time without the nodes' lists, or half of the time to the deadline, the saved bids are
+/// declared first. A large carrier's list can take a slow link longer than the claim period.
+const MAX_LIST_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Take part in the awards, by declaring every bid on a cleared lane to the exchange
 #[derive(clap::Args)]
@@ -304,7 +304,9 @@ fn load_claimant<'a>(
     };
     let options = &arguments.send_options;
     let timeout = if can_declare {
-        LIST_TIMEOUT
+        let remaining_ms =
+            (claimant.deadline).map_or(u64::MAX, |time| time.0.saturating_sub(get_wall_time().0));
+        MAX_LIST_TIMEOUT.min(Duration::from_millis(remaining_ms / 2))
     } else {
         Duration::MAX
     };

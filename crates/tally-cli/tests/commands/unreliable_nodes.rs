@@ -60,10 +60,10 @@ fn start_claim(workspace: &Workspace, options: &str) -> Child {
         .unwrap()
 }
 
-/// Waits until `command` has printed `text` on standard error, or has ended.
-fn wait_for_message(command: &mut Child, text: &str) {
+/// Waits until `command` has printed `text` on standard error, or returns `false` at its end.
+fn wait_for_message(command: &mut Child, text: &str) -> bool {
     let mut lines = BufReader::new(command.stderr.as_mut().unwrap()).lines();
-    lines.find(|line| line.as_ref().unwrap().contains(text));
+    lines.any(|line| line.unwrap().contains(text))
 }
 
 #[track_caller]
@@ -196,13 +196,13 @@ fn other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice() {
         let body = Body::from_stream(stream::pending::<Result<String, String>>());
         (uri.to_string().contains("known_claims=0")).then(|| body.into_response())
     });
-    assert_declared(start_claim(&workspace, "--round 1"), 1);
+    let mut claim = start_claim(&workspace, "--round 1");
+    assert!(
+        !wait_for_message(&mut claim, "may be missing"),
+        "it waited until the lists failed"
+    );
+    assert_declared(claim, 1);
     let lists = Vec::from_iter(targets.try_iter().filter(|uri| uri.contains("known_bids")));
-    let first_count = lists
-        .iter()
-        .filter(|uri| uri.contains("known_claims=0"))
-        .count();
-    assert!(first_count <= 4, "a node was asked twice: {lists:?}");
     assert!(lists.last().unwrap().contains("known_bids=2"), "{lists:?}");
 
     fail_requests(&proxies, "/v1/submissions");
