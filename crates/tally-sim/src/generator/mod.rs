@@ -18,6 +18,9 @@ use crate::{
 
 const HOUR_MS: i64 = 3_600_000;
 
+/// From this seed on, a scenario has one lasting fault.
+const FIRST_LASTING_FAULT_SEED: u64 = 1_000_000_000_000;
+
 impl Scenario {
     /// Returns the scenario of `seed`. One seed in 20 has 21 nodes; the others have 3 to 10.
     pub fn generate(seed: u64) -> Self {
@@ -39,8 +42,7 @@ impl Scenario {
             has_absence: false,
         };
         generator.choose_environment();
-        // The divisor is coprime to those that select the committee and the shared search.
-        if seed.is_multiple_of(11) {
+        if seed >= FIRST_LASTING_FAULT_SEED {
             generator.choose_lasting_fault();
             return generator.scenario;
         }
