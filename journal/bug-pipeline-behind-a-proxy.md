@@ -9,6 +9,6 @@ A model found it while testing the carrier's command against node processes, on 
 **Fix.** The submissions are dealt to as many requests as pass 64 KiB windows in half of the time left, up to 32. So no proxy needs a setting. And the client keeps its window if acknowledgements show that it fills the uplink: a heartbeat came quickly, acknowledgements wait for the window's own queue, and the window's mean has not shrunk.
 Removing the pipeline was rejected. Before the first acknowledgements, a slow uplink and a slow node look alike, and only an ordered request suits both.
 
-**Cost.** An upload that cannot fit, and starts too late to measure its uplink, still loses its pipelined part behind a buffering proxy.
+**Cost.** An upload that cannot fit, and starts too late to measure its uplink, still loses its pipelined part behind a buffering proxy. Without a proxy, another model measured that 12 to 40% fewer bids of such an upload count than with one request, since each request has an unfinished submission at the close.
 
 **Test.** `flow_control_of_a_proxy_makes_no_timely_bid_late` and `bids_that_have_passed_a_buffering_proxy_before_the_close_count` in the client's model.

@@ -8,6 +8,7 @@ A model found it while testing node processes, on `08fd9ab`.
 
 **Fix.** While answers arrive at 4 kB/s or more, no request stalls and no further node is asked. A censor can send bytes too, so without a verdict this lasts for half of the time left, at most 60 s, and never into the last 3 s.
 That alone still lost 40 bids, since nothing shows a TLS record until all of it has arrived. After receipts that took time, the client therefore also waits for the time of two uploads.
+A test of the page then lost a bid at a paused node: the body of each `missing` answer excused the stalled upload, so no copy was made. A body now ends before its answer is handled. The client's model reported no bytes of bodies, and now does.
 
 **Cost.** A censor that streams a body keeps a client for that long.
 

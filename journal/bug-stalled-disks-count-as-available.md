@@ -6,7 +6,7 @@ A model found it while testing node processes, on `08fd9ab`.
 
 **Cause.** Liveness rested on heartbeats alone. Seven stalled nodes also certified their own delay.
 
-**Fix.** A directory is *stalled* once writes have waited 2 s without a sync finishing. With either directory stalled, a node's heartbeats say that it is recovering, so it counts for no quorum uptime. With its data directory stalled it also cannot take bids, and answers clients like an [isolated](bug-minority-delay-certificate.md) node. It still admits bids: declining would lose those of a short stall of all disks.
+**Fix.** A directory is *stalled* once writes have waited 2 s without a sync finishing. With either directory stalled, a node's heartbeats say that it is recovering, so it counts for no quorum uptime. For that, the limit is twice the last sync, up to 15 s: with a fixed 2 s, steady syncs of 4 s made a claim period of 20 s last 75 s. With its data directory stalled it also cannot take bids, and answers clients like an [isolated](bug-minority-delay-certificate.md) node. It still admits bids: declining would lose those of a short stall of all disks.
 
 **Cost.** A disk that stalls for 2 s makes its clients ask other nodes. The first 2 s of a stall still count as quorum uptime.
 

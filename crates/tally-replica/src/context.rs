@@ -15,6 +15,8 @@ use crate::{Action, BatchSource, Config, Directory, Envelope, Job, Limits, Messa
 
 /// A directory is stalled if writes have waited this long without any sync finishing.
 const MAX_SYNC_TIME: Duration = Duration::from_secs(2);
+/// The longest time that syncs can steadily take at a node that counts for a quorum.
+const MAX_STEADY_SYNC_TIME: Duration = Duration::from_secs(15);
 
 /// Names a write, so that its sync can be awaited. The default one is always synced.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +31,8 @@ struct WriteCounts {
     synced: u64,
     /// While writes are unsynced, when the first was issued or the last sync finished.
     waiting_since: Option<Duration>,
+    /// How long the last sync took.
+    sync_time: Duration,
 }
 
 pub(crate) struct Context {
@@ -200,14 +204,20 @@ impl Context {
         self.now.monotonic > self.get_sync_progress_time(directory) + MAX_SYNC_TIME
     }
 
-    /// Returns whether a disk keeps this node from acknowledging or voting.
+    /// Returns whether a disk keeps this node from acknowledging or voting. One that is steadily slow does not.
     pub fn has_stalled_directory(&self) -> bool {
-        self.is_stalled(Directory::Data) || self.is_stalled(Directory::Key)
+        self.write_counts.iter().any(|counts| {
+            let timeout = (2 * counts.sync_time).clamp(MAX_SYNC_TIME, MAX_STEADY_SYNC_TIME);
+            (counts.waiting_since).is_some_and(|time| self.now.monotonic > time + timeout)
+        })
     }
 
     pub fn handle_synced(&mut self, directory: Directory, write_count: u64) {
         let counts = &mut self.write_counts[directory as usize];
         counts.synced = write_count.max(counts.synced);
+        counts.sync_time = (counts.waiting_since).map_or(Duration::ZERO, |time| {
+            self.now.monotonic.saturating_sub(time)
+        });
         counts.waiting_since = (counts.synced < counts.issued).then_some(self.now.monotonic);
         while self
             .deferred_messages

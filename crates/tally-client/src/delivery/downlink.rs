@@ -56,27 +56,31 @@ impl Downlink {
         self.limit.get_or_insert(now + max_wait);
     }
 
-    /// Notes the end of the answer to `id`. The next may take as long as two uploads of `upload_time` each.
-    pub fn handle_response(
-        &mut self,
-        now: Duration,
-        id: RequestId,
-        has_verdict: bool,
-        upload_time: Duration,
-    ) {
-        let Some((start, _)) = self.bodies.remove(&id) else {
-            return;
-        };
-        if has_verdict && now > start + MIN_BODY_TIME {
-            let queue_time = MAX_PART_INTERVAL.min(4 * (now - start));
-            self.ended_credit_end = now + queue_time.max(2 * upload_time);
-        }
+    /// Notes the end of the answer to `id`, before it is handled, so that its own bytes excuse no other
+    /// request. Returns how long its body took, unless that was no time.
+    pub fn end_body(&mut self, now: Duration, id: RequestId) -> Option<Duration> {
+        let (start, _) = self.bodies.remove(&id)?;
+        let body_time = Some(now.saturating_sub(start)).filter(|time| *time > MIN_BODY_TIME);
+        self.has_waited |= body_time.is_some();
         if self.bodies.is_empty() {
             self.credit_end = self.ended_credit_end;
+            self.limit.take_if(|_| !self.has_waited);
         }
-        self.has_waited = !has_verdict && (self.has_waited || now > start + MIN_BODY_TIME);
-        if has_verdict || self.bodies.is_empty() && !self.has_waited {
-            self.limit = None;
+        body_time
+    }
+
+    /// Notes that an answer had a verdict. If it had a `body_time`, the next may take as long as two
+    /// uploads of `upload_time` each.
+    pub fn handle_verdict(
+        &mut self,
+        now: Duration,
+        body_time: Option<Duration>,
+        upload_time: Duration,
+    ) {
+        (self.limit, self.has_waited) = (None, false);
+        if let Some(body_time) = body_time {
+            self.ended_credit_end = now + MAX_PART_INTERVAL.min(4 * body_time).max(2 * upload_time);
+            self.credit_end = self.credit_end.max(self.ended_credit_end);
         }
     }
 }

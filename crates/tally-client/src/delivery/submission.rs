@@ -47,6 +47,8 @@ pub(super) struct Delivery {
     pub has_started: bool,
     /// Whether only a pipeline or an earlier transfer has carried it. A copy then waits for the window.
     pub waits_for_window: bool,
+    /// Whether an earlier transfer may have sent it, and no node has answered yet.
+    pub is_resuming: bool,
     /// The node that gets the next upload.
     pub target: Option<NodeId>,
     /// The first node that has said that it holds the submission, and has not lost it since.
@@ -91,6 +93,7 @@ impl Delivery {
             attempts: Vec::new(),
             has_started: false,
             waits_for_window: false,
+            is_resuming: false,
             target: None,
             holder: None,
             batch: None,
@@ -122,7 +125,19 @@ impl Delivery {
     /// before it uploads.
     pub fn mark_resent(&mut self, nodes: NodeSet) {
         (nodes.iter()).for_each(|node| self.late_check.add_upload(node));
-        (self.may_be_held, self.waits_for_window) = (true, true);
+        (self.may_be_held, self.waits_for_window, self.is_resuming) = (true, true, true);
+    }
+
+    /// Returns whether only an earlier transfer has uploaded it, and no refusal is expected.
+    pub fn was_delivered_earlier(&self, context: &Context) -> bool {
+        self.uploads.is_empty() && self.confirming.is_empty() && !context.state.is_closing
+    }
+
+    /// Lets a resent submission that has made no request be uploaded without a query.
+    pub fn skip_resume_query(&mut self) {
+        if !self.has_started && std::mem::take(&mut self.is_resuming) {
+            (self.may_be_held, self.waits_for_window) = (false, false);
+        }
     }
 
     /// Returns whether its next request is an upload that only the window delays.
@@ -170,7 +185,9 @@ impl Delivery {
         }
         let (mut waiting, mut stalled) = (self.polled, NodeSet::default());
         for attempt in &self.attempts {
-            let stall_time = attempt.get_stall_time(context);
+            // The queries of a resumed transfer queue behind each other.
+            let margin = context.limit_wait(FETCH_WAIT) * u32::from(self.is_resuming) / 2;
+            let stall_time = attempt.get_stall_time(context).map(|time| time + margin);
             if stall_time.is_some_and(|time| context.poll_deadline(time)) {
                 context.health.mark_silent(context.now, attempt.node);
                 waiting.remove(attempt.node);
@@ -227,13 +244,23 @@ impl Delivery {
             }
             return true;
         }
+        // A receipt shows that the log has the submission, so its other receipts can wait for the uploads.
+        let can_wait = self.was_delivered_earlier(context)
+            && self
+                .tracker
+                .items()
+                .iter()
+                .any(|item| item.latency.is_some())
+            && context.state.uplink.get_remaining_size() > 0;
         self.ask_nodes(
             context,
             waiting.len(),
             2 * (stalled.len() + self.lagging_count),
-            may_ask,
+            may_ask && !can_wait,
         );
-        self.send_polls(context, may_ask);
+        if may_ask || !self.was_delivered_earlier(context) {
+            self.send_polls(context, may_ask);
+        }
         true
     }
 
@@ -332,7 +359,11 @@ impl Delivery {
                 true => POLL_WAIT / 4,
                 false => context.limit_wait(FETCH_WAIT),
             };
-            let ids = self.tracker.get_unknown_ids();
+            let mut ids = self.tracker.get_unknown_ids();
+            // One id shows whether the node has the submission.
+            if self.is_resuming && !context.state.is_closing {
+                ids.truncate(1);
+            }
             self.start_query(context, node, Purpose::FirstQuery, ids, wait);
         }
     }
@@ -355,12 +386,7 @@ impl Delivery {
     ) {
         for attempt in self.attempts.extract_if(.., |attempt| is_obsolete(attempt)) {
             context.state.uplink.remove_flight(attempt.id);
-            (context.state.downlink).handle_response(
-                context.now,
-                attempt.id,
-                false,
-                Duration::ZERO,
-            );
+            (context.state.downlink).end_body(context.now, attempt.id);
             context.state.requests.cancel_request(attempt.id);
         }
     }
@@ -414,7 +440,7 @@ impl Delivery {
 
     /// Notes that a request to `node` has the submission.
     pub fn record_upload(&mut self, context: &Context, node: NodeId) {
-        (self.may_be_held, self.target) = (true, None);
+        (self.may_be_held, self.target, self.is_resuming) = (true, None, false);
         self.late_check.add_upload(node);
         self.uploads.push(Upload {
             node,
@@ -574,6 +600,7 @@ impl Delivery {
             .handle_response(context.now, &attempt, &response);
         self.polled.remove(node);
         self.confirming.remove(node);
+        self.is_resuming &= !matches!(response, Response::Answers(_));
         let is_declined = matches!(response, Response::Error(_));
         if attempt.is_upload() && !matches!(response, Response::Failed(_)) {
             self.tracker.timely_receivers.remove(node);

@@ -351,7 +351,10 @@ impl Operation for Transfer {
                 true => rank < MAX_ASKING_COUNT,
                 false => {
                     let last = self.active.last().map(|index| &self.deliveries[*index]);
+                    let resuming =
+                        (self.active.iter()).filter(|index| self.deliveries[**index].is_resuming);
                     context.state.uplink.has_room_after(0)
+                        && resuming.count() < MAX_ASKING_COUNT
                         && last.is_none_or(|last| last.has_started)
                 }
             };
@@ -367,6 +370,9 @@ impl Operation for Transfer {
                     && self.pipelines.is_empty()
                     && (is_final || rank < MAX_ASKING_COUNT);
             let delivery = &mut self.deliveries[index];
+            // The receipts of an earlier transfer are fetched one submission at a time.
+            let may_ask =
+                may_ask && (rank == 0 || is_final || !delivery.was_delivered_earlier(context));
             if !has_timed_out && delivery.send_requests(context, may_ask) {
                 position += 1;
                 rank += usize::from(!delivery.tracker.is_complete());
@@ -450,11 +456,12 @@ impl Operation for Transfer {
         let unknown =
             Vec::from_iter(items.filter_map(|(i, item)| item.latency.is_none().then_some(i)));
         let health = &mut *health.lock();
+        let body_time = state.downlink.end_body(now, id);
+        let was_resuming = delivery.is_resuming;
         delivery.handle_response(&mut Context { now, health, state }, id, response);
-        let has_verdict = delivery.tracker.get_unknown_ids().len() < unknown.len();
-        state
-            .downlink
-            .handle_response(now, id, has_verdict, health.upload_delay);
+        if delivery.tracker.get_unknown_ids().len() < unknown.len() {
+            (state.downlink).handle_verdict(now, body_time, health.upload_delay);
+        }
         for item_index in unknown {
             let item = &delivery.tracker.items()[item_index];
             match item.verdict.reason() {
@@ -462,6 +469,10 @@ impl Operation for Transfer {
                 Some(Reason::Late) => self.late_verdicts.push((index, item_index)),
                 _ => self.new_verdicts.push((index, item_index)),
             }
+        }
+        // The earlier transfer went in order, so it is unlikely to have sent those after a missing one.
+        if was_resuming && delivery.target.is_some() {
+            (self.deliveries[index..].iter_mut()).for_each(Delivery::skip_resume_query);
         }
     }
 

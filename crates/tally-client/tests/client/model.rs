@@ -310,8 +310,8 @@ impl Model {
         );
         let submissions = submissions.expect("the items are small");
         for submission in &submissions[..self.scenario.delivered_count] {
-            self.decided_at
-                .insert(submission.header().item_ids[0], time);
+            let ids = submission.header().item_ids.iter();
+            self.decided_at.extend(ids.map(|id| (*id, time)));
         }
         let mut transfer = Transfer::new(&self.committee, submissions, time, self.scenario.options);
         if self.scenario.delivered_count > 0 {
@@ -367,6 +367,10 @@ impl Model {
                     let Some(request) = self.pending.remove(&key) else {
                         continue;
                     };
+                    // A driver reports the bytes of a body before its end.
+                    if matches!(response, Response::Answers(_)) {
+                        transfer.handle_progress(now, health, id, 500);
+                    }
                     health.handle_response(now, &request, &response);
                     transfer.handle_response(now, health, id, response);
                     self.poll_transfer(now, index);

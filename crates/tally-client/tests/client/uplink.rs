@@ -352,3 +352,23 @@ fn known_issue_censors_truncate_an_upload_that_needs_half_of_the_time_left() {
         "known issue: censors in a row truncate an upload"
     );
 }
+
+#[test]
+fn queries_of_a_resumed_transfer_leave_a_slow_uplink_to_the_bids() {
+    for (rate, delivered_count) in [(128, 1), (1_000, 1), (128, 50), (1_000, 50)] {
+        for (scenario, copy_time) in create_scenarios(rate, 3_000) {
+            let scenario = Scenario {
+                start_times: vec![ms(0)],
+                delivered_count,
+                ..scenario
+            };
+            let run = set_known_close(scenario, copy_time * 21 / 20).run();
+            assert_eq!(run.count_items(None), 3_000, "{rate} kbit/s");
+            assert!(
+                run.query_count < 30 + 4 * delivered_count,
+                "{rate}, {delivered_count}: {}",
+                run.query_count
+            );
+        }
+    }
+}

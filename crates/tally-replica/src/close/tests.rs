@@ -438,3 +438,15 @@ fn claim_deadline_that_has_passed_stays_after_a_restart() {
         Timestamp(CLOSE_MS + 5_100)
     );
 }
+
+#[test]
+fn steadily_slow_disk_is_not_reported_as_stalled() {
+    let mut node = create_open_node();
+    node.is_disk_running = false;
+    for (size, sync_ms, expected) in [(1, 4_000, true), (2, 4_000, false), (3, 9_000, true)] {
+        node.receive(2, Message::Batch(node.create_batch(2, size)));
+        node.advance_time(sync_ms);
+        assert_eq!(node.replica.context.has_stalled_directory(), expected);
+        node.report_synced();
+    }
+}
