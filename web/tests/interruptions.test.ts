@@ -18,7 +18,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, waitUntil } from "./committee";
 
 const LANE_ROWS = Array.from({ length: 128 }, (_, index) => `L${100 + index},Reno,Boise,1000,10,3`);
 const UPLOADS = /v1\/submissions|outcomes/;
@@ -88,15 +88,26 @@ test("a review is sent although another device turns out to have bid on one of i
   await waitForBid(secondDevice, "L100", "1,200.00", "does not count: the first bid is final");
 });
 
-test("a check for new bids finds one that the first node omits", async () => {
-  let firstOrigin: string | undefined;
+test("a check for new bids finds one that the first node omits", async (context) => {
+  let hasAnswer = false;
   const page = await openCarrierPage("D", async (page) => {
     await page.route(RECORDED_BIDS, async (route) => {
       const url = new URL(route.request().url());
-      // A node answers with an empty list if the request counts every accepted bid.
-      if (url.origin === (firstOrigin ??= url.origin)) url.searchParams.set("known_bids", "1");
-      await route.fulfill({ response: await route.fetch({ url: url.href }) });
+      // A node answers with an empty list if the request counts every accepted bid. So does one that
+      // is asked because the first is slow.
+      if (!hasAnswer) url.searchParams.set("known_bids", "1");
+      const response = await route.fetch({ url: url.href });
+      await route.fulfill({ response });
+      hasAnswer = true;
     });
+  });
+  await waitUntil("the page has a list of the key's bids", () => hasAnswer);
+  await context.test("known_issue_one_node_hides_a_bid_from_a_page_that_opens", async () => {
+    const message = "known issue: the page shows the bid only after a check";
+    const isShown = getCard(page, "Your bids")
+      .waitFor({ timeout: 5_000 })
+      .catch(() => assert.fail(message));
+    await assert.rejects(isShown, { message });
   });
   await clickButton(page, "Check for new bids");
   await waitForBid(page, "L100", "Accepted");
@@ -117,7 +128,15 @@ test("a tab shows the bids that another tab has sent for it", async () => {
   await waitForBid(secondTab, "L100", "Accepted");
   await committee.run("exchange withdraw-lane L102 --round 1 --reason wrong");
   await delayRecords(secondDevice);
+  for (const [id, price] of Object.entries({ B: 1200, C: 1200, D: 1200, E: 1300, F: 1300 }))
+    await committee.submitPrices(id, `L103,${price}`);
   await stopExtending?.();
+  // Without D, the public counts leave open whether L103 has two awards or three.
+  await Promise.all(
+    ["B", "C", "E", "F"].map((id) =>
+      committee.run(`carrier claim --wait 3m --lane L103 --directory ${id}`),
+    ),
+  );
   await clickButton(firstTab, "Claim 1 lane");
   await waitForText(firstTab, "has received your claim on 1 lane");
   assert.equal(await firstTab.getByText("Not sent before the close").count(), 0);
@@ -149,4 +168,5 @@ test("an open page and its dialog show the awards of a large round once they are
   await waitForText(visitor.getByRole("dialog"), "It awards the lane to nobody");
   await clickButton(visitor, "Close");
   await waitForText(getRow(getCard(visitor, "Results"), "L100"), "Re-listed");
+  await waitForText(getRow(getCard(visitor, "Results"), "L103"), "At least 2");
 });

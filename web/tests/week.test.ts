@@ -265,8 +265,16 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
     const uploadCount = uploads.length;
     await unlockKey(carrier, "not the passphrase");
     await waitForText(carrier, "The passphrase is wrong.");
+    const storageReport = carrier.waitForResponse(async (response) =>
+      /"state":"(stored|replicated)"/.test(await response.text().catch(() => "")),
+    );
     await unlockKey(carrier);
     await waitUntil("the bid is uploaded again", () => uploads.length > uploadCount);
+    await storageReport;
+    // This reload finds the bid stored on a node.
+    await carrier.reload();
+    await unlockKey(carrier);
+    await waitForBid(carrier, "007", "Not yet known");
   } finally {
     for (const node of pausedNodes) node.process?.kill("SIGCONT");
   }

@@ -13,7 +13,7 @@ use super::session::Session;
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
 use crate::output::Output;
-use crate::round::{describe_phase, is_cancelled};
+use crate::round::{describe_phase, has_result, is_cancelled};
 
 /// What the nodes say about the end of a round.
 pub struct Ending {
@@ -74,14 +74,9 @@ pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
                 return Some(ending);
             }
             // Only a round that was not cancelled has a certified result.
-            let has_result = async {
-                client
-                    .get_lane_summaries(&*client.get_terms(round).await?)
-                    .await
-            };
-            match has_result.await {
-                Ok(_) => false,
-                Err(_) => is_cancelled(client, round).await.then_some(true)?,
+            match has_result(client, round).await {
+                true => false,
+                false => is_cancelled(client, round).await.then_some(true)?,
             }
         }
     };

@@ -193,7 +193,7 @@ impl RefreshOptions {
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let session = Session::open(
         arguments.options,
-        DefaultRound::LatestFrom(Phase::Bidding),
+        DefaultRound::LatestKnownFrom(Phase::Bidding),
         output,
     )?;
     let mut carrier = session.lock_carrier()?;

@@ -42,7 +42,7 @@ pub enum DefaultRound {
     LatestSaved,
     /// The latest that has saved bids or has reached this phase.
     LatestFrom(Phase),
-    /// The same, or with a warning the latest saved one if too few nodes answer.
+    /// The same, or with a warning the latest that is saved or that a minority reports.
     LatestKnownFrom(Phase),
 }
 
@@ -156,18 +156,19 @@ impl RoundLoader {
         self.directory.read_key()?;
         let committee = self.client.committee();
         let saved_round = self.directory.find_latest_round(committee);
-        let status = match (
-            self.runtime.block_on(self.client.get_current_round()),
-            saved_round,
-        ) {
+        let mut watcher = self.client.create_watcher();
+        let (status, is_confirmed) = match self.runtime.block_on(watcher.get_confirmed_status()) {
             // A successor may run a later round than the saved one.
-            (Err(error), Some(id))
-                if works_offline && error.code() != Some(ErrorCode::OtherCommittee) =>
-            {
-                self.warn_about_round(id);
-                return Ok((self.load_round(id)?, None));
+            Err(error) if works_offline && error.code() != Some(ErrorCode::OtherCommittee) => {
+                let Some(status) = watcher.get_last_status() else {
+                    let id = saved_round.ok_or_else(|| attach_status(error))?;
+                    self.warn_about_round(id);
+                    return Ok((self.load_round(id)?, None));
+                };
+                self.warn_about_round(status.round);
+                (status, false)
             }
-            (result, _) => result.map_err(attach_status)?,
+            result => (result.map_err(attach_status)?, true),
         };
         let reached = RoundId(status.round.0.saturating_sub((status.phase < phase).into()));
         let earliest = saved_round
@@ -182,7 +183,7 @@ impl RoundLoader {
             match self.load_round(id) {
                 // A round that was cancelled before it had keys has no terms, and never opened.
                 Err(_) if id > earliest && is_cancelled(id) => id = RoundId(id.0 - 1),
-                result => return Ok((result?, Some(status))),
+                result => return Ok((result?, is_confirmed.then_some(status))),
             }
         }
     }
@@ -200,7 +201,7 @@ impl RoundLoader {
             DefaultRound::LatestSaved => {
                 match self.directory.find_latest_round(self.client.committee()) {
                     Some(id) => Ok((self.load_round(id)?, None)),
-                    None => self.load_latest_round(Phase::Bidding, false),
+                    None => self.load_latest_round(Phase::Bidding, true),
                 }
             }
         }

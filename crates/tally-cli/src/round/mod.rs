@@ -9,7 +9,7 @@ mod tables;
 
 pub use self::awards::summarize_awards;
 pub use self::lanes::{fetch_withdrawn_lanes, find_lanes, format_lanes, list_lane_ids};
-pub use self::source::{Milestone, RoundArguments, explain_cancellation, is_cancelled};
+pub use self::source::{Milestone, RoundArguments, explain_cancellation, has_result, is_cancelled};
 #[cfg(feature = "node")]
 pub use self::status::describe_proposal;
 pub use self::status::{describe_phase, find_proposal, format_answers};

@@ -90,8 +90,8 @@ impl RoundArguments {
                 }
                 // Documents are certified, so one reachable node is enough for a round given by number.
                 Err(_)
-                    if self.wait.is_zero()
-                        && let Some(round) = selected =>
+                    if let Some(round) = selected
+                        && (self.wait.is_zero() || milestone.is_certified(client, round).await) =>
                 {
                     return Ok(round);
                 }
@@ -123,6 +123,13 @@ impl RoundArguments {
 }
 
 impl Milestone {
+    /// Returns whether a node serves a document which proves that `round` has come this far.
+    async fn is_certified(self, client: &Client, round: RoundId) -> bool {
+        let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
+        (self == Self::Result && has_result(client, round).await)
+            || (client.get_document(round, "ending", None, decode).await).is_ok()
+    }
+
     /// Checks that `round` has reached this milestone or has ended.
     fn check_status(self, round: RoundId, status: RoundStatus) -> anyhow::Result<()> {
         let has_result =
@@ -253,6 +260,16 @@ impl SourceArguments {
             }
         })
     }
+}
+
+/// Returns whether a node serves the certified result of `round`.
+pub async fn has_result(client: &Client, round: RoundId) -> bool {
+    let request = async {
+        client
+            .get_lane_summaries(&*client.get_terms(round).await?)
+            .await
+    };
+    request.await.is_ok()
 }
 
 /// Returns whether enough nodes to include an honest one report `round` as cancelled.

@@ -44,7 +44,12 @@ fn final_awards_stay_final_after_an_unopened_round_and_offline() {
         "no notice",
     );
 
-    (1..=4).for_each(|node| workspace.stop_node(node));
+    workspace.wait_for_json("status", |report| {
+        report["nodes"][3]["status"]["round"] == 3
+    });
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    workspace.run_command("round result --round 1 --wait 20s", 0);
+    workspace.stop_node(4);
     assert_eq!(list_outcomes(&workspace, "B", 0), expected);
     let key = workspace.run_json("exchange key show", 0)["public_key"].take();
     let assemble = "committee assemble firm-1.toml firm-2.toml firm-3.toml --output other.toml";

@@ -71,12 +71,15 @@ impl Proxies {
                 }
             }
         };
-        let listener = self
-            .runtime
-            .block_on(tokio::net::TcpListener::bind(address));
+        // A child that another test is starting can hold the reservation's probe until its `exec`.
+        let bind = || {
+            self.runtime
+                .block_on(tokio::net::TcpListener::bind(address))
+        };
+        let listener = crate::operators::wait_until(|| bind().ok());
         let router = axum::Router::new().fallback(handle_request);
         self.runtime
-            .spawn(async { axum::serve(listener.unwrap(), router).await });
+            .spawn(async { axum::serve(listener, router).await });
     }
 
     /// From now on, a request to a node is forwarded only if `interceptor` has no response to it.

@@ -78,7 +78,7 @@ fn assert_declared(command: Child, expected_round: u64) {
 #[test]
 fn one_node_does_not_pass_a_cancelled_round_off_as_the_current_one() {
     let (workspace, proxies) = start_committee();
-    run_bidding(&workspace, "--close +1h", &["carrier"]);
+    run_bidding(&workspace, "--close +1h", &["carrier", "B"]);
     let stale_status = proxies.get_bidding_status();
     workspace.run_command("exchange cancel --round 1 --reason Wrong", 0);
     run_bidding(&workspace, "--close +1h", &[]);
@@ -101,6 +101,24 @@ fn one_node_does_not_pass_a_cancelled_round_off_as_the_current_one() {
             "{actual}"
         );
     }
+
+    let mut cut_off_status = set_time(stale_status);
+    cut_off_status["peers"] = serde_json::json!([]);
+    proxies.replace_first_status(cut_off_status);
+    let output = (workspace
+        .create_command("carrier submit prices.csv --directory B")
+        .output())
+    .unwrap();
+    // If the other nodes take over a second, the command finds out only after its upload.
+    let (stream, expected) = match output.status.code() {
+        Some(0) => (&output.stdout, "Bids in round 2"),
+        Some(1) => (&output.stderr, "Nothing was sent for round 2"),
+        _ => panic!("{output:?}"),
+    };
+    assert!(
+        String::from_utf8_lossy(stream).contains(expected),
+        "{output:?}"
+    );
 }
 
 fn set_time(mut status: Value) -> Value {

@@ -65,6 +65,11 @@ impl Watcher {
         result
     }
 
+    /// Returns [`Watch::status`], without a request.
+    pub fn get_last_status(&self) -> Option<RoundStatus> {
+        self.driver.operation.status()
+    }
+
     /// Returns the withdrawn lanes of the status, without a request.
     pub fn list_withdrawn_lanes(&self) -> Vec<LaneIndex> {
         self.driver.operation.get_activity().withdrawn_lanes

@@ -133,7 +133,8 @@ impl Watch {
                 if survey.asked.union(home.into()) == self.committee.nodes() {
                     survey.asked = NodeSet::default();
                 }
-                let excluded = survey.asked.union(home.into());
+                let pending = self.requests.pending.values().map(|(node, _)| *node);
+                let excluded = survey.asked.union(pending.chain([home]).collect());
                 let heard = (self.table.get_status(home))
                     .map_or(excluded, |status| list_live_nodes(&self.committee, status));
                 let choice = (health.choose_node(now, excluded.union(heard)))
