@@ -5,8 +5,10 @@ kB, or followed 20 kB/s without an end.
 
 **Cause.** Nothing limited the size before the audit.
 
-**Fix.** Above 32 MiB, the size is limited by the certified terms and result. The rate below which the next node is tried
-starts at 1 Mbit/s instead of 64 kbit/s, and still halves each time. So a download over a slower link now starts over, three
-times at 128 kbit/s.
+**Fix.** Above 32 MiB, the size is limited by the certified terms and result. So a node that sends just above the minimum rate
+of 64 kbit/s can still delay a download, until it reaches that size.
+
+**Failed attempt.** Raising that rate to 1 Mbit/s left such a node sooner. A model that tested it found that downloads over
+slower links then started over repeatedly, so it was undone.
 
 **Test.** `archive_is_limited_to_the_size_that_its_round_can_have`.

@@ -26,7 +26,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node that falls [`IDLE_TIMEOUT`] behind this rate in bytes per second is asked again only after
 /// the others. The limit halves each time, since the client's own link may be the cause.
-const INITIAL_MIN_RATE: f64 = 125_000.0;
+const INITIAL_MIN_RATE: f64 = 8_000.0;
 /// How long, and how often, nodes that are at a limit, or are sorting the archive, are asked again.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(300);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
