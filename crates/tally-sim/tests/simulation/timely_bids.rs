@@ -164,7 +164,7 @@ fn clients_leave_a_weak_quorum_of_nodes_whose_data_disks_stall() {
     let disks = Fault::SlowDisk(select_nodes(1..=4), Directory::Data, 80_000);
     let scenario = add_carriers(Scenario::new(8, 10, 7), 3, 16_000).with_fault(
         Open.offset_by(300),
-        end_at(Close),
+        FaultEnd::At(Close.offset_by(30_000)),
         disks,
     );
     assert_timely_bids_count(&scenario, 3_000);
