@@ -2,7 +2,8 @@
 
 Found by a model that tested node processes. **It is open.**
 
-**Symptom.** All firms install an uncertified committee over an open round. Its carriers' bids still show as accepted, and no command says that the round will never end. It cannot be exported, so retention never deletes it.
+**Symptom.** All firms install an uncertified committee over an open round. Its carriers' bids still show as accepted, and no command says that the round will never end. `carrier status` exits with 3, and warns that too few nodes answer to tell whether the round was cancelled, although all run.
+The round cannot be exported, so retention never deletes it.
 
 **Cause.** Only the round's own committee can certify its end. To a node or a client, an abandoned round looks like one whose checkpoint is on a node that is down.
 

@@ -605,8 +605,21 @@ fn known_issue_abandoned_round_is_reported_to_its_carriers() {
         .create_command("carrier status --round 2 --directory A")
         .output()
         .unwrap();
+    let exit_code = output.status.code();
+    let is_accepted = String::from_utf8_lossy(&output.stdout).contains("1 accepted");
+    let has_warning = String::from_utf8_lossy(&output.stderr)
+        .contains("too few nodes answer to tell whether round 2 (1 lane) was cancelled");
     assert!(
-        output.status.code() == Some(1),
+        match exit_code {
+            Some(1) => true,
+            Some(0) => is_accepted,
+            Some(3) => is_accepted && has_warning,
+            _ => false,
+        },
+        "expected exit code 1, or an accepted bid with 0, or with 3 and the warning: {output:?}"
+    );
+    assert!(
+        exit_code == Some(1),
         "known issue: a carrier is not told that its round was abandoned: {output:?}"
     );
 }
