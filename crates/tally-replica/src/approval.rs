@@ -50,7 +50,10 @@ impl Approval {
         if !close.is_synchronized() {
             return;
         }
-        self.delayed.mark_synchronized(context.now.monotonic);
+        let is_past_close = ledger
+            .deadline()
+            .is_some_and(|deadline| context.get_time() >= deadline.time);
+        (self.delayed).mark_synchronized(context.now.monotonic, is_past_close);
         for proposal in ledger.proposals.iter() {
             let (digest, motion) = (proposal.digest, &proposal.motion);
             if proposal.approvals.contains(context.node) || ledger.check_motion(motion).is_err() {
@@ -60,9 +63,6 @@ impl Approval {
                 .reviews
                 .entry(digest)
                 .or_insert_with(|| start_review(context, digest, motion));
-            let is_past_close = ledger
-                .deadline()
-                .is_some_and(|deadline| context.get_time() >= deadline.time);
             let is_late_amendment = is_past_close && is_amendment(motion);
             let decline = |mut reason: String| {
                 reason.truncate(reason.floor_char_boundary(MAX_OBJECTION_LENGTH));

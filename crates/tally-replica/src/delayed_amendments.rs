@@ -12,7 +12,8 @@ use crate::ledger::{Ledger, ProposalState};
 
 /// A node that is not synchronized for this long has had an interruption.
 const MIN_INTERRUPTION: Duration = Duration::from_secs(1);
-/// The time after an interruption in which the log can order and adopt a delayed amendment.
+/// The time after an interruption in which the log can order and adopt a delayed amendment. It is
+/// also the limit of `time_past_close`, so repeated interruptions cannot delay the seal indefinitely.
 const REVIEW_PERIOD: Duration = Duration::from_secs(10);
 
 pub(crate) fn is_amendment(motion: &Motion) -> bool {
@@ -26,6 +27,8 @@ pub(crate) struct DelayedAmendments {
     /// The monotonic time at which the node was last synchronized.
     synchronized_at: Option<Duration>,
     review_end: Duration,
+    /// The total time for which the node has been synchronized since the current deadline.
+    time_past_close: Duration,
 }
 
 impl DelayedAmendments {
@@ -46,16 +49,21 @@ impl DelayedAmendments {
         (self.synchronized_at).is_none_or(|time| now >= time + MIN_INTERRUPTION)
     }
 
-    pub fn mark_synchronized(&mut self, now: Duration) {
+    pub fn mark_synchronized(&mut self, now: Duration, is_past_close: bool) {
         if self.is_interrupted(now) {
             self.review_end = now + REVIEW_PERIOD;
+        } else if let Some(synchronized_at) = self.synchronized_at {
+            self.time_past_close += now.saturating_sub(synchronized_at);
+        }
+        if !is_past_close {
+            self.time_past_close = Duration::ZERO;
         }
         self.synchronized_at = Some(now);
     }
 
     /// Returns whether an amendment that the node has not answered yet may have been delayed.
     pub fn is_reviewing(&self, now: Duration) -> bool {
-        self.is_interrupted(now) || now < self.review_end
+        self.time_past_close < REVIEW_PERIOD && (self.is_interrupted(now) || now < self.review_end)
     }
 
     /// Returns whether this node, or an honest one among the approvers, had `proposal` in time.

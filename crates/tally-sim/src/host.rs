@@ -153,6 +153,7 @@ impl Simulation<'_> {
             identity: get_node_key(node).clone(),
             policy: Policy {
                 min_bids: MIN_BIDS,
+                allow_extension: !self.scenario.extension_declining_nodes.contains(node),
                 ..Policy::for_tests()
             },
             limits,

@@ -37,6 +37,8 @@ pub struct Scenario {
     pub has_shared_search: bool,
     /// The nodes on the portable backend. The others use the fastest of the processor.
     pub portable_nodes: NodeSet,
+    /// The nodes whose policy has `allow_extension = false`.
+    pub extension_declining_nodes: NodeSet,
     /// The manifests' `grace_ms`.
     pub grace_ms: u32,
     /// The nodes whose wall clocks differ from simulated time, and by how much.
@@ -324,6 +326,7 @@ impl Scenario {
             has_tight_limits: false,
             has_shared_search: false,
             portable_nodes: (2..=node_count).step_by(2).map(NodeId).collect(),
+            extension_declining_nodes: NodeSet::default(),
             grace_ms: 2_000,
             clock_offsets_ms: Vec::new(),
             malicious: Vec::new(),
