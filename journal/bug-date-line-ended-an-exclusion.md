@@ -8,10 +8,10 @@ Any current or including word ended a section, only the first cell of a short ro
 
 ## Fix
 
-A past period and an exclusion are tracked separately, and each ends only at its opposite or, after a row of data, at a subtitle for a new group of rows. Any cell of a row without amounts can start one. Ids are replaced in place.
+A past period and an exclusion are tracked separately, and each ends only at its opposite or, after a row of data, at a subtitle for a new group of rows. Any cell of a row without amounts can start one. Ids are replaced in place. A line in brackets directly below a past period, such as `(this week)`, is a remark and does not end it.
 
 Ending a section only after a row of data would refuse an empty `Last week` above `This week`, and would still let a date line end a longer one.
 
 **Still open:** `Do not bid if no reefer` has the form of a legend such as `No bid if blank`, and excludes nothing. `known_issue_subtitle_with_a_condition_is_refused` shows it.
 
-Tests: `further_line_cell_or_reason_does_not_cancel_an_exclusion`.
+Tests: `further_line_cell_or_reason_does_not_cancel_an_exclusion`, `bracketed_line_directly_below_a_subtitle_does_not_end_it`.

@@ -39,6 +39,20 @@ fn format_content(cell: &Cell) -> Result<String, String> {
     }
 }
 
+/// Returns whether `note`, which starts with `number`, is a rate of its own and not the cents of the
+/// whole amount `price`: `50/hr` or `1/load` after 1850, but not `50/load`, or `50/hr` after 85.
+fn is_separate_rate(price: &str, number: &str, note: &str) -> bool {
+    const MIN_LOAD_PRICE: u64 = 500;
+    // Of the fractions with one digit, only a half is usual in the price of a load.
+    let is_count = number.len() == 1 && number != "5";
+    price
+        .parse()
+        .is_ok_and(|price: u64| price >= MIN_LOAD_PRICE)
+        && note.split_once('/').is_some_and(|(amount, unit)| {
+            (is_count && amount.trim() == number) || has_word(unit, "h hr hour stop")
+        })
+}
+
 impl<'a> Row<'a> {
     pub(crate) fn new(table: &'a Table, row: &'a GridRow) -> Self {
         Self { table, row }
@@ -152,7 +166,9 @@ impl<'a> Row<'a> {
                 text == number
                     || (text.starts_with(number)
                         && self.find_cell(PRICE) == Some(previous)
-                        && !has_word(text, "day week wk month year"))
+                        && !has_word(text, "day week wk month year")
+                        && !get_number(previous, "")
+                            .is_some_and(|price| is_separate_rate(price, number, text)))
             })
         };
         let is_shifted = table.is_comma_delimited
@@ -368,22 +384,12 @@ impl<'a> Row<'a> {
         for (header, cell) in remarks {
             let is_for_units = header.is_none_or(|header| header.has_word(UNIT_WORDS));
             let text = cell.as_text().unwrap_or_default();
-            // A note that is only an amount, such as `1900 CAD`, restates the price.
-            let restated = header
-                .filter(|header| header.is_remark() && is_amount(text))
-                .and_then(|_| split_currency(text).0);
-            for mark in Currency::find_in_remark(text, is_for_units)
-                .into_iter()
-                .chain(restated)
-            {
+            for mark in Currency::find_in_remark(text, is_for_units) {
                 if header.is_some_and(|header| header.has_word(OTHER_CHARGE_WORDS)) {
                     break;
                 }
                 let expected = currency.get_or_insert_with(|| mark.clone());
-                *expected = expected.unify(&mark).ok_or_else(|| {
-                    let message = format!("this cell says that the price is in {mark}, but the row's currency is {expected}; nothing is converted, so use one currency");
-                    SheetError::at_cell(self.number(), cell.column_index, message)
-                })?;
+                *expected = self.unify_remark(cell, &mark, expected)?;
             }
         }
         for (column, own) in marks {
@@ -401,6 +407,38 @@ impl<'a> Row<'a> {
             }
         }
         Ok(currency)
+    }
+
+    /// Combines `expected` with the `mark` in the remark `cell`, or refuses that cell.
+    fn unify_remark(
+        &self,
+        cell: &Cell,
+        mark: &Currency,
+        expected: &Currency,
+    ) -> Result<Currency, SheetError> {
+        expected.unify(mark).ok_or_else(|| {
+            let message = format!("this cell says that the price is in {mark}, but the row's currency is {expected}; nothing is converted, so use one currency");
+            SheetError::at_cell(self.number(), cell.column_index, message)
+        })
+    }
+
+    /// Refuses a note among `remarks` that is only an amount, such as `1900 CAD`, in another currency
+    /// than `expected`. It may restate the price or be another charge, so it never sets a currency.
+    pub(crate) fn check_restated_currency(
+        &self,
+        expected: &Currency,
+        remarks: impl Iterator<Item = (Option<&'a Header>, &'a Cell)>,
+    ) -> Result<(), SheetError> {
+        for (header, cell) in remarks {
+            if header
+                .is_some_and(|header| header.is_remark() && !header.has_word(OTHER_CHARGE_WORDS))
+                && let Some(text) = cell.as_text().filter(|text| is_amount(text))
+                && let (Some(mark), _) = split_currency(text)
+            {
+                self.unify_remark(cell, &mark, expected)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns a whole number, which may be written as `12`, `12.0`, `1 200` or `1,200`.

@@ -282,9 +282,14 @@ impl<'a> Sections<'a> {
         let is_current = is_period(text, CURRENT_WORDS) && !has_word(text, "only");
         let is_new_group =
             is_group && is_period(split_parts(text).next().unwrap_or(text), REVISION_WORDS);
+        // Directly below a subtitle, a line in brackets is a remark on it.
+        let is_bracketed = text.starts_with('(') && text.ends_with(')');
         if let Some(ended) = self
             .other_table
-            .take_if(|subtitle| is_current || (is_new_group && has_data(subtitle)))
+            .take_if(|subtitle| match has_data(subtitle) {
+                true => is_current || is_new_group,
+                false => is_current && !is_bracketed,
+            })
         {
             self.excluding_subtitle
                 .take_if(|subtitle| subtitle.row_number >= ended.row_number);

@@ -18,6 +18,17 @@ fn is_about_row(header: &Header) -> bool {
     header.is_remark() || header.has_word(DECISION_TITLES)
 }
 
+/// Returns whether the column of `header` only says whether each lane is inbound or outbound.
+fn has_directions(exclusion: &Exclusion, table: &Table, header: &Header) -> bool {
+    let is_direction =
+        |text| is_listed(text, exclusion.direction_words) || header.is_repeated_by(text);
+    is_among(&header.title, "inout inorout")
+        && table
+            .rows()
+            .filter_map(|row| row.find_cell_at(header.column_index))
+            .all(|cell| is_placeholder(cell) || cell.as_text().is_some_and(is_direction))
+}
+
 /// Returns the answer in a cell that holds only yes or no.
 fn parse_flag(cell: &Cell) -> Option<bool> {
     match &cell.content {
@@ -117,7 +128,9 @@ impl<'a> ExclusionChecker<'a> {
         headers: impl IntoIterator<Item = &'a Header>,
     ) -> Self {
         let create_column = |header: &'a Header| {
-            let (polarity, is_certain) = exclusion.classify_header(header)?;
+            let (polarity, is_certain) = exclusion
+                .classify_header(header)
+                .filter(|_| !has_directions(exclusion, table, header))?;
             let column = FlagColumn {
                 header,
                 polarity,

@@ -42,6 +42,10 @@ pub(crate) struct Exclusion {
     outdated_words: &'static str,
     /// With a number, these words give a temperature or a date: `Hold at 34F`, `Closed on 12/25`.
     instruction_words: &'static str,
+    /// Parties whose state is not the row's, as in the title `Active customer`.
+    party_words: &'static str,
+    /// The values that are directions, and no answers, under the title `In/Out`.
+    direction_words: &'static str,
     /// Whether each deciding word, with each of its prefixes, includes rows.
     decisions: OnceLock<WordMap<bool>>,
     /// What makes the row count in spite of the exclusion, and how to leave it out.
@@ -55,6 +59,8 @@ pub(crate) static PRICE_EXCLUSION: Exclusion = Exclusion {
     specific_stems: "bid dnb quot submit declin withdraw skip cancel",
     outdated_words: "old outdated obsolete superseded expired stale",
     instruction_words: "hold",
+    party_words: "customer shipper",
+    direction_words: "",
     decisions: OnceLock::new(),
     advice: "but it has a price; clear the price",
 };
@@ -66,6 +72,8 @@ pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
     specific_stems: "cancel active withdraw delete publish skip hold",
     outdated_words: "",
     instruction_words: "hold closed",
+    party_words: "customer shipper",
+    direction_words: "in out inbound outbound both",
     decisions: OnceLock::new(),
     advice: "but every row becomes a lane; delete the row",
 };
@@ -77,6 +85,8 @@ pub(crate) static CARRIER_EXCLUSION: Exclusion = Exclusion {
     specific_stems: "hold dnu notuse active approved service pending paused removed closed rejected bid",
     outdated_words: "",
     instruction_words: "",
+    party_words: "",
+    direction_words: "",
     decisions: OnceLock::new(),
     advice: "but its status is not suspended; say suspended in a column titled status",
 };

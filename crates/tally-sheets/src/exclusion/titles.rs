@@ -12,11 +12,13 @@ use crate::words::{has_word, is_listed, split_words};
 const CORE_WORDS: &str =
     "include exclude skip omit submit publish bid bidding active inactive hold cancelled canceled";
 /// Further subjects of a title: `Hold time`, `Active drivers`.
-const RESOURCE_WORDS: &str = "time days hours driver drivers";
+const RESOURCE_WORDS: &str = "time days hours nights holidays saturdays sundays driver drivers";
 /// These including words are also nouns, as in `Bid cancelled` and `Bid trucks`.
 pub(super) const NOUN_WORDS: &str = "bid bids bidding quote offer participation";
 /// A column with one of these words records what has been done so far.
 const PROGRESS_WORDS: &str = "submitted published tendered";
+/// These words describe the noun after them, and are no instruction.
+const STATE_WORDS: &str = "active inactive approved confirmed valid";
 
 /// What a yes in a column does to its row.
 #[derive(Clone, Copy, PartialEq)]
@@ -106,9 +108,12 @@ impl Exclusion {
     fn classify_free_title(&self, question: &str) -> Option<bool> {
         let words = Vec::from_iter(split_words(question).filter(|word| !is_filler(word)));
         match words[..] {
-            [] => has_word(question, "in").then_some(true),
-            // On a lane, `Drop` alone is a drop trailer.
-            [word] if is_listed(word, "drop") => (word != question).then_some(false),
+            // An `All in` rate includes fuel.
+            [] => (has_word(question, "in") && !has_word(question, "all")).then_some(true),
+            // `Drop` without an object, alone or as an ability, is a drop trailer.
+            [word] if is_listed(word, "drop") => split_words(question)
+                .any(|word| !is_listed(word, "drop can we carrier customer shipper"))
+                .then_some(false),
             _ if is_among(&question.replace(" or ", ""), "yn yesno inout") => Some(true),
             _ if has_other_subject(question)
                 || has_word(question, RESOURCE_WORDS)
@@ -130,7 +135,11 @@ impl Exclusion {
         let (own, _) = &questions[0];
         let is_progress =
             has_word(own, PROGRESS_WORDS) && !has_word(own, "be") && !has_word(own, NEGATIONS);
-        if header.is_reference() || header.is_remark() || is_progress {
+        let is_about_party = matches!(
+            Vec::from_iter(split_words(own))[..],
+            [state, party] if is_listed(state, STATE_WORDS) && is_listed(party, self.party_words)
+        );
+        if header.is_reference() || header.is_remark() || is_progress || is_about_party {
             return None;
         }
         let known = questions

@@ -177,13 +177,21 @@ impl RecordShape {
                 || (is_last && field.index < last_required_index && delimiter_count >= field.index);
             let line_field_count = count_delimiters(line, delimiter) + rest_count;
             let is_wide_enough = line_field_count > last_required_index || is_aligned;
+            // In `12 Main St, 60601, IL`, the number is part of the text.
+            let is_sentence = is_prose
+                && !has_first_value
+                && line_field_count == rest_count
+                && id.is_some_and(|id| id.contains(' '))
+                && !has_key(line);
             if (is_first_complete
                 && (has_first_value || !is_prose)
                 && line_field_count >= self.field_count
                 && line_field_count > rest_count)
                 || (is_aligned && has_first_value && !is_prose)
                 || (is_aligned && id.is_some_and(|id| id_pattern.shapes.has_match(id)))
-                || (is_wide_enough && self.required_indices.iter().skip(1).any(has_value))
+                || (is_wide_enough
+                    && !is_sentence
+                    && self.required_indices.iter().skip(1).any(has_value))
             {
                 return true;
             }

@@ -182,17 +182,23 @@ fn get_currency(
         .into_iter()
         .filter(|column| !row.is_blank(*column))
         .filter_map(list_marks);
-    let remarks = row.list_other_cells().filter(|(header, _)| {
-        header.is_none_or(|header| header.has_word("rate price") || !is_known_detail(header))
-    });
+    let list_remarks = || {
+        row.list_other_cells().filter(|(header, _)| {
+            header.is_none_or(|header| header.has_word("rate price") || !is_known_detail(header))
+        })
+    };
     let currency = row.get_currency(
         marks.chain([(MIN_PRICE, options.currency.clone())]),
         CURRENCY,
-        remarks,
+        list_remarks(),
     )?;
-    currencies
+    let currency = currencies
         .resolve_currency(row.number(), currency, Relevance::Possible)
-        .map_err(|cause| row.create_error(MIN_PRICE, format!("min_price {cause}")))
+        .map_err(|cause| row.create_error(MIN_PRICE, format!("min_price {cause}")))?;
+    if let Some(expected) = &currency {
+        row.check_restated_currency(expected, list_remarks())?;
+    }
+    Ok(currency)
 }
 
 /// Refuses `1,850.00` that was read as a `min_price` of 1 and a `price_step` of 850, in a record that

@@ -359,7 +359,11 @@ impl PriceReader<'_> {
         if let Some(currency) =
             currency.map_err(|cause| row.create_error(PRICE, format!("price {cause}")))?
         {
+            row.check_restated_currency(&currency, self.echo_checker.list_own_cells(row))?;
             self.check_currency(row, terms, currency)?;
+        }
+        if let Ok(expected) = terms.currency.parse() {
+            row.check_restated_currency(&expected, self.echo_checker.list_own_cells(row))?;
         }
         let get_step = |price| create_offer(manifest, lane, Some(price)).ok()?.step;
         // A carrier that sees 1850.00 does not expect 1850.004 to bid a whole step more.

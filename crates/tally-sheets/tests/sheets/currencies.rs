@@ -1,6 +1,6 @@
 //! Every statement of a currency counts, and two that differ are an error.
 
-use tally_sheets::read_offers;
+use tally_sheets::{LaneOptions, read_lanes, read_offers};
 
 use crate::fixture::*;
 
@@ -104,4 +104,15 @@ fn title_is_not_overruled_by_the_currency_column() {
     ] {
         assert_eq!(count_bids(format!("{title}\n{TABLE}")), Ok(1), "{title}");
     }
+}
+
+#[test]
+fn amount_in_a_note_checks_the_currency_but_never_sets_it() -> TestResult {
+    for note in ["CAD 50", "$50", "1900 EUR"] {
+        let text = format!("{LANE_HEADER},Notes\nL1,x,y,900,5,1,{note}");
+        let sheet = read_lanes(text.as_bytes(), 256, &LaneOptions::default())?;
+        assert_eq!(sheet.lanes[0].currency, "", "{note}");
+        assert_error_contains(count_lanes(&format!("Rates in GBP\n{text}")), "GBP");
+    }
+    Ok(())
 }

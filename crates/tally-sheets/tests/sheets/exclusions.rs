@@ -334,3 +334,38 @@ fn known_issue_subtitle_with_a_condition_is_refused() {
         "known issue: a subtitle with a condition excludes nothing"
     );
 }
+
+#[test]
+fn freight_term_in_a_title_excludes_nothing() {
+    for title in [
+        "All in",
+        "All-In (Y/N)",
+        "Can drop",
+        "Exclude holidays",
+        "Include Sundays",
+        "Active customer",
+        "Approved shipper?",
+    ] {
+        assert_eq!(read_column(title, ["Y", "N"]), Ok(2), "{title}");
+    }
+    for (title, values) in [
+        ("In/Out", ["In", "Out"]),
+        ("Can drop lane", ["N", "Y"]),
+        ("Cancelled by customer", ["N", "Y"]),
+    ] {
+        assert_error_contains(read_column(title, values), "cell C3");
+    }
+    let read_direction = |value| count_lanes(&format!("HEADER,In/Out\nL1,x,y,900,5,1,{value}"));
+    assert_eq!(read_direction("Out"), Ok(1));
+    assert_error_contains(read_direction("N"), "cell G2");
+    assert_error_contains(
+        count_carriers("id,key,Active customer\nMC-1,KEY,N"),
+        "cell C1",
+    );
+}
+
+#[test]
+fn bracketed_line_directly_below_a_subtitle_does_not_end_it() {
+    assert_error_contains(read_note_rows("Last week\n(this week)"), "below the title");
+    assert_eq!(read_note_rows("Last week\nDEN-SEA,,,\n(this week)"), Ok(2));
+}

@@ -416,3 +416,45 @@ fn incomplete_row_above_the_header_is_refused() {
     assert_error_contains(count_bids(",1900\nlane,price\nCHI-DAL,1850"), EXPECTED);
     assert_error_contains(count_carriers("ALDR,abc123\nid,key\nMC-1,KEY"), EXPECTED);
 }
+
+#[test]
+fn rate_in_a_note_is_not_a_split_price() {
+    let read_row = |fields| count_bids(format!("lane,price,notes\nCHI-DAL,{fields}"));
+    for fields in ["1850,1/load", "1850,50/hr", "1850,75/stop"] {
+        assert_eq!(read_row(fields), Ok(1), "{fields}");
+    }
+    for fields in [
+        "1850,50/load",
+        "1850,5/load",
+        "1,850/load",
+        "120,50/hr",
+        "2,4/mi",
+    ] {
+        assert_error_contains(read_row(fields).map(|_| fields), "extra field");
+    }
+}
+
+#[test]
+fn quoted_address_can_have_a_postal_code() {
+    let read_lines = |lines| count_bids(format!("lane,price,address\nCHI-DAL,1850,\"{lines}\""));
+    assert_eq!(read_lines("Acme\n12 Main St, 60601, IL"), Ok(1));
+    for lines in ["Acme\nATL-MIA, 1900, IL", "Acme\nMiami run,1900,IL"] {
+        assert_error_contains(read_lines(lines), "a quotation mark joins");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a decimal comma before a further note is not detected")]
+fn known_issue_decimal_comma_before_a_further_note_is_refused() {
+    let mut manifest = create_manifest(&["A"]);
+    manifest.lanes[0].min_price = Price(0);
+    let read_price = |price| {
+        let text = format!("lane,price,notes,owner\nA,{price},rush");
+        tally_sheets::read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
+    };
+    assert_eq!(read_price("2.45"), Ok(1));
+    assert!(
+        read_price("2,45").is_err(),
+        "known issue: a decimal comma before a further note is not detected"
+    );
+}
