@@ -8,7 +8,7 @@ use crate::run_to_result;
 #[test]
 #[should_panic(expected = "known issue: one malicious node has a late bid counted")]
 fn known_issue_malicious_node_admits_a_bid_within_the_grace_period() {
-    for seed in 0..8 {
+    for seed in 0..64 {
         let mut scenario = Scenario::new(seed, 4, 3);
         scenario.malicious = vec![(NodeId(4), MaliciousBehaviour::LateBidInjection)];
         assert_eq!(
@@ -23,7 +23,7 @@ fn known_issue_malicious_node_admits_a_bid_within_the_grace_period() {
 #[test]
 #[should_panic(expected = "known issue: fewer nodes than the threshold fork the log")]
 fn known_issue_minority_beyond_the_fault_bound_forks_the_log() {
-    for seed in 0..8 {
+    for seed in 0..64 {
         let mut scenario = Scenario::new(seed, 4, 3);
         let behaviour = MaliciousBehaviour::EquivocatingLeader;
         scenario.malicious = vec![(NodeId(3), behaviour), (NodeId(4), behaviour)];

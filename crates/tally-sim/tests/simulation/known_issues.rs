@@ -12,14 +12,25 @@ use tally_sim::{
 };
 
 use crate::overload::{create_crowd, extend_run, limit_links};
-use crate::{end_at, get_interval_ms, run_scenario, run_to_result};
+use crate::{end_at, run_scenario, run_to_result};
 
-/// Returns whether `scenario` loses a bid inside the proviso of P7. It must keep the other promises.
+/// Returns whether `scenario` loses a bid inside the proviso of P7.
 fn violates_p7(scenario: Scenario) -> bool {
+    violates_promise(scenario, Promise::P7)
+}
+
+/// Returns whether `scenario` violates `promise`. It must keep the other promises.
+fn violates_promise(scenario: Scenario, promise: Promise) -> bool {
     let violation = scenario.run().err();
     violation
-        .inspect(|violation| assert_eq!(violation.promise, Promise::P7, "{violation}"))
+        .inspect(|violation| assert_eq!(violation.promise, promise, "{violation}"))
         .is_some()
+}
+
+/// Returns whether a client of `scenario` accepts a status in which the result is held.
+fn is_result_held(scenario: Scenario) -> bool {
+    let statuses = run_to_result(&scenario).statuses;
+    statuses.iter().any(|accepted| accepted.status.is_held)
 }
 
 /// Returns how long before the close the first bid was sent that is not accepted.
@@ -47,7 +58,7 @@ fn known_issue_malicious_node_floods_the_links() {
         ..create_control(seed)
     };
     assert!(
-        !(0..8).map(create_flood).any(violates_p7),
+        !(0..48).map(create_flood).any(violates_p7),
         "known issue: batches beyond a peer's credit displace timely bids"
     );
 }
@@ -75,7 +86,7 @@ fn known_issue_restored_nodes_decline_bids_during_an_extension() {
     };
     assert!(!(0..8).any(|seed| violates_p7(create_scenario(seed, Damage::Intact))));
     assert!(
-        !(0..256).any(|seed| violates_p7(create_scenario(
+        !(0..1_024).any(|seed| violates_p7(create_scenario(
             seed,
             Damage::Backup(Close.offset_by(-5_000))
         ))),
@@ -107,7 +118,7 @@ fn known_issue_clock_that_is_corrected_in_a_split_declines_timely_bids() {
     };
     assert!(!(0..4).any(|seed| violates_p7(create_scenario(seed, -11_000))));
     assert!(
-        !(0..4).any(|seed| violates_p7(create_scenario(seed, -4_000))),
+        !(0..32).any(|seed| violates_p7(create_scenario(seed, -4_000))),
         "known issue: a corrected clock keeps its lead without a quorum"
     );
 }
@@ -131,7 +142,7 @@ fn known_issue_client_stays_with_censors_in_an_overload() {
     let failover_time = Duration::from_secs(4);
     assert!(run_overload(0, 0) < failover_time);
     assert!(
-        (0..8).all(|seed| run_overload(seed, 3) < failover_time),
+        (0..32).all(|seed| run_overload(seed, 3) < failover_time),
         "known issue: censors make a bid late in an overload"
     );
 }
@@ -144,7 +155,6 @@ fn known_issue_opening_pages_amplify_a_slow_api() {
             api_cost_factor,
             ..create_crowd(1)
         }));
-        get_max_loss_lead(&report);
         report.connection_count as f64 / report.client_count as f64
     };
     assert!(count_connections_per_client(130) <= 5.0);
@@ -183,14 +193,19 @@ fn known_issue_clients_repeat_queries_that_cannot_wait() {
 #[test]
 #[should_panic(expected = "known issue: clients alone can force a hold")]
 fn known_issue_clients_delay_the_result_of_healthy_nodes() {
-    let mut scenario = Scenario {
-        api_cost_factor: 800,
-        ..create_crowd(1)
+    let create_scenario = |seed| {
+        let mut scenario = Scenario {
+            api_cost_factor: 800,
+            ..create_crowd(seed)
+        };
+        scenario.rounds[0].outage_hold_ms = 60_000;
+        extend_run(scenario)
     };
-    scenario.rounds[0].outage_hold_ms = 60_000;
-    let report = run_to_result(&extend_run(scenario));
+    let mut control = create_scenario(1);
+    control.rounds[0].carrier_count = 3;
+    assert!(!is_result_held(control));
     assert!(
-        get_interval_ms(&report, Close, Shares) < 60_000,
+        !(1..=16).map(create_scenario).any(is_result_held),
         "known issue: clients alone can force a hold"
     );
 }
@@ -198,7 +213,7 @@ fn known_issue_clients_delay_the_result_of_healthy_nodes() {
 #[test]
 #[should_panic(expected = "known issue: an invalid bid is also refused as late")]
 fn known_issue_nodes_give_different_reasons_for_an_invalid_bid() {
-    for seed in 0..8 {
+    for seed in 0..64 {
         let mut scenario = Scenario::new(seed, 7, 5);
         scenario.rounds[0].carrier_count = 60;
         assert_eq!(
@@ -252,5 +267,76 @@ fn known_issue_node_with_a_stalled_data_disk_keeps_its_key_share() {
     assert!(
         measure_erasure_delay(60_000) < ERASURE_TIMEOUT,
         "known issue: a stalled data disk delays the erasure"
+    );
+}
+
+/// At most two of seven nodes are down at a time. The control restarts the same two nodes three times.
+#[test]
+#[should_panic(expected = "known issue: outages that do not overlap hold the result")]
+fn known_issue_rolling_restart_holds_the_result() {
+    let create_scenario = |seed, first_nodes: [u8; 3]| {
+        let mut scenario = Scenario::new(seed, 7, 5);
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.outage_hold_ms) = (80_000, 20_000);
+        for (first_node, offset_ms) in first_nodes.into_iter().zip([-70_000, -50_000, -32_000]) {
+            scenario = scenario.with_fault(
+                Close.offset_by(offset_ms),
+                FaultEnd::After(12_000),
+                Fault::crash(select_nodes([first_node, first_node + 1])),
+            );
+        }
+        scenario
+    };
+    assert!(!is_result_held(create_scenario(0, [1, 1, 1])));
+    assert!(
+        !(0..16).any(|seed| is_result_held(create_scenario(seed, [1, 3, 5]))),
+        "known issue: outages that do not overlap hold the result"
+    );
+}
+
+/// The bulk partition ends before the expiry. It makes nodes 1 and 2 announce batches instead of pushing them.
+#[test]
+#[should_panic(expected = "known issue: peers do not fetch an announced batch before its sync")]
+fn known_issue_announced_batches_of_a_stalled_disk_are_lost() {
+    let count_lost_bids = |seed, sync_delay_ms| {
+        let (nodes, start) = (select_nodes(1..=2), Close.offset_by(-500));
+        let disks = Fault::SlowDisk(nodes, Directory::Data, sync_delay_ms);
+        let mut scenario = Scenario::new(seed, 7, 5)
+            .with_fault(start, FaultEnd::After(40_000), disks)
+            .with_fault(start, FaultEnd::After(1_000), Fault::BulkPartition(nodes));
+        let plan = &mut scenario.rounds[0];
+        (plan.carrier_count, plan.burst_period_ms) = (60, 500);
+        (plan.has_late_bids, plan.has_faulty_carriers) = (false, false);
+        let report = run_to_result(&scenario);
+        report.admitted_bid_count - report.counted_bid_count
+    };
+    assert_eq!(count_lost_bids(0, 0), 0);
+    assert!(
+        (0..32).all(|seed| count_lost_bids(seed, 80_000) == 0),
+        "known issue: peers do not fetch an announced batch before its sync"
+    );
+}
+
+/// One node is down, and a 3/3 partition of the others ends 7 s after the close.
+#[test]
+#[should_panic(expected = "known issue: control messages starve the batches on slow links")]
+fn known_issue_set_does_not_close_after_a_split_on_slow_links() {
+    let create_scenario = |seed, bytes_per_second| {
+        let mut scenario = limit_links(Scenario::new(seed, 7, 5), bytes_per_second, 300);
+        (scenario.grace_ms, scenario.encoding_probability) = (2_000, 0.0);
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.burst_period_ms) = (40_000, 30_000);
+        plan.outage_hold_ms = 60_000;
+        let outage = [(select_nodes([7]), Checkpoint.offset_by(0))];
+        scenario.with_outage(Open.offset_by(0), outage).with_fault(
+            Open.offset_by(500),
+            FaultEnd::At(Close.offset_by(7_000)),
+            Fault::Partition(select_nodes([1, 3, 4])),
+        )
+    };
+    run_to_result(&create_scenario(0, 200_000));
+    assert!(
+        !(0..16).any(|seed| violates_promise(create_scenario(seed, 60_000), Promise::P5)),
+        "known issue: control messages starve the batches on slow links"
     );
 }
