@@ -90,6 +90,8 @@ pub struct Scenario {
     pub read_delay: Duration,
     /// What a proxy between each client and the nodes does to a request.
     pub proxy: Option<Proxy>,
+    /// The number of frames in which each submission is sent. Frames of parallel requests interleave.
+    pub frame_count: usize,
     /// How many submissions of each carrier an earlier transfer has delivered.
     pub delivered_count: usize,
     /// Whether one pooled client sends for all carriers. Otherwise each has its own, which has only
@@ -118,6 +120,7 @@ impl Scenario {
             added_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
             proxy: None,
+            frame_count: 1,
             delivered_count: 0,
             is_client_shared: true,
             fault: Fault::Killed,
@@ -251,7 +254,7 @@ impl Run {
 
 enum Event {
     Arrival(Request),
-    /// The client starts to send the submission of an upload that has this index.
+    /// The client starts to send the frame of a request that has this index.
     Departure(Request, usize),
     /// A submission arrives that precedes the last of its request. The id is that of its first item.
     Preceding(Request, ItemId),
@@ -407,8 +410,10 @@ impl Model {
         }
     }
 
-    /// Sends a request, or one submission of it. Its end, or a paused node's full socket, stops the rest.
-    fn send_part(&mut self, now: Duration, key: RequestKey, request: Request, part_index: usize) {
+    /// Sends one frame of a request. Its end, or a paused node's full socket, stops the rest.
+    fn send_part(&mut self, now: Duration, key: RequestKey, request: Request, frame_index: usize) {
+        let frame_count = self.scenario.frame_count;
+        let part_index = frame_index / frame_count;
         let (node, client_index) = (request.node, key.0 % self.clients.len());
         let is_blocked = part_index >= SOCKET_BUFFER_SUBMISSION_COUNT
             && self.get_fault(now, node) == Some(Fault::Paused);
@@ -426,6 +431,7 @@ impl Model {
             }
             _ => (None, request.get_body().map_or(0, |(_, body)| body.len())),
         };
+        let size = size.div_ceil(frame_count);
         let mut arrival_time = self.clients[client_index].1.send_request(now, node, size);
         if let Some(Fault::SlowPath(kbit_per_second)) = self.get_fault(now, node) {
             arrival_time += self.clients[client_index]
@@ -436,6 +442,18 @@ impl Model {
             let delay = get_one_way_delay(node) + self.scenario.added_delay;
             arrival_time = arrival_time.max(now + delay + 2 * delay * size as u32 / 65_536);
         }
+        let is_last_frame = (frame_index + 1).is_multiple_of(frame_count);
+        if part.is_some() || !is_last_frame {
+            let sent_at = arrival_time - get_one_way_delay(node) - self.scenario.added_delay;
+            self.schedule(
+                sent_at,
+                key,
+                Event::Departure(request.clone(), frame_index + 1),
+            );
+        }
+        if !is_last_frame {
+            return;
+        }
         let is_buffering = self.scenario.proxy == Some(Proxy::Buffering);
         if let (Call::Submit { preceding, .. }, None, true) = (&request.call, part, is_buffering) {
             for submission in preceding {
@@ -445,12 +463,6 @@ impl Model {
         }
         let event = match part.map(|submission| submission.header().item_ids[0]) {
             Some(id) => {
-                let sent_at = arrival_time - get_one_way_delay(node) - self.scenario.added_delay;
-                self.schedule(
-                    sent_at,
-                    key,
-                    Event::Departure(request.clone(), part_index + 1),
-                );
                 if is_buffering {
                     return;
                 }

@@ -372,3 +372,23 @@ fn queries_of_a_resumed_transfer_leave_a_slow_uplink_to_the_bids() {
         }
     }
 }
+
+/// The uplink can carry about 220 bids before the close, so both uploads are truncated.
+#[test]
+#[should_panic(expected = "known issue: parallel submissions are incomplete at the close")]
+fn known_issue_larger_truncated_upload_has_fewer_accepted_bids() {
+    let [control_count, accepted_count] = [300, 3_000].map(|bid_count| {
+        let [_, (scenario, _)] = create_scenarios(2_000, bid_count);
+        let scenario = Scenario {
+            frame_count: 4,
+            added_delay: ms(50),
+            ..scenario
+        };
+        set_known_close(scenario, ms(2_900)).run().count_items(None)
+    });
+    assert!(control_count >= 5 * 150, "{control_count}");
+    assert!(
+        accepted_count * 10 >= control_count * 9,
+        "known issue: parallel submissions are incomplete at the close: {accepted_count} bids are accepted, and {control_count} in the control"
+    );
+}
