@@ -149,6 +149,10 @@ impl Download {
                 health.choose_node(now, excluded)
             });
         let Some(node) = choice.filter(|node| health.reserve_node(now, *node, None).is_ok()) else {
+            // A wait goes on to the nodes that are in use, which need no budget.
+            if let Some(node) = choice.filter(|_| self.retry_until.is_some()) {
+                self.asked.insert(node);
+            }
             return false;
         };
         self.asked.insert(node);

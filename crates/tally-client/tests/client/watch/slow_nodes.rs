@@ -75,3 +75,24 @@ fn page_at_a_paused_node_gets_the_result_although_its_second_node_is_down() {
     });
     assert_eq!(harness.operation.status().unwrap().phase, Phase::Claiming);
 }
+
+#[test]
+fn wait_for_a_document_polls_running_nodes_while_paused_ones_exhaust_the_budget() {
+    let mut harness = Harness::new(|committee| {
+        Download::new(
+            Document::new(committee, ROUND, ""),
+            ms(0),
+            Some(ms(120_000)),
+        )
+    });
+    harness.run_until(ms(40_000), |now, request| match request.node.0 % 4 {
+        0 if now < request.sent_at + ms(10_000) => Reply::Nothing,
+        0 => Reply::Complete(Response::Failed("timed out".to_owned())),
+        _ if now < ms(30_000) => Reply::Complete(Response::Error(ApiError::new(
+            ErrorCode::NotAvailable,
+            "not yet",
+        ))),
+        _ => Reply::Complete(Response::Body("document".into())),
+    });
+    assert!(harness.operation.body().is_some());
+}
