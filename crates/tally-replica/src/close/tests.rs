@@ -450,3 +450,14 @@ fn steadily_slow_disk_is_not_reported_as_stalled() {
         node.report_synced();
     }
 }
+
+/// With an absent node, key generation waits for its dealing and then for its confirmation.
+#[test]
+#[should_panic(expected = "known issue: waiting for an absent node counts as downtime")]
+fn known_issue_key_generation_with_an_absent_node_exceeds_its_allowance() {
+    let timeout = Duration::from_millis(crate::Limits::default().key_generation_timeout_ms);
+    assert!(
+        super::KEY_GENERATION_ALLOWANCE >= 2 * timeout,
+        "known issue: waiting for an absent node counts as downtime"
+    );
+}

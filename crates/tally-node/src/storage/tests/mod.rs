@@ -615,15 +615,56 @@ fn torn_block_of_a_later_write_destroys_no_synced_record() {
     }
 }
 
-#[test]
-fn start_with_an_uncertified_successor_can_be_undone_until_a_quorum_runs_it() {
-    let (disk, (batches, _), secret) = (Disk::new(), create_batches(1), create_key(9));
+/// Returns a committee of round 1 whose first node has the succession key `secret`.
+fn create_committee_with_succession_key(secret: &SigningKey) -> Committee {
     let mut file = create_committee(&[1, 2, 3], 1).file().clone();
     file.members[0].succession_key = Some(tally_protocol::SuccessionKey::new(
         &create_key(1),
         secret.public_key(),
     ));
-    let first = Committee::new(file).unwrap();
+    Committee::new(file).unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a replaced committee keeps its succession key")]
+fn known_issue_committee_that_is_replaced_before_its_first_round_keeps_its_key() {
+    let (disk, secret) = (Disk::new(), create_key(9));
+    let first = create_committee_with_succession_key(&secret);
+    drop(disk.open_as(1, &first).unwrap());
+    let keys = SuccessionKeys::new(&disk.get_path("keys"));
+    keys.add_key(&secret).unwrap();
+    let second = create_committee(&[1, 2, 4], 1).continue_chain(&first);
+    disk.open_as(1, &second)
+        .unwrap()
+        .confirm_committee()
+        .unwrap();
+    assert!(
+        keys.find_key(&secret.public_key()).unwrap().is_none(),
+        "known issue: a replaced committee keeps its succession key"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restored succession key counts as lost")]
+fn known_issue_succession_key_that_is_restored_after_the_start_counts_as_lost() {
+    let (disk, secret) = (Disk::new(), create_key(9));
+    let storage = disk
+        .open_as(1, &create_committee_with_succession_key(&secret))
+        .unwrap();
+    assert!(storage.lacks_succession_key);
+    SuccessionKeys::new(&disk.get_path("keys"))
+        .add_key(&secret)
+        .unwrap();
+    assert!(
+        !storage.lacks_succession_key,
+        "known issue: a restored succession key counts as lost"
+    );
+}
+
+#[test]
+fn start_with_an_uncertified_successor_can_be_undone_until_a_quorum_runs_it() {
+    let (disk, (batches, _), secret) = (Disk::new(), create_batches(1), create_key(9));
+    let first = create_committee_with_succession_key(&secret);
     let second = create_committee(&[1, 2, 4], 2).continue_chain(&first);
     disk.store_batches(&[&batches]);
     (disk
