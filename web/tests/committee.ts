@@ -170,6 +170,16 @@ export class Committee {
     ).stdout;
   }
 
+  /** Waits until the committee is in `round`. A cancelled round ends only with its checkpoint. */
+  async waitForRound(round: number): Promise<void> {
+    await waitUntil("the committee is in the next round", () =>
+      this.run("round status --json").then(
+        (output) => (JSON.parse(output) as { round: number }).round === round,
+        () => false,
+      ),
+    );
+  }
+
   writeFile(name: string, content: string | Buffer): string {
     const path = join(this.directory, name);
     writeFileSync(path, content, { mode: 0o600 });

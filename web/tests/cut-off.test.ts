@@ -64,6 +64,7 @@ test("a page learns of a cancellation that its node has missed", async () => {
 });
 
 test("the next round tells the carrier to bid again, and has no link to a result", async () => {
+  await committee.waitForRound(2);
   await committee.run(
     "exchange create --lanes lanes.csv --close +45s --claim-period 1h --outage-hold 0s",
   );

@@ -154,6 +154,7 @@ test("offline, a cancelled round is not shown as open", async () => {
 });
 
 test("the terms of a round that was cancelled before its keys are requested once", async () => {
+  await committee.waitForRound(3);
   await committee.stopNodes(committee.nodes.slice(3), "SIGKILL");
   await assert.rejects(
     committee.run("exchange create --lanes lanes.csv --close +1h --timeout 10s"),

@@ -216,6 +216,7 @@ test("a lane's dialog closes when another round replaces its round", async () =>
 test("a cancelled round shows the exchange's reason, also while the next one is open", async () => {
   await committee.run("exchange cancel --round 2 --reason", "<b>Wrong</b> grid");
   await waitForText(page, "The exchange's reason: <b>Wrong</b> grid");
+  await committee.waitForRound(3);
   await committee.run("exchange create --lanes lanes.csv --close +1h");
   const later = await openPage(browser, `${committee.pageUrl}#round/2`);
   await waitForText(

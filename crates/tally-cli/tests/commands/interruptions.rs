@@ -10,6 +10,7 @@ use crate::workspace::Workspace;
 fn interrupt_replacement(command: &str) -> Workspace {
     let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
     workspace.run_command("exchange cancel --round 1 --reason Small", 0);
+    workspace.wait_for_round_everywhere(2);
     let write_sheet = |name, header: &str, lane_count, cells| {
         let rows = (0..lane_count).map(|index| format!("L{index},{cells}\n"));
         workspace.write_file(

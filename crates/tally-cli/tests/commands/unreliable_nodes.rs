@@ -81,6 +81,7 @@ fn one_node_does_not_pass_a_cancelled_round_off_as_the_current_one() {
     run_bidding(&workspace, "--close +1h", &["carrier", "B"]);
     let stale_status = proxies.get_bidding_status();
     workspace.run_command("exchange cancel --round 1 --reason Wrong", 0);
+    workspace.wait_for_round_everywhere(2);
     run_bidding(&workspace, "--close +1h", &[]);
     for (line, code, text) in [
         (
