@@ -12,6 +12,6 @@ A past period and an exclusion are tracked separately, and each ends only at its
 
 Ending a section only after a row of data would refuse an empty `Last week` above `This week`, and would still let a date line end a longer one.
 
-**Still open:** `Do not bid if no reefer` has the form of a legend such as `No bid if blank`, and excludes nothing. `known_issue_subtitle_with_a_condition_is_refused` shows it.
+A condition that the reader cannot evaluate, as in `Do not bid if no reefer` or `Skip ATL-MIA if no drivers`, is an error too. At first every text with `if` counted as a legend. Now only one whose condition is about an entry does, such as `No bid if blank`. `subtitle_with_a_condition_is_refused_unless_it_is_a_legend` shows it.
 
 Tests: `further_line_cell_or_reason_does_not_cancel_an_exclusion`, `bracketed_line_directly_below_a_subtitle_does_not_end_it`.

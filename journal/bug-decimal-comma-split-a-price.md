@@ -12,6 +12,6 @@ The excuse does not hold if two fields up to the last required column can be one
 
 A record that also omits its last field has the right length. `L1,1850,50` under `lane_id,price,trucks` is then byte for byte a valid row, so no rule can refuse it alone.
 
-**Still open:** `L1,2,45,rush` under `lane_id,price,notes,owner` is bid as 2. It is also a valid row with the note `45`, so the reader could only refuse both, as it does when the number is the last field. `known_issue_decimal_comma_before_a_further_note_is_refused` shows it.
+Under a column of notes, a bare number that can continue the price is refused, since notes are rarely numbers. At first only the last field was checked, so `L1,2,45,rush` under `lane_id,price,notes,owner` was bid as 2. The cost is that a true note `45` needs a word. `decimal_comma_before_a_further_note_is_refused` shows it.
 
 Tests: `decimal_comma_is_not_excused_as_a_trailing_delimiter`.

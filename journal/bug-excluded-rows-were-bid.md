@@ -12,6 +12,8 @@ Titles, values and subtitles share one grammar: filler words are removed, and an
 
 Matching single words refuses `Fuel included: N` and `Quote no.`, so the whole phrase decides.
 
-**Still open:** the words are English. Refusing every unknown column with a no would refuse `Hazmat` and `Team`. `known_issue_exclusion_in_another_language_is_refused` shows it.
+The words are English, so `nein` under `Mitfahren` was bid. Now a column with an unknown title is an error if its answers differ between rows and one of them is in another language. A lane sheet is exempt, since it publishes such a column as a detail. `differing_answers_in_another_language_need_a_known_title` shows it.
+
+**Still open:** an unknown title above `x` marks or English answers, and a subtitle in another language. These have the form of `Bonded` and `Southeast`, so only a dictionary could tell them apart. `known_issue_marks_under_an_unknown_title_are_refused` shows it.
 
 Tests: those of `tests/sheets/exclusions.rs`.

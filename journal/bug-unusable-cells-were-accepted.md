@@ -12,6 +12,6 @@ Errors in repeated terms are returned. Our own pass over the XML finds struck pa
 
 Some libraries mark every workbook for recalculation, so refusing all of their formulas would refuse correct sheets. `grid/formula.rs` recomputes simple ones, and the rest are refused.
 
-**Still open:** a formula whose inputs are all blank keeps its stored result. `computed_price_is_rounded_up_unless_its_display_is_on_a_lower_step` requires that such a workbook is read. `known_issue_stale_result_of_blank_inputs_is_refused` shows it.
+A formula whose inputs were all blank kept its stored result until [a later fix](bug-workbook-exclusions-were-missed.md).
 
 Tests: `strikethrough_of_a_route_of_a_part_or_by_a_rule_is_refused`, `number_that_is_shown_as_a_date_or_in_thousands_is_refused`, `result_that_no_spreadsheet_computed_must_follow_from_its_formula`.

@@ -139,9 +139,16 @@ impl<'a> Row<'a> {
     /// Returns the cell into which an unquoted comma has shifted a number, in a record that omits
     /// its blank last field and so has the expected length.
     fn find_shifted_cell(&self) -> Option<&'a Cell> {
-        let [.., previous, last] = &self.row.cells[..] else {
-            return None;
-        };
+        let mut pairs = self.row.cells.windows(2);
+        let last_pair = pairs.next_back();
+        let price_pair = (self.table.get_header(PRICE))
+            .and_then(|header| pairs.find(|pair| pair[0].column_index == header.column_index));
+        let mut candidates = last_pair.into_iter().chain(price_pair);
+        Some(&candidates.find(|pair| self.is_shifted(&pair[0], &pair[1]))?[1])
+    }
+
+    /// Returns whether `last` can be the end of a number that starts in the cell `previous`.
+    fn is_shifted(&self, previous: &'a Cell, last: &'a Cell) -> bool {
         let (table, index) = (self.table, last.column_index);
         // Returns the number in `cell` without its currency and unit, if it has only digits and `marks`.
         let get_number = |cell: &'a Cell, marks: &str| {
@@ -171,14 +178,15 @@ impl<'a> Row<'a> {
                             .is_some_and(|price| is_separate_rate(price, number, text)))
             })
         };
-        let is_shifted = table.is_comma_delimited
+        let is_final = self.row.cells.last() == Some(last);
+        table.is_comma_delimited
             && previous.column_index + 1 == index
             && table.is_requested(previous.column_index)
             && !table.is_requested(index)
             && table.find_other_header(index).is_none_or(Header::is_remark)
             && last.as_text().is_some_and(is_remainder)
-            && (self.row.split_index.is_some() || is_fraction());
-        is_shifted.then_some(last)
+            && ((self.row.split_index).is_some_and(|split_index| is_final || split_index == index)
+                || is_fraction())
     }
 
     /// Returns whether two fields can be an amount such as `2,45`, in a record whose last column can

@@ -1,11 +1,11 @@
 //! Titles, subtitles and notes that say that some rows of a table do not apply.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use crate::currency::{OTHER_CHARGE_WORDS, is_currency_word};
+use crate::currency::{OTHER_CHARGE_WORDS, is_currency_word, list_mentions};
 use crate::error::format_cell_name;
 use crate::exclusion::Exclusion;
-use crate::grid::{Cell, Content};
+use crate::grid::{Cell, Content, list_literals};
 use crate::header::is_past_period;
 use crate::identifiers::split_tokens;
 use crate::table::is_total_label;
@@ -27,7 +27,20 @@ const GROUP_WORDS: &str = "lanes routes rows carriers prices pricing rates bids 
 /// What else a subtitle about a period can have, as `Prices from last week` has.
 const PERIOD_FILLER_WORDS: &str = "week weeks wk round rounds month year bid bids price prices pricing rate rates quote quotes lane lanes carriers rows data our my the s from for of only below we table list";
 /// With one of these words, a note explains how to fill in the sheet: `Leave blank (no bid)`.
-const LEGEND_WORDS: &str = "blank blanks empty dash means if otherwise";
+const LEGEND_WORDS: &str = "blank blanks empty dash means otherwise";
+/// So does one whose condition is about an entry, as in `No bid if price is 0`. The reader cannot
+/// evaluate any other condition.
+const ENTRY_WORDS: &str = "cell cells column field 0 zero enter entered write type leave left mark marked filled priced unpriced";
+
+/// Returns whether `text` explains how to fill in the sheet.
+fn is_legend(text: &str) -> bool {
+    let is_missing_price = has_word(text, "price rate value amount")
+        && has_word(text, "missing given shown listed")
+        || text.to_lowercase().contains("if no price")
+        || text.to_lowercase().contains("if no rate");
+    has_word(text, LEGEND_WORDS)
+        || has_word(text, "if") && (has_word(text, ENTRY_WORDS) || is_missing_price)
+}
 
 /// Splits `text` at brackets and dashes.
 fn split_parts(text: &str) -> impl Iterator<Item = &str> {
@@ -113,6 +126,8 @@ pub(crate) struct Sections<'a> {
     excluding_subtitle: Option<Note<'a>>,
     /// By id in lowercase.
     excluded_ids: HashMap<String, Note<'a>>,
+    /// The error for the first title or note whose text is unknown and can apply to the rows.
+    formula_error: Option<SheetError>,
 }
 
 impl<'a> Sections<'a> {
@@ -129,7 +144,10 @@ impl<'a> Sections<'a> {
             other_table: None,
             excluding_subtitle: None,
             excluded_ids: HashMap::new(),
+            formula_error: None,
         };
+        let notes = Vec::from_iter(notes);
+        sections.formula_error = sections.find_formula_error(table, &notes, &is_id);
         let mut row_numbers = table.rows().map(|row| row.number()).peekable();
         let mut last_data_number = 0;
         for row in table.title_rows().chain(notes) {
@@ -141,6 +159,56 @@ impl<'a> Sections<'a> {
             sections.read_row(table, row, last_data_number, &is_id);
         }
         sections
+    }
+
+    /// Returns whether the result of `formula` can state a currency or exclude rows.
+    fn can_affect_rows(&self, formula: &'a str, is_id: impl Fn(&str) -> bool) -> bool {
+        let is_significant = |text: &str| {
+            !list_mentions(text, false).is_empty() && text.contains(char::is_alphabetic)
+                || self.classify_heading(text, false, false) != (false, false)
+                || split_tokens(text).any(&is_id)
+        };
+        list_literals(formula).is_none_or(|literals| {
+            is_significant(&literals.concat()) || literals.into_iter().any(is_significant)
+        })
+    }
+
+    /// Returns an error for a formula without a current result in a title or in `notes`, unless it
+    /// is in a total row, continues a column of formulas or cannot affect the rows.
+    fn find_formula_error(
+        &self,
+        table: &'a Table,
+        notes: &[Row<'a>],
+        is_id: impl Fn(&str) -> bool,
+    ) -> Option<SheetError> {
+        let is_data = |row: &Row| {
+            notes
+                .binary_search_by_key(&row.number(), Row::number)
+                .is_err()
+        };
+        let data_cells = table
+            .rows()
+            .filter(is_data)
+            .flat_map(|row| row.list_cells());
+        let formula_columns: HashSet<_> = data_cells
+            .filter_map(|cell| cell.is_formula.then_some(cell.column_index))
+            .collect();
+        let rows = table.title_rows().chain(notes.iter().copied());
+        rows.filter(|row| !row.list_texts().next().is_some_and(is_total_label))
+            .flat_map(|row| row.list_cells().map(move |cell| (row.number(), cell)))
+            .filter(|(number, cell)| {
+                *number < table.header_number() || !formula_columns.contains(&cell.column_index)
+            })
+            .find_map(|(number, cell)| {
+                let formula = table.find_stale_formula((number, cell.column_index))?;
+                let cause = cell.describe_fault()?;
+                self.can_affect_rows(formula, &is_id).then(|| {
+                    let message = format!(
+                        "this title or note can state a currency or exclude rows, but is {cause}"
+                    );
+                    SheetError::at_cell(number, cell.column_index, message)
+                })
+            })
     }
 
     /// Reads a `row` without data. `last_data_number` is that of the last row with data above it.
@@ -197,6 +265,18 @@ impl<'a> Sections<'a> {
         }
     }
 
+    /// Returns whether `text` excludes rows under a condition, as `Skip if no reefer` does.
+    fn is_conditional_exclusion(&self, text: &str) -> bool {
+        const CONDITION_WORDS: &str = "if unless when while";
+        let words = split_words(text).take_while(|word| !is_listed(word, CONDITION_WORDS));
+        has_word(text, CONDITION_WORDS)
+            && !is_legend(text)
+            && self
+                .exclusion
+                .classify_phrase(&Vec::from_iter(words).join(" "))
+                == Some(false)
+    }
+
     /// Returns the ids in `text` if the rest of it excludes rows.
     fn list_excluded_ids(&self, text: &'a str, is_id: impl Fn(&str) -> bool) -> Vec<&'a str> {
         let (mut ids, mut phrase, mut end) = (Vec::new(), String::new(), 0);
@@ -212,10 +292,10 @@ impl<'a> Sections<'a> {
                 ids.push(token);
             }
         }
+        phrase += &text[end..];
         if !ids.is_empty()
-            && !self
-                .exclusion
-                .has_excluding_clause(&(phrase + &text[end..]))
+            && !self.exclusion.has_excluding_clause(&phrase)
+            && !self.is_conditional_exclusion(&phrase)
         {
             ids.clear();
         }
@@ -254,7 +334,8 @@ impl<'a> Sections<'a> {
         (
             is_past || (can_name_amounts && has_other_amounts(text)),
             self.exclusion.classify_phrase(text) == Some(false)
-                || (self.exclusion.has_excluding_clause(text) && !has_word(text, LEGEND_WORDS)),
+                || (self.exclusion.has_excluding_clause(text) && !is_legend(text))
+                || self.is_conditional_exclusion(text),
         )
     }
 
@@ -312,6 +393,9 @@ impl<'a> Sections<'a> {
 
     /// Refuses a `row` that does not apply, at the cell of `column`.
     pub fn check_row(&self, row: Row, id: &str, column: Column) -> Result<(), SheetError> {
+        if let Some(error) = &self.formula_error {
+            return Err(error.clone());
+        }
         let count = self
             .sections
             .partition_point(|(number, _)| *number < row.number());

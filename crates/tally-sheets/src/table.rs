@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::error::format_cell_name;
 use crate::grid::{
-    Cell, Grid, GridRow, MAX_FILE_SIZE, RecordShape, decode_text, read_delimited, read_workbook,
+    Cell, Grid, GridRow, MAX_FILE_SIZE, Position, RecordShape, decode_text, read_delimited,
+    read_workbook,
 };
 use crate::header::{HEADER_SEARCH_ROW_COUNT, Header, HeaderMatch, find_header, is_past_period};
 use crate::money::detect_separator;
@@ -26,6 +27,7 @@ pub struct Table {
     /// The footnotes, and the other rows below the header that have no requested column.
     note_rows: Vec<GridRow>,
     footnote_numbers: Vec<u32>,
+    stale_formulas: Vec<(Position, String)>,
     pub(crate) is_comma_delimited: bool,
     /// The number of fields in the header of a CSV file.
     pub(crate) header_field_count: u32,
@@ -292,6 +294,7 @@ impl Table {
         errors.into_result(Self {
             is_comma_delimited: grid.is_comma_delimited,
             footnote_numbers,
+            stale_formulas: grid.stale_formulas,
             header_field_count: count_fields(header_rows),
             last_required_index: required_indices.into_iter().max().unwrap_or(0),
             name: grid.name,
@@ -335,6 +338,13 @@ impl Table {
         let mut rows = Vec::from_iter(self.rows().map(|row| (row, false)).chain(notes));
         rows.sort_by_key(|(row, _)| row.number());
         rows
+    }
+
+    /// Returns the formula at `position` if its result is unknown.
+    pub(crate) fn find_stale_formula(&self, position: Position) -> Option<&str> {
+        let formulas = &self.stale_formulas;
+        let index = formulas.binary_search_by_key(&position, |(position, _)| *position);
+        Some(&formulas[index.ok()?].1)
     }
 
     /// The number of the header's last row.

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::titles::{NOUN_WORDS, Polarity, has_unit};
-use super::{Exclusion, NEGATIONS, NO_WORDS, YES_WORDS, is_among};
+use super::{
+    Exclusion, FOREIGN_NO_WORDS, FOREIGN_YES_WORDS, NEGATIONS, NO_WORDS, YES_WORDS,
+    has_other_subject, is_among,
+};
 use crate::grid::{Cell, CellFault, Content};
 use crate::header::Header;
 use crate::table::is_total_label;
@@ -47,6 +50,67 @@ fn parse_flag(cell: &Cell) -> Option<bool> {
         },
         _ => None,
     }
+}
+
+/// Returns the answer in `cell` if it is in another language.
+fn parse_foreign_flag(cell: &Cell) -> Option<bool> {
+    const MAX_ANSWER_LENGTH: usize = 6;
+    let text = cell
+        .as_text()
+        .filter(|text| text.len() <= MAX_ANSWER_LENGTH)?
+        .to_lowercase();
+    [(FOREIGN_YES_WORDS, true), (FOREIGN_NO_WORDS, false)]
+        .into_iter()
+        .find_map(|(words, answer)| is_listed(&text, words).then_some(answer))
+}
+
+/// The kinds of cells in a column.
+#[derive(Default)]
+struct AnswerCounts {
+    yes_count: usize,
+    no_count: usize,
+    foreign_count: usize,
+    other_count: usize,
+}
+
+/// Returns the first of `headers` whose column has mostly answers, which differ between rows and
+/// include one in another language. The reader cannot tell what such a column asks.
+fn find_foreign_column<'a>(table: &Table, headers: &[&'a Header]) -> Option<&'a Header> {
+    let mut columns = BTreeMap::<u32, AnswerCounts>::new();
+    columns.extend(
+        headers
+            .iter()
+            .map(|header| (header.column_index, AnswerCounts::default())),
+    );
+    let mut row_count = 0;
+    let is_record = |row: &Row| {
+        row.find_single_cell().is_none() && !row.list_texts().next().is_some_and(is_total_label)
+    };
+    for row in table
+        .rows()
+        .take_while(|_| !headers.is_empty())
+        .filter(is_record)
+    {
+        row_count += 1;
+        for cell in row.list_cells() {
+            let Some(counts) = columns.get_mut(&cell.column_index) else {
+                continue;
+            };
+            let foreign_flag = parse_foreign_flag(cell);
+            counts.foreign_count += usize::from(foreign_flag.is_some());
+            match foreign_flag.or_else(|| parse_flag(cell)) {
+                Some(true) => counts.yes_count += 1,
+                Some(false) => counts.no_count += 1,
+                None => counts.other_count += usize::from(!is_placeholder(cell)),
+            }
+        }
+    }
+    headers.iter().copied().find(|header| {
+        let counts = &columns[&header.column_index];
+        counts.foreign_count > 0
+            && counts.yes_count + counts.no_count > 4 * counts.other_count
+            && counts.yes_count.max(counts.no_count) < row_count
+    })
 }
 
 /// Returns whether `cell` holds only a dash or a word such as `n/a`.
@@ -118,6 +182,8 @@ pub(crate) struct ExclusionChecker<'a> {
     exclusion: &'a Exclusion,
     /// By column index.
     flag_columns: BTreeMap<u32, FlagColumn<'a>>,
+    /// See [`find_foreign_column`].
+    foreign_column: Option<&'a Header>,
 }
 
 impl<'a> ExclusionChecker<'a> {
@@ -143,7 +209,15 @@ impl<'a> ExclusionChecker<'a> {
             };
             Some((header.column_index, column))
         };
-        let mut flag_columns = BTreeMap::from_iter(headers.into_iter().filter_map(create_column));
+        let mut headers = Vec::from_iter(headers);
+        let mut flag_columns =
+            BTreeMap::from_iter(headers.iter().copied().filter_map(create_column));
+        headers.retain(|header| {
+            !(exclusion.has_details
+                || flag_columns.contains_key(&header.column_index)
+                || header.is_reference()
+                || has_other_subject(&header.title))
+        });
         let is_total = |row: &Row| row.list_texts().next().is_some_and(is_total_label);
         for cell in table
             .rows()
@@ -169,6 +243,7 @@ impl<'a> ExclusionChecker<'a> {
         Self {
             exclusion,
             flag_columns,
+            foreign_column: find_foreign_column(table, &headers),
         }
     }
 
@@ -244,6 +319,17 @@ impl<'a> ExclusionChecker<'a> {
         row: Row,
         is_relevant: impl Fn(&FlagColumn, Option<&Cell>) -> bool,
     ) -> Result<(), SheetError> {
+        if let Some(header) = self.foreign_column {
+            let message = format!(
+                "column {:?} has answers that are not in English, so it may include or exclude rows; title it \"Include\" or \"Exclude\", or add \"reference\" to its title if it does neither",
+                header.title
+            );
+            return Err(SheetError::at_cell(
+                header.row_number,
+                header.column_index,
+                message,
+            ));
+        }
         for (index, column) in &self.flag_columns {
             let (header, cell) = (column.header, row.find_cell_at(*index));
             let has_answer = cell.is_some_and(|cell| column.parse_answer(cell).is_some());

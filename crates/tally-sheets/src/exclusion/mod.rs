@@ -23,6 +23,9 @@ const LABEL_WORDS: &str = "excl exclusion exclusions";
 const OTHER_SUBJECT_WORDS: &str = "hazmat team tarp tarps trailer reefer liftgate weekend weekends loading unloading assist stops";
 const YES_WORDS: &str = "yes y true x ok oui si sí ja ✓ ✔ ☑ ✅ √";
 const NO_WORDS: &str = "no n false 0 non nein off out ✗ ✘ ✖ ❌ ☐";
+/// Answers in other languages, which show that their column's title is in one too.
+const FOREIGN_YES_WORDS: &str = "ja j oui si sí sì sim tak ano evet igen да так 是";
+const FOREIGN_NO_WORDS: &str = "nein non não nao nee nej nei nie nem hayır нет ні 否";
 /// How many words of a text are read.
 const MAX_WORD_COUNT: usize = 40;
 
@@ -46,6 +49,8 @@ pub(crate) struct Exclusion {
     party_words: &'static str,
     /// The values that are directions, and no answers, under the title `In/Out`.
     direction_words: &'static str,
+    /// Whether the unused columns are published as details, whatever their titles mean.
+    has_details: bool,
     /// Whether each deciding word, with each of its prefixes, includes rows.
     decisions: OnceLock<WordMap<bool>>,
     /// What makes the row count in spite of the exclusion, and how to leave it out.
@@ -53,7 +58,7 @@ pub(crate) struct Exclusion {
 }
 
 pub(crate) static PRICE_EXCLUSION: Exclusion = Exclusion {
-    including_words: "bid bids bidding quote quoted quoting offer offered offering submit submitted submitting send participate participating interest interested accept accepted serve served participation available cover",
+    including_words: "bid bids bidding quote quoted quoting offer offered offering submit submitted submitting send participate participating interest interested accept accepted serve served participation available cover anbieten bieten teilnehmen ofertar cotizar participar offrir soumissionner participer",
     excluding_words: "decline declined declining dnb pass passed rejected nocapacity",
     decisive_words: "",
     specific_stems: "bid dnb quot submit declin withdraw skip cancel",
@@ -61,6 +66,7 @@ pub(crate) static PRICE_EXCLUSION: Exclusion = Exclusion {
     instruction_words: "hold",
     party_words: "customer shipper",
     direction_words: "",
+    has_details: false,
     decisions: OnceLock::new(),
     advice: "but it has a price; clear the price",
 };
@@ -74,6 +80,7 @@ pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
     instruction_words: "hold closed",
     party_words: "customer shipper",
     direction_words: "in out inbound outbound both",
+    has_details: true,
     decisions: OnceLock::new(),
     advice: "but every row becomes a lane; delete the row",
 };
@@ -87,6 +94,7 @@ pub(crate) static CARRIER_EXCLUSION: Exclusion = Exclusion {
     instruction_words: "",
     party_words: "",
     direction_words: "",
+    has_details: false,
     decisions: OnceLock::new(),
     advice: "but its status is not suspended; say suspended in a column titled status",
 };

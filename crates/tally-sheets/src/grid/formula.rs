@@ -1,8 +1,6 @@
 //! Checks the stored results of formulas in a workbook whose writer has not computed them. A library
 //! that edits an input keeps the old result, while a spreadsheet shows the new one.
 
-use std::collections::HashSet;
-
 use super::package::{Position, parse_position};
 use super::{Cell, CellFault, Content, GridRow, find_cell, set_fault};
 use crate::words::is_listed;
@@ -18,22 +16,15 @@ const BASE_INPUT_BUDGET: usize = 20_000;
 const FORMULA_INPUT_BUDGET: usize = 64;
 /// These functions skip a reference to a blank or a text.
 const AGGREGATE_NAMES: &str = "SUM MIN MAX PRODUCT AVERAGE";
+/// The results of these functions, and of [`AGGREGATE_NAMES`], contain no text of a referenced cell.
+const NUMERIC_NAMES: &str = "SUBTOTAL AGGREGATE SUMIF SUMIFS SUMPRODUCT AVERAGEIF AVERAGEIFS MEDIAN COUNT COUNTA COUNTIF COUNTIFS COUNTBLANK ROW ROWS ROUND ROUNDUP ROUNDDOWN INT ABS DATE YEAR MONTH DAY WEEKNUM ISBLANK ISNUMBER TEXT";
 const RELATIVE_TOLERANCE: f64 = 1e-9;
-
-/// What the formulas of one worksheet share.
-struct Context {
-    used_columns: HashSet<u32>,
-    input_budget: usize,
-}
 
 /// Evaluates arithmetic, sums and rounding over the stored values of one worksheet.
 struct Evaluator<'a> {
     rows: &'a [GridRow],
-    context: &'a mut Context,
+    input_budget: &'a mut usize,
     rest: &'a str,
-    /// Whether an input is in a column without cells, and whether one is in another column.
-    has_unused_column: bool,
-    has_used_column: bool,
 }
 
 fn apply_function(name: &str, arguments: &[f64]) -> Option<f64> {
@@ -86,10 +77,7 @@ impl<'a> Evaluator<'a> {
 
     /// Returns `Some(None)` for a blank, and for a text if the caller `is_aggregate`.
     fn read_input(&mut self, position: Position, is_aggregate: bool) -> Option<Option<f64>> {
-        self.context.input_budget = self.context.input_budget.checked_sub(1)?;
-        let is_used = self.context.used_columns.contains(&position.1);
-        self.has_used_column |= is_used;
-        self.has_unused_column |= !is_used;
+        *self.input_budget = self.input_budget.checked_sub(1)?;
         let Some(cell) = find_cell(self.rows, position) else {
             return Some(None);
         };
@@ -181,22 +169,24 @@ impl<'a> Evaluator<'a> {
     }
 }
 
-/// Returns whether `formula` gives the value of `cell`, or has inputs only in columns without cells.
-fn is_result_current(rows: &[GridRow], context: &mut Context, cell: &Cell, formula: &str) -> bool {
+/// Returns whether `formula` gives the value of `cell`.
+fn is_result_current(
+    rows: &[GridRow],
+    input_budget: &mut usize,
+    cell: &Cell,
+    formula: &str,
+) -> bool {
     let (Content::Number(stored, _), ..=MAX_FORMULA_LENGTH) = (&cell.content, formula.len()) else {
         return false;
     };
     let mut evaluator = Evaluator {
         rows,
         rest: formula.trim_start_matches('='),
-        context,
-        has_unused_column: false,
-        has_used_column: false,
+        input_budget,
     };
     evaluator.evaluate_sum().is_some_and(|value| {
         evaluator.rest.trim().is_empty()
-            && ((value - stored).abs() <= stored.abs() * RELATIVE_TOLERANCE
-                || (evaluator.has_unused_column && !evaluator.has_used_column))
+            && (value - stored).abs() <= stored.abs() * RELATIVE_TOLERANCE
     })
 }
 
@@ -205,21 +195,14 @@ pub(super) fn mark_stale_results(rows: &mut [GridRow], formulas: &[(Position, St
     if formulas.is_empty() {
         return;
     }
-    let mut context = Context {
-        used_columns: rows
-            .iter()
-            .flat_map(|row| &row.cells)
-            .map(|cell| cell.column_index)
-            .collect(),
-        input_budget: BASE_INPUT_BUDGET + FORMULA_INPUT_BUDGET * formulas.len(),
-    };
+    let mut input_budget = BASE_INPUT_BUDGET + FORMULA_INPUT_BUDGET * formulas.len();
     for pass_index in 0..=MAX_PASS_COUNT {
         let mut has_changed = false;
         for (position, formula) in formulas {
             let is_stale = find_cell(rows, *position).is_some_and(|cell| {
                 cell.fault.is_none()
                     && (pass_index == MAX_PASS_COUNT
-                        || !is_result_current(rows, &mut context, cell, formula))
+                        || !is_result_current(rows, &mut input_budget, cell, formula))
             });
             if is_stale {
                 set_fault(rows, (*position, *position), CellFault::StaleResult);
@@ -230,4 +213,32 @@ pub(super) fn mark_stale_results(rows: &mut [GridRow], formulas: &[(Position, St
             return;
         }
     }
+}
+
+/// Returns the string literals of `formula`, or `None` if its result can contain another cell's text.
+pub(crate) fn list_literals(formula: &str) -> Option<Vec<&str>> {
+    const OPERATORS: [char; 8] = ['+', '-', '*', '/', '^', '<', '>', '='];
+    let is_in_token = |character: char| character.is_alphanumeric() || "$._!:'".contains(character);
+    let code = Vec::from_iter(formula.trim_start_matches('=').split('"').step_by(2)).join("0");
+    // For each open bracket, whether it belongs to a numeric function.
+    let (mut rest, mut numeric_flags, mut follows_operator) = (&*code, Vec::new(), false);
+    while !rest.is_empty() {
+        let (token, after) = rest.split_at(rest.len() - rest.trim_start_matches(is_in_token).len());
+        let mut characters = after.trim_start().chars();
+        let symbol = characters.next();
+        let is_operator = symbol.is_some_and(|symbol| OPERATORS.contains(&symbol));
+        let is_constant =
+            token.is_empty() || token.parse::<f64>().is_ok() || is_listed(token, "TRUE FALSE");
+        if symbol == Some('(') {
+            numeric_flags
+                .push(is_listed(token, AGGREGATE_NAMES) || is_listed(token, NUMERIC_NAMES));
+        } else if !(is_constant || is_operator || follows_operator || numeric_flags.contains(&true))
+        {
+            return None;
+        } else if symbol == Some(')') {
+            numeric_flags.pop();
+        }
+        (rest, follows_operator) = (characters.as_str().trim_start(), is_operator);
+    }
+    (formula.len() <= MAX_FORMULA_LENGTH).then(|| formula.split('"').skip(1).step_by(2).collect())
 }

@@ -20,7 +20,7 @@ pub(super) struct Layout {
     pub hidden_rows: HashSet<u32>,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
     pub merges: Vec<CellRange>,
-    /// In ascending order. The texts are empty unless the workbook needs calculation.
+    /// In ascending order.
     pub formulas: Vec<(Position, String)>,
     pub faults: Vec<(CellRange, CellFault)>,
 }
@@ -197,7 +197,7 @@ impl<'a> LayoutReader<'a> {
 
     fn read_text(&mut self, text: &str) {
         match self.text_kind {
-            TextKind::Formula if self.properties.needs_calculation => {
+            TextKind::Formula => {
                 if let Some((_, formula)) = self.layout.formulas.last_mut() {
                     let free_length = (MAX_FORMULA_LENGTH + 1).saturating_sub(formula.len());
                     formula.extend(text.chars().take(free_length));

@@ -12,9 +12,11 @@ mod workbook;
 use std::sync::Arc;
 
 pub(crate) use self::delimited::{decode_text, read_delimited};
+pub(crate) use self::formula::list_literals;
 use self::number_format::FormatCode;
 pub(crate) use self::number_format::NumberFormat;
-use self::package::{CellRange, Position};
+use self::package::CellRange;
+pub(crate) use self::package::Position;
 pub(crate) use self::quotes::RecordShape;
 pub(crate) use self::workbook::read_workbook;
 use crate::money::is_amount;
@@ -188,6 +190,8 @@ pub(crate) struct Grid {
     /// In ascending order of number.
     pub rows: Vec<GridRow>,
     pub hidden_columns: Vec<std::ops::RangeInclusive<u32>>,
+    /// The formulas whose results are unknown, in ascending order.
+    pub stale_formulas: Vec<(Position, String)>,
     pub is_comma_delimited: bool,
     /// The quotation marks of a CSV file that are never closed, or that join fields or rows.
     pub quote_errors: Errors,

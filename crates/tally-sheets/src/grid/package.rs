@@ -38,7 +38,7 @@ pub(super) fn create_unreadable_error(cause: impl Display) -> SheetError {
 }
 
 /// A row number, from 1, and a column index, from 0.
-pub(super) type Position = (u32, u32);
+pub(crate) type Position = (u32, u32);
 
 /// The top left and the bottom right cell.
 pub(super) type CellRange = (Position, Position);

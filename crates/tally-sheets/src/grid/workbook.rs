@@ -10,7 +10,7 @@ use super::formula::mark_stale_results;
 use super::package::{Package, Position, create_unreadable_error};
 use super::{
     Budget, Cell, CellFault, Content, FormatCode, Grid, GridRow, MAX_CELL_COUNT, check_limit,
-    set_fault,
+    find_cell, set_fault,
 };
 use crate::SheetError;
 
@@ -119,7 +119,14 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
             apply_merge(&mut rows, start, end, &mut budget)?;
         }
         rows.retain(|row| !row.cells.is_empty());
+        let mut stale_formulas = layout.formulas;
+        stale_formulas.retain(|(position, _)| {
+            find_cell(&rows, *position)
+                .is_some_and(|cell| cell.fault == Some(CellFault::StaleResult))
+        });
+        stale_formulas.shrink_to_fit();
         grids.push(Grid {
+            stale_formulas,
             name: sheet.name,
             rows,
             hidden_columns: layout.hidden_columns,

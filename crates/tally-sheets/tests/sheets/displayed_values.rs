@@ -174,13 +174,16 @@ fn strikethrough_of_a_route_of_a_part_or_by_a_rule_is_refused() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the result of a formula whose inputs were cleared is bid")]
-fn known_issue_stale_result_of_blank_inputs_is_refused() {
-    let bytes = edit_prices(|sheet| sheet.write(1, 1, Formula::new("=F2*1.1").set_result("1650")));
-    assert!(
-        count_bids(bytes.unwrap()).is_err(),
-        "known issue: the result of a formula whose inputs were cleared is bid"
-    );
+fn stale_result_of_an_emptied_column_is_refused() -> TestResult {
+    let read_formula = |text| {
+        edit_prices(|sheet| sheet.write(1, 1, Formula::new(text).set_result("1650")))
+            .map(count_bids)
+    };
+    for text in ["=F2*1.1", "=1500+F2", "=SUM(F2:H2)"] {
+        assert_error_contains(read_formula(text)?, "may be outdated");
+    }
+    assert_eq!(read_formula("=1650+F2")?, Ok(1));
+    Ok(())
 }
 
 #[test]
@@ -279,15 +282,38 @@ fn conditional_format_in_an_extension_is_checked() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a title that is an uncomputed formula is ignored")]
-fn known_issue_uncomputed_title_is_refused() {
-    let bytes = create_workbook(|sheet| {
-        sheet
-            .write(0, 0, Formula::new("=\"Prices in \"&\"CAD\""))?
-            .write_row_matrix(1, 0, [["lane", "price"], ["CHI-DAL", "1850"]])
-    });
-    assert!(
-        count_bids(bytes.unwrap()).is_err(),
-        "known issue: a title that is an uncomputed formula is ignored"
-    );
+fn uncomputed_title_or_note_is_refused_if_it_can_affect_rows() -> TestResult {
+    for (formula_index, header_index, row_index) in [(0, 1, 2), (1, 0, 2), (3, 0, 1)] {
+        let read_formula = |text| {
+            let bytes = create_workbook(|sheet| {
+                sheet
+                    .write(formula_index, 0, Formula::new(text))?
+                    .write_row(header_index, 0, ["lane", "price"])?
+                    .write_row(row_index, 0, ["CHI-DAL", "1850"])
+            });
+            bytes.map(count_bids)
+        };
+        for text in [
+            r#"="Prices in "&"CAD""#,
+            r#"="Prices in "&H1"#,
+            r#"=IF(H1>0,"Do not bid","Southeast")"#,
+            "=Setup!B2",
+            "=VLOOKUP(1,Setup!A:B,2,FALSE)",
+        ] {
+            let expected = format!("cell A{}: this title or note", formula_index + 1);
+            assert_error_contains(read_formula(text)?.map(|_| text), &expected);
+        }
+        for text in [
+            "=TODAY()",
+            r#"="Prices as of "&TEXT(TODAY(),"yyyy-mm-dd")"#,
+            r#"=COUNTA(B2:B9)&" lanes""#,
+            r#"=IF(H1="","",H1*2)"#,
+        ] {
+            assert_eq!(read_formula(text)?, Ok(1), "{text}");
+        }
+    }
+    let lookups = vec![Formula::new("=VLOOKUP(A2,Miles!A:B,2,FALSE)"); 3];
+    let bytes = edit_prices(|sheet| sheet.write(0, 4, "miles")?.write_column(1, 4, lookups))?;
+    assert_eq!(count_bids(bytes), Ok(1));
+    Ok(())
 }

@@ -169,11 +169,30 @@ fn note_that_names_a_row_excludes_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an exclusion in another language is not recognized")]
-fn known_issue_exclusion_in_another_language_is_refused() {
-    assert!(
-        read_column("Anbieten", ["ja", "nein"]).is_err(),
-        "known issue: an exclusion in another language is not recognized"
+fn differing_answers_in_another_language_need_a_known_title() {
+    for (title, values) in [
+        ("Mitfahren", ["ja", "nein"]),
+        ("Mitfahren", ["J", "N"]),
+        ("Enviar", ["SÍ", "No"]),
+        ("Retenu", ["oui", ""]),
+        ("Oferta", ["", "nie"]),
+    ] {
+        assert_error_contains(read_column(title, values), "cell C1: column");
+        assert_eq!(read_column(title, [values[0]; 2]), Ok(2));
+        assert_eq!(read_column(&format!("{title} reference"), values), Ok(2));
+    }
+    for values in [["ja", "nein"], ["x", ""]] {
+        assert_error_contains(read_column("Anbieten", values), "cell C3");
+    }
+    assert_eq!(read_column("Hazmat", ["sí", "no"]), Ok(2));
+    assert_eq!(read_column("Dock", ["J", "K"]), Ok(2));
+    assert_error_contains(
+        count_carriers("id,key,Gesperrt\nMC-1,KEY,ja\nMC-2,KEY,nein"),
+        "cell C1",
+    );
+    assert_eq!(
+        count_lanes("HEADER,Gefahrgut\nL1,x,y,900,5,1,ja\nL2,x,z,900,5,1,nein"),
+        Ok(2)
     );
 }
 
@@ -327,12 +346,26 @@ fn column_or_note_about_another_subject_excludes_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a subtitle with a condition excludes nothing")]
-fn known_issue_subtitle_with_a_condition_is_refused() {
-    assert!(
-        read_note_rows("Do not bid if no reefer").is_err(),
-        "known issue: a subtitle with a condition excludes nothing"
-    );
+fn subtitle_with_a_condition_is_refused_unless_it_is_a_legend() {
+    for text in [
+        "Do not bid if no reefer",
+        "No bid if fuel rises",
+        "\"If no drivers, do not bid\"",
+        "Skip if no reefer",
+        "Skip unless we have a team",
+        "Skip ATL-MIA if no drivers",
+    ] {
+        assert_error_contains(read_note_rows(text).map(|_| text), "seems to exclude");
+    }
+    for text in [
+        "No bid if blank",
+        "No bid if price is 0",
+        "No bid if no price",
+        "Skip if empty",
+        "Enter no bid if not interested",
+    ] {
+        assert_eq!(read_note_rows(text), Ok(2), "{text}");
+    }
 }
 
 #[test]
@@ -368,4 +401,14 @@ fn freight_term_in_a_title_excludes_nothing() {
 fn bracketed_line_directly_below_a_subtitle_does_not_end_it() {
     assert_error_contains(read_note_rows("Last week\n(this week)"), "below the title");
     assert_eq!(read_note_rows("Last week\nDEN-SEA,,,\n(this week)"), Ok(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a title in another language above marks is not recognized")]
+fn known_issue_marks_under_an_unknown_title_are_refused() {
+    assert_eq!(read_column("Bonded", ["x", ""]), Ok(2));
+    assert!(
+        read_column("Mitfahren", ["x", ""]).is_err(),
+        "known issue: a title in another language above marks is not recognized"
+    );
 }

@@ -444,17 +444,20 @@ fn quoted_address_can_have_a_postal_code() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a decimal comma before a further note is not detected")]
-fn known_issue_decimal_comma_before_a_further_note_is_refused() {
+fn decimal_comma_before_a_further_note_is_refused() {
     let mut manifest = create_manifest(&["A"]);
     manifest.lanes[0].min_price = Price(0);
     let read_price = |price| {
         let text = format!("lane,price,notes,owner\nA,{price},rush");
         tally_sheets::read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
     };
-    assert_eq!(read_price("2.45"), Ok(1));
-    assert!(
-        read_price("2,45").is_err(),
-        "known issue: a decimal comma before a further note is not detected"
-    );
+    for fields in ["2.45", "2.45,45", "2,45 ft"] {
+        assert_eq!(read_price(fields), Ok(1), "{fields}");
+    }
+    for fields in ["2,45", "1,850", "2,45/mi"] {
+        assert_error_contains(
+            read_price(fields).map(|_| fields),
+            "cell C2: this number may be an extra field",
+        );
+    }
 }

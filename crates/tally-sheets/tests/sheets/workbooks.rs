@@ -7,14 +7,16 @@ use crate::fixture::*;
 
 /// Returns a workbook whose only price is a formula with this stored `result`.
 fn create_formula_sheet(result: &str, format_code: &str) -> TestResult<Vec<u8>> {
+    let cost = result.parse::<f64>()? * 0.85;
     create_workbook(|sheet| {
         let (formula, format) = (
             Formula::new("=C2/0.85").set_result(result),
             Format::new().set_num_format(format_code),
         );
         sheet
-            .write_row(0, 0, ["lane", "price"])?
+            .write_row(0, 0, ["lane", "price", "cost"])?
             .write(1, 0, "007")?
+            .write(1, 2, cost)?
             .write_formula_with_format(1, 1, formula, &format)
     })
 }
