@@ -8,7 +8,11 @@ bid.
 
 **Fix.** It fetches the verdicts if a list contests an undecided bid. The commands compare the lists of a weak quorum.
 
-**Limit.** A page that opens before the result still asks one node, and says so. Seven requests from every page would come when
-the nodes are busiest. Its button **Check for new bids** asks a weak quorum.
+**The page** at first still asked one node when it opened, since seven requests from every page would come when the nodes are busiest.
+But nothing certifies that a list is complete, so only a weak quorum's word shows it. The page now compares seven lists by itself.
+It spreads them over 35 ms for each page of a node, which is 67 s with 40,000 carriers. With over 400 carriers a node, it also waits until two minutes after
+a close that is less than two minutes away. A page that has to wait shows one node's list meanwhile, and says so.
 
-**Test.** `web/tests/interruptions.test.ts` and `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.
+**Cost.** Six more requests and connections for each unlocked key before the result, or seven if the comparison has to wait. A page with all of its receipts gets empty lists.
+
+**Tests.** `web/tests/interruptions.test.ts`, `web/tests/crowd.test.ts` and `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.

@@ -165,6 +165,16 @@ export class Monitor extends Observable {
     this.#watchWakeup.set();
   }
 
+  /** Whether a crowd's last uploads need the nodes, so that optional reads must wait. */
+  get isInBurst(): boolean {
+    return this.#watch.isInBurst(performance.now());
+  }
+
+  /** Returns a random delay for a read of several nodes that every page makes. */
+  drawReadDelayMs(): number {
+    return this.#watch.getReadSpreadMs() * Math.random();
+  }
+
   /** Polls and loads until the page is closed. */
   async run(): Promise<void> {
     await Promise.all([

@@ -18,7 +18,7 @@ import {
   waitForBid,
   waitForText,
 } from "./browser";
-import { Committee, waitUntil } from "./committee";
+import { Committee } from "./committee";
 
 const LANE_ROWS = Array.from({ length: 128 }, (_, index) => `L${100 + index},Reno,Boise,1000,10,3`);
 const UPLOADS = /v1\/submissions|outcomes/;
@@ -88,29 +88,22 @@ test("a review is sent although another device turns out to have bid on one of i
   await waitForBid(secondDevice, "L100", "1,200.00", "does not count: the first bid is final");
 });
 
-test("a check for new bids finds one that the first node omits", async (context) => {
-  let hasAnswer = false;
+test("a page that opens, and a check for new bids, find one that the first node omits", async () => {
+  let [lyingOrigin, bidCount] = ["", 1];
   const page = await openCarrierPage("D", async (page) => {
     await page.route(RECORDED_BIDS, async (route) => {
       const url = new URL(route.request().url());
-      // A node answers with an empty list if the request counts every accepted bid. So does one that
-      // is asked because the first is slow.
-      if (!hasAnswer) url.searchParams.set("known_bids", "1");
-      const response = await route.fetch({ url: url.href });
-      await route.fulfill({ response });
-      hasAnswer = true;
+      lyingOrigin ||= url.origin;
+      // A node answers with an empty list if the request counts every accepted bid.
+      if (url.origin === lyingOrigin) url.searchParams.set("known_bids", String(bidCount));
+      await route.fulfill({ response: await route.fetch({ url: url.href }) });
     });
   });
-  await waitUntil("the page has a list of the key's bids", () => hasAnswer);
-  await context.test("known_issue_one_node_hides_a_bid_from_a_page_that_opens", async () => {
-    const message = "known issue: the page shows the bid only after a check";
-    const isShown = getCard(page, "Your bids")
-      .waitFor({ timeout: 5_000 })
-      .catch(() => assert.fail(message));
-    await assert.rejects(isShown, { message });
-  });
-  await clickButton(page, "Check for new bids");
   await waitForBid(page, "L100", "Accepted");
+  await committee.submitPrices("D", "L104,1200");
+  [lyingOrigin, bidCount] = ["", 2];
+  await clickButton(page, "Check for new bids");
+  await waitForBid(page, "L104", "Accepted");
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.context().close();
 });

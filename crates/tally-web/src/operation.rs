@@ -212,6 +212,18 @@ impl Watch {
         self.machine.set_has_unsent_bids(has_unsent_bids);
     }
 
+    /// See [`tally_client::Watch::get_read_spread`].
+    #[wasm_bindgen(js_name = getReadSpreadMs)]
+    pub fn get_read_spread_ms(&self) -> f64 {
+        self.machine.get_read_spread().as_millis() as f64
+    }
+
+    /// See [`tally_client::Watch::is_in_burst`].
+    #[wasm_bindgen(js_name = isInBurst)]
+    pub fn is_in_burst(&self, now_ms: f64) -> bool {
+        self.machine.is_in_burst(convert_time(now_ms))
+    }
+
     /// Has a weak quorum confirm the status, unless one has.
     #[wasm_bindgen(js_name = confirmStatus)]
     pub fn confirm_status(&mut self, now_ms: f64) {

@@ -23,9 +23,9 @@ export type RecoveryStep = "copy" | Kind | Uint8Array[] | "done";
 #[derive(Clone, Copy, Debug, Deserialize, Tsify)]
 #[serde(rename_all = "snake_case")]
 pub enum Scope {
-    /// For a page that opens.
+    /// For a page that has to postpone its comparison.
     OneNode,
-    /// For a check that the carrier asks for.
+    /// For the comparison of several lists before the result.
     Display,
     /// Before declarations.
     ClosedSet,

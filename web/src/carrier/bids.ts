@@ -21,6 +21,9 @@ import { STOLEN_KEY_ADVICE } from "./confirmation";
 import { type SavedRow, formatBidPrice, listSavedRows, renderItem } from "./items";
 import { type Session, isUndecided, isUnsent } from "./session";
 
+const PENDING_COMPARISON_NOTICE =
+  "So far only one node has listed your bids, so some from another device may be missing. The page asks more nodes within a few minutes.";
+
 const STATES: Record<string, (item: ItemView) => boolean> = {
   Accepted: (item) => item.status === "accepted",
   Refused: (item) => item.status === "refused",
@@ -192,14 +195,20 @@ export function createRestoreCard(session: Session): HTMLElement {
   session.subscribe(() => {
     // After the result, the card of the awards has the message.
     const message = session.round.results ? undefined : session.recoveryError;
-    guard([message], () =>
-      setChildren(recoveryErrors, message && createNotice("warning", message)),
+    const isPending = session.isComparisonPending && !session.round.results && !session.isCancelled;
+    guard([message, isPending], () =>
+      setChildren(
+        recoveryErrors,
+        message
+          ? createNotice("warning", message)
+          : isPending && createNotice("neutral", PENDING_COMPARISON_NOTICE),
+      ),
     );
   });
   return createCard(
     "Bids made elsewhere",
     createHint(
-      "Accepted bids return from one node when you unlock the key. A check compares several nodes, as the page does before a claim. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
+      "Accepted bids return from the nodes when you unlock the key. To add unsent or refused ones from another browser or from the tally command, load its saved bids.",
     ),
     recoveryErrors,
     createRow(

@@ -36,6 +36,9 @@ const MAX_RESUME_INTERVAL_MS = 30_000;
 /** How long a recovery waits for verdicts. It then continues, and is repeated later. */
 const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
 
+/** A comparison of several nodes' lists that is delayed for longer starts with one node's list. */
+const MAX_DIRECT_COMPARISON_DELAY_MS = 500;
+
 export function isUnsent(item: ItemView | undefined): boolean {
   return item?.isSent === false;
 }
@@ -60,6 +63,8 @@ export class Session extends Observable {
   recoveryError: string | undefined;
   /** Whether the book has been compared with the closed set of bids. */
   hasAllBids = false;
+  /** Whether the book may lack bids that only a postponed comparison of several nodes' lists finds. */
+  isComparisonPending = false;
   /** Why it is not known whether the exchange has posted the awards. */
   awardsError: string | undefined;
   readonly #startedSteps = new Set<string>();
@@ -136,8 +141,7 @@ export class Session extends Observable {
     const { monitor, round } = this;
     if (monitor.round !== round || round.terms.hasPublicClaims || this.isCancelled) return;
     if (round.results) void this.#runStep("recovery", () => this.#recoverItems("closed_set"));
-    else if (monitor.phase)
-      void this.#runStep("early recovery", () => this.#recoverItems("one_node"));
+    else if (monitor.phase) void this.#runStep("early recovery", () => this.#compareLists());
     if (monitor.hasAwards && !this.#isAwardReported) {
       this.#isAwardReported = true;
       this.checkAwardsNow();
@@ -163,6 +167,12 @@ export class Session extends Observable {
     if (this.round.terms.hasPublicClaims || this.isCancelled) return;
     // `recoveryError` reports a failure.
     await this.#recoverItems(this.round.results ? "closed_set" : "display").catch(() => undefined);
+  }
+
+  /** Does what `checkOtherDevices` does, at a time at which the nodes can serve every page. */
+  async scheduleDeviceCheck(): Promise<void> {
+    if (this.round.results || this.round.terms.hasPublicClaims) await this.checkOtherDevices();
+    else await this.#compareLists().catch(() => undefined);
   }
 
   checkAwardsNow(): void {
@@ -303,6 +313,22 @@ export class Session extends Observable {
     }
   }
 
+  /** Compares the lists of a weak quorum, unless the result comes first. One node can omit bids. */
+  async #compareLists(): Promise<void> {
+    const { monitor, round } = this;
+    const isNeeded = () => !round.results && !monitor.isCancelled(round.terms.id);
+    let delayMs = monitor.drawReadDelayMs();
+    if (isNeeded() && (monitor.isInBurst || delayMs > MAX_DIRECT_COMPARISON_DELAY_MS)) {
+      this.isComparisonPending = true;
+      await this.#recoverItems("one_node");
+      do {
+        await new Wakeup().wait(delayMs);
+        delayMs = monitor.drawReadDelayMs();
+      } while (monitor.isInBurst);
+    }
+    if (isNeeded()) await this.#recoverItems("display");
+  }
+
   /** Adds the accepted items that the book lacks. */
   #recoverItems(scope: Scope): Promise<void> {
     const recovery = this.#lastRecovery.then(() => this.#runRecovery(scope));
@@ -342,6 +368,7 @@ export class Session extends Observable {
       }
       if (isThorough && !hasAllVerdicts) throw new Error("Some answers are not yet known.");
       this.hasAllBids ||= isThorough;
+      this.isComparisonPending &&= scope === "one_node";
       this.recoveryError = recovery.describeUnreadableBids(round.core, this.#book);
     } catch (error) {
       this.recoveryError = `Bids from another device may be missing. ${formatError(error)}`;

@@ -64,7 +64,7 @@ async function createSessionCards(
     const isStale = Date.now() - (hiddenSince ?? Infinity) > MAX_HIDDEN_DURATION_MS;
     hiddenSince = document.hidden ? Date.now() : undefined;
     if (isStale && monitor.round === round && !session.awards.isFinal)
-      void session.checkOtherDevices();
+      void session.scheduleDeviceCheck();
   });
   addEventListener("beforeunload", (event) => {
     if (

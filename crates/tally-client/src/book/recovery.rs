@@ -103,7 +103,7 @@ pub enum RecoveryStep {
 /// Which nodes a [`Recovery`] asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecoveryScope {
-    /// One, and more only while the bid behind a duplicate is missing. A page starts with this.
+    /// One, and more only while the bid behind a duplicate is missing. The result is provisional.
     OneNode,
     /// A weak quorum, which includes an honest node. As with one, the book's undecided items are
     /// resent only if a list has other items.

@@ -248,6 +248,23 @@ impl Watch {
         )
     }
 
+    /// Returns the time that the nodes need to accept one connection from every carrier.
+    fn get_connection_spread(&self) -> Duration {
+        HANDSHAKE_INTERVAL * (self.carrier_count / self.committee.node_count()) as u32
+    }
+
+    /// Returns the time over which pages spread a read of a weak quorum that all of them make.
+    pub fn get_read_spread(&self) -> Duration {
+        self.get_connection_spread() * self.committee.weak_quorum() as u32
+    }
+
+    /// Returns whether such a read would compete with a crowd's last uploads or their receipts.
+    pub fn is_in_burst(&self, now: Duration) -> bool {
+        let close_time = self.accepted.and_then(|status| status.close_time);
+        self.get_connection_spread() > RECONNECT_DELAY
+            && close_time.is_some_and(|time| self.convert_time(time).abs_diff(now) < BURST_PERIOD)
+    }
+
     /// Returns when a page reconnects whose node has failed, as a whole crowd then does.
     fn draw_reconnect_time(&self, now: Duration, health: &mut HealthTable) -> Duration {
         self.draw_connection_time(now, health, RECONNECT_DELAY)
@@ -260,8 +277,7 @@ impl Watch {
         health: &mut HealthTable,
         min_spread: Duration,
     ) -> Duration {
-        let page_count = self.carrier_count / self.committee.node_count();
-        let spread = HANDSHAKE_INTERVAL * page_count as u32;
+        let spread = self.get_connection_spread();
         let close_time = self.accepted.and_then(|status| status.close_time);
         let may_wait = |close: &Duration| {
             spread > RECONNECT_DELAY && !self.has_unsent_bids && *close < now + BURST_PERIOD
