@@ -5,8 +5,7 @@ kB, or followed 20 kB/s without an end.
 
 **Cause.** Nothing limited the size before the audit.
 
-**Fix.** Above 32 MiB, the size is limited by the certified terms and result. So a node that sends just above the minimum rate
-of 64 kbit/s can still delay a download, until it reaches that size.
+**Fix.** Above 32 MiB, the size is limited by the certified terms and result. A [slow response](bug-slow-false-archive.md) needed another fix.
 
 **Failed attempt.** Raising that rate to 1 Mbit/s left such a node sooner. A model that tested it found that downloads over
 slower links then started over repeatedly, so it was undone.

@@ -165,6 +165,7 @@ pub async fn download_archive<T>(
     check_copy: impl Fn(&Path) -> anyhow::Result<Result<T, Defect>>,
 ) -> anyhow::Result<(NodeId, T)> {
     let candidate = tempfile::TempPath::try_from_path(path.with_added_extension("part"))?;
+    let mut download = client.create_archive_download(round, reader_key, &candidate);
     let mut rejected_nodes = NodeSet::default();
     loop {
         let only_node = first_node.take();
@@ -173,9 +174,7 @@ pub async fn download_archive<T>(
         });
         let progress = output.start_progress("Downloading");
         let report_size = |size| progress.set_text(&format!("{} MB", size / 1_000_000));
-        let result = client
-            .download_archive(round, reader_key, &candidate, excluded_nodes, report_size)
-            .await;
+        let result = download.read_copy(excluded_nodes, report_size).await;
         drop(progress);
         match result {
             Ok(node) => match check_copy(&candidate)? {

@@ -48,8 +48,8 @@ pub use download::Download;
 pub use health::{NodeHealth, Profile};
 #[cfg(feature = "http")]
 pub use http::{
-    Client, ClientError, RecordReader, SelectionRegister, Socket, SocketLayer, SubmitOptions,
-    Watcher,
+    ArchiveDownload, Client, ClientError, RecordReader, SelectionRegister, Socket, SocketLayer,
+    SubmitOptions, Watcher,
 };
 pub use operation::{Command, Operation, RequestId};
 pub use prepare::{

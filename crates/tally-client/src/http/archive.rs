@@ -1,8 +1,11 @@
 //! Streams an archive to a file, and resumes by range after an interruption.
+//!
+//! Only the audit of a whole copy shows that it is false, so a node could send one slowly. Other nodes
+//! are therefore tried beside it, at doubling intervals.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -12,9 +15,11 @@ use hyper::header::{CONTENT_RANGE, ETAG, HeaderValue, IF_RANGE, RANGE};
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::encode;
 use tally_protocol::{NodeId, NodeSet, RoundId, SigningKey};
+use tempfile::TempPath;
 use tokio::fs::File;
 use tokio::io::{AsyncSeekExt, AsyncWriteExt, BufWriter};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::body::{HttpResponse, describe_error, read_chunk};
 use super::{Client, ClientError, check_response};
@@ -32,6 +37,14 @@ const BUSY_TIMEOUT: Duration = Duration::from_secs(300);
 const BUSY_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// How often one node may interrupt the download before it is not asked again.
 const MAX_INTERRUPTION_COUNT: u32 = 20;
+/// Another node is tried at this age of a download, and whenever the age has doubled.
+const FIRST_TRIAL_AGE: Duration = Duration::from_secs(5);
+/// A trial lasts this long, or the age divided by [`TRIAL_DIVISOR`] if that is longer. So on any link
+/// a small archive eventually fits into one.
+const MIN_TRIAL_DURATION: Duration = Duration::from_secs(2);
+const TRIAL_DIVISOR: u32 = 8;
+/// The tried node has started over, so it takes over only if it is this many times faster.
+const TRIAL_FACTOR: f64 = 4.0;
 /// An archive may have this size whatever its round. The limit of a larger one takes two requests.
 const UNCHECKED_SIZE: u64 = 32 << 20;
 /// Generous limits of the bytes that an archive has for each part of its round.
@@ -45,18 +58,49 @@ const MAX_SIZE_PER_BID: u64 = 128 << 10;
 /// A prefix of one node's archive. No other node continues it, so that a failed audit has one culprit.
 struct PartialCopy {
     writer: BufWriter<File>,
+    path: TempPath,
     size: u64,
-    /// The node and the `ETag` of its archive, if it sent one.
-    source: Option<(NodeId, HeaderValue)>,
+    node: Option<NodeId>,
+    /// The `ETag` of that node's archive, if it sent one.
+    entity_tag: Option<HeaderValue>,
     min_rate: f64,
     max_size: u64,
 }
 
 impl PartialCopy {
+    /// Creates an empty temporary file beside `path`.
+    fn new(path: &Path, is_private: bool) -> io::Result<Self> {
+        let directory = path
+            .parent()
+            .filter(|parent| *parent != Path::new(""))
+            .unwrap_or(Path::new("."));
+        // A temporary file is for its owner only. The public archive gets the usual permissions.
+        let builder = tempfile::Builder::new();
+        let temporary = match is_private {
+            true => builder.tempfile_in(directory),
+            false => builder.make_in(directory, |path| std::fs::File::create_new(path)),
+        };
+        let (file, path) = temporary?.into_parts();
+        Ok(Self {
+            writer: BufWriter::with_capacity(1 << 20, File::from_std(file)),
+            path,
+            size: 0,
+            node: None,
+            entity_tag: None,
+            min_rate: INITIAL_MIN_RATE,
+            max_size: UNCHECKED_SIZE,
+        })
+    }
+
     /// Returns the `ETag` with which `node` can continue this copy.
     fn get_entity_tag(&self, node: NodeId) -> Option<&HeaderValue> {
-        let (source, entity_tag) = self.source.as_ref()?;
-        (*source == node && self.size > 0).then_some(entity_tag)
+        (self.entity_tag.as_ref()).filter(|_| self.node == Some(node) && self.size > 0)
+    }
+
+    async fn persist_file(mut self, path: &Path) -> io::Result<()> {
+        self.writer.flush().await?;
+        self.writer.get_ref().sync_all().await?;
+        Ok(self.path.persist(path)?)
     }
 
     /// Appends the body of `response`, or starts over with it. The inner error is the node's.
@@ -64,7 +108,7 @@ impl PartialCopy {
         &mut self,
         node: NodeId,
         mut response: HttpResponse,
-        on_progress: &mut impl FnMut(u64),
+        on_progress: &mut impl FnMut(NodeId, u64),
     ) -> io::Result<Result<(), String>> {
         if response.status() == StatusCode::PARTIAL_CONTENT {
             let expected = format!("bytes {}-", self.size);
@@ -76,10 +120,13 @@ impl PartialCopy {
                 )));
             }
         } else {
-            self.writer.rewind().await?;
-            self.writer.get_ref().set_len(0).await?;
-            (self.size, self.source) = (0, Some(node).zip(response.headers().get(ETAG).cloned()));
+            (self.size, self.node) = (0, Some(node));
+            self.entity_tag = response.headers().get(ETAG).cloned();
         }
+        // A call that was cancelled may have written a part of a chunk beyond `size`.
+        self.writer.seek(io::SeekFrom::Start(self.size)).await?;
+        self.writer.get_ref().set_len(self.size).await?;
+        on_progress(node, self.size);
         let (started_at, initial_size) = (Instant::now(), self.size);
         loop {
             match read_chunk(&mut response, IDLE_TIMEOUT).await {
@@ -89,7 +136,7 @@ impl PartialCopy {
                 }
                 result => return Ok(result.map(drop).map_err(describe_error)),
             }
-            on_progress(self.size);
+            on_progress(node, self.size);
             if self.size > self.max_size {
                 return Ok(Err(format!(
                     "the archive exceeds the {} bytes that its round can have",
@@ -207,77 +254,89 @@ impl Client {
         setup_size + 2 * manifest_size + lane_sizes.sum::<u64>()
     }
 
-    /// Streams the archive of `round` to `path`, and returns the node that served it. An
-    /// interrupted download resumes at the same node, or starts over at another. `path` appears only when
-    /// the download is complete.
+    /// Returns a download of the archive of `round` to `path`, which has not asked any node yet.
     ///
     /// It is the full archive with `reader_key`, the exchange's key or a node's identity, and otherwise
     /// the public one.
-    ///
-    /// The content is unverified. If the audit fails, call again with that node in `excluded`.
-    /// `on_progress` gets the size of the copy so far.
+    pub fn create_archive_download<'a>(
+        &'a self,
+        round: RoundId,
+        reader_key: Option<&'a SigningKey>,
+        path: &Path,
+    ) -> ArchiveDownload<'a> {
+        ArchiveDownload {
+            target: Target {
+                client: self,
+                round,
+                reader_key,
+                path: path.to_owned(),
+            },
+            copy: None,
+        }
+    }
+
+    /// Calls [`ArchiveDownload::read_copy`] once.
     pub async fn download_archive(
         &self,
         round: RoundId,
         reader_key: Option<&SigningKey>,
         path: &Path,
         excluded: NodeSet,
-        mut on_progress: impl FnMut(u64),
+        on_progress: impl FnMut(u64),
     ) -> Result<NodeId, ClientError> {
-        let fail = |error| ClientError::File {
-            path: path.to_owned(),
-            error,
-        };
-        let directory = path
-            .parent()
-            .filter(|parent| *parent != Path::new(""))
-            .unwrap_or(Path::new("."));
-        // A temporary file is for its owner only. The public archive gets the usual permissions.
-        let builder = tempfile::Builder::new();
-        let (temporary, document) = match reader_key {
-            Some(key) => (
-                builder.tempfile_in(directory),
-                self.sign_document(round, "archive/full", key),
-            ),
-            None => (
-                builder.make_in(directory, |path| std::fs::File::create_new(path)),
-                Document::new(self.committee(), round, "archive"),
-            ),
-        };
-        let (file, temporary_path) = temporary.map_err(fail)?.into_parts();
-        let mut copy = PartialCopy {
-            writer: BufWriter::with_capacity(1 << 20, File::from_std(file)),
-            size: 0,
-            source: None,
-            min_rate: INITIAL_MIN_RATE,
-            max_size: UNCHECKED_SIZE,
-        };
-        let nodes = self.0.health.rank_nodes(self.now()).into_iter();
+        let mut download = self.create_archive_download(round, reader_key, path);
+        download.read_copy(excluded, on_progress).await
+    }
+}
+
+/// Which archive is downloaded, and to which path.
+struct Target<'a> {
+    client: &'a Client,
+    round: RoundId,
+    reader_key: Option<&'a SigningKey>,
+    path: PathBuf,
+}
+
+impl Target<'_> {
+    fn convert_error(&self, error: io::Error) -> ClientError {
+        let path = self.path.clone();
+        ClientError::File { path, error }
+    }
+
+    fn create_copy(&self) -> Result<PartialCopy, ClientError> {
+        PartialCopy::new(&self.path, self.reader_key.is_some())
+            .map_err(|error| self.convert_error(error))
+    }
+
+    /// Completes `copy` from the first node in `queue` that can, and returns that node. It can be
+    /// cancelled and called again.
+    async fn complete_copy(
+        &self,
+        copy: &mut PartialCopy,
+        queue: VecDeque<NodeId>,
+        mut on_progress: impl FnMut(NodeId, u64),
+    ) -> Result<NodeId, ClientError> {
+        let (client, round) = (self.client, self.round);
         let mut search = Search {
-            client: self,
-            document,
-            queue: nodes.filter(|node| !excluded.contains(*node)).collect(),
+            client,
+            document: match self.reader_key {
+                Some(key) => client.sign_document(round, "archive/full", key),
+                None => Document::new(client.committee(), round, "archive"),
+            },
+            queue,
             failures: BTreeMap::new(),
         };
         let mut interruption_counts = BTreeMap::new();
         loop {
-            let (node, response) = search.open_next(&copy).await?;
+            let (node, response) = search.open_next(copy).await?;
             let (old_size, old_min_rate) = (copy.size, copy.min_rate);
-            let Err(message) = copy
-                .write_body(node, response, &mut on_progress)
-                .await
-                .map_err(fail)?
-            else {
-                copy.writer.flush().await.map_err(fail)?;
-                copy.writer.get_ref().sync_all().await.map_err(fail)?;
-                temporary_path
-                    .persist(path)
-                    .map_err(|error| fail(error.error))?;
+            let result = copy.write_body(node, response, &mut on_progress).await;
+            let Err(message) = result.map_err(|error| self.convert_error(error))? else {
                 return Ok(node);
             };
             search.failures.insert(node, Failure::Other(message));
             if copy.size > copy.max_size {
-                copy.max_size = copy.max_size.max(self.get_max_archive_size(round).await);
+                copy.max_size = copy.max_size.max(client.get_max_archive_size(round).await);
                 if copy.size <= copy.max_size {
                     search.queue.push_front(node);
                 }
@@ -290,9 +349,93 @@ impl Client {
             }
             if copy.min_rate < old_min_rate {
                 search.queue.push_back(node);
-            } else if copy.source.is_some() && copy.size != old_size {
+            } else if copy.entity_tag.is_some() && copy.size != old_size {
                 search.queue.push_front(node);
             }
         }
+    }
+
+    /// Tries the nodes of `queue` in turn, until one sends a whole copy or is much faster than the
+    /// `source`, which has its node and size. Returns that node's copy, and the node if it is whole.
+    async fn find_better_copy(
+        &self,
+        mut queue: VecDeque<NodeId>,
+        source: watch::Receiver<(Option<NodeId>, u64)>,
+        started_at: Instant,
+    ) -> Result<(PartialCopy, Option<NodeId>), ClientError> {
+        loop {
+            sleep_until(started_at + FIRST_TRIAL_AGE.max(2 * started_at.elapsed())).await;
+            let Some(source_node) = source.borrow().0 else {
+                continue;
+            };
+            let others = queue.iter().copied().filter(|node| *node != source_node);
+            let duration = MIN_TRIAL_DURATION.max(started_at.elapsed() / TRIAL_DIVISOR);
+            let mut copy = self.create_copy()?;
+            let trial = self.complete_copy(&mut copy, others.collect(), |_, _| {});
+            if let Ok(Ok(node)) = timeout(duration, trial).await {
+                return Ok((copy, Some(node)));
+            }
+            // The mean rate counts, so that a short stall does not discard most of a copy.
+            let source_rate = source.borrow().1 as f64 / started_at.elapsed().as_secs_f64();
+            if copy.size as f64 > TRIAL_FACTOR * source_rate * duration.as_secs_f64()
+                && copy.size <= copy.max_size
+            {
+                return Ok((copy, None));
+            }
+            let tried_index = queue.iter().position(|node| Some(*node) == copy.node);
+            queue.rotate_left(tried_index.unwrap_or(0) + 1);
+        }
+    }
+}
+
+/// The download of one archive, until a copy passes the caller's audit.
+pub struct ArchiveDownload<'a> {
+    target: Target<'a>,
+    /// What had arrived of another copy when the last one was complete.
+    copy: Option<PartialCopy>,
+}
+
+impl ArchiveDownload<'_> {
+    /// Streams one node's copy to the path, and returns that node. An interrupted download resumes at
+    /// the same node, or starts over at another. The path appears only when the copy is complete.
+    ///
+    /// The content is unverified. If the audit fails, call again with that node in `excluded`.
+    /// `on_progress` gets the size of the copy so far.
+    pub async fn read_copy(
+        &mut self,
+        excluded: NodeSet,
+        mut on_progress: impl FnMut(u64),
+    ) -> Result<NodeId, ClientError> {
+        let (target, started_at) = (&self.target, Instant::now());
+        let mut nodes = target.client.0.health.rank_nodes(target.client.now());
+        nodes.retain(|node| !excluded.contains(*node));
+        let mut copy = match self.copy.take() {
+            Some(copy) => copy,
+            None => target.create_copy()?,
+        };
+        let (whole_copy, node) = loop {
+            nodes.sort_by_key(|node| Some(*node) != copy.node);
+            let (sender, source) = watch::channel((None, 0));
+            let report_progress = |node, size| {
+                sender.send_replace((Some(node), size));
+                on_progress(size);
+            };
+            let queue = VecDeque::from(nodes.clone());
+            let (other_copy, whole_source) = tokio::select! {
+                result = target.complete_copy(&mut copy, queue.clone(), report_progress) => {
+                    break (copy, result?);
+                }
+                result = target.find_better_copy(queue, source, started_at) => result?,
+            };
+            if let Some(node) = whole_source {
+                self.copy = Some(copy);
+                break (other_copy, node);
+            }
+            nodes.sort_by_key(|node| Some(*node) == copy.node);
+            copy = other_copy;
+        };
+        let result = whole_copy.persist_file(&target.path).await;
+        result.map_err(|error| target.convert_error(error))?;
+        Ok(node)
     }
 }

@@ -24,6 +24,7 @@ use tally_protocol::api::{ApiError, ErrorCode, NodeStatus};
 use tally_protocol::{Committee, NodeId, Submission, Timestamp, VerifiedRound, get_wall_time};
 use tokio::time::Instant;
 
+pub use self::archive::ArchiveDownload;
 pub use self::awards::RecordReader;
 use self::body::{HttpResponse, describe_error, read_body};
 use self::driver::Driver;

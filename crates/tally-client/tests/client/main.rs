@@ -1,5 +1,7 @@
 //! The client against a model of the committee, and against mock nodes over HTTP.
 
+#[cfg(feature = "http")]
+mod archive;
 mod book;
 mod ending;
 mod evidence;
