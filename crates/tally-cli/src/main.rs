@@ -105,10 +105,7 @@ fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> 
 /// Runs the command, and runs it again if it has failed for lack of a committee that the nodes supply.
 fn run_with_current_committee(matches: &ArgMatches, output: &Output) -> anyhow::Result<ExitStatus> {
     let run_once = || run_command(Cli::from_arg_matches(matches)?.command, output);
-    match run_once() {
-        Err(error) if committee::update_after_error(matches, &error, output)? => run_once(),
-        result => result,
-    }
+    committee::run_with_updates(matches, output, run_once)
 }
 
 fn main() -> ExitCode {

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use tally_protocol::{Committee, CommitteeFile, Digest, Manifest, Member, PublicKey, RoundId};
 use url::Url;
 
-pub use self::update::update_after_error;
+pub use self::update::run_with_updates;
 use self::update::update_file;
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, read_committee, read_file, write_file};
@@ -146,7 +146,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             expect.map_or(Ok(()), |expected| check_fingerprint(&committee, expected))?;
             committee
         }
-        Command::Update { committee, accept } => update_file(&committee, accept, output)?.0,
+        Command::Update { committee, accept } => update_file(&committee, accept, output)?,
     };
     let predecessors: Vec<_> = committee.list_chain().skip(1).map(Committee::id).collect();
     let value = serde_json::json!({

@@ -1,5 +1,7 @@
 //! Extends a committee file with the committees that its nodes report.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, anyhow};
 use tally_client::{Client, ClientError};
 use tally_protocol::api::ErrorCode;
@@ -56,17 +58,16 @@ fn confirm_changes(
     )))
 }
 
-/// Extends the committee file, and returns its chain and whether that has changed.
+/// Extends the committee file, and returns its chain.
 pub fn update_file(
     argument: &CommitteeArgument,
     accepted: Option<Digest>,
     output: &Output,
-) -> anyhow::Result<(Committee, bool)> {
+) -> anyhow::Result<Committee> {
     let trusted = argument.load()?;
     let chain = block_on(download_chain(&trusted))?;
     confirm_changes(&chain, &trusted, accepted, output)?;
-    let has_changed = chain.list_chain().count() > trusted.list_chain().count();
-    if has_changed {
+    if chain.list_chain().count() > trusted.list_chain().count() {
         write_file(&argument.path, |file| {
             file.write_all(chain.to_toml().as_bytes())
         })
@@ -78,33 +79,46 @@ pub fn update_file(
             chain.id()
         ));
     }
-    Ok((chain, has_changed))
+    Ok(chain)
 }
 
-/// Updates the committee file of a command that has failed with `error`, if the cause may be a
-/// committee that the file lacks. Returns whether the command should run again.
-pub fn update_after_error(
+/// Calls `run_command`, and calls it again after it has failed for lack of a committee that its file
+/// has gained since. The nodes supply that, unless another command has updated the file meanwhile.
+pub fn run_with_updates(
     matches: &clap::ArgMatches,
-    error: &anyhow::Error,
     output: &Output,
-) -> anyhow::Result<bool> {
+    run_command: impl Fn() -> anyhow::Result<ExitStatus>,
+) -> anyhow::Result<ExitStatus> {
     let levels = std::iter::successors(Some(matches), |level| Some(level.subcommand()?.1));
     let matches = levels.last().unwrap_or(matches);
-    let Ok(Some(path)) = matches.try_get_one("committee") else {
-        return Ok(false);
+    let path: Option<&PathBuf> = matches.try_get_one("committee").ok().flatten();
+    // A pipe can be read only once.
+    let Some(path) = path.filter(|path| path.is_file()).cloned() else {
+        return run_command();
     };
-    let argument = CommitteeArgument {
-        path: Clone::clone(path),
-    };
-    let code = ExitStatus::find_cause(error).and_then(ClientError::code);
+    let argument = CommitteeArgument { path };
     let round = matches.try_get_one("round").ok().flatten().copied();
-    let is_earlier_round = (round.map(RoundId).zip(argument.load().ok()))
-        .is_some_and(|(round, committee)| round < committee.get_earliest_round());
-    if code != Some(ErrorCode::OtherCommittee) && !is_earlier_round {
-        return Ok(false);
-    }
-    match update_file(&argument, None, output) {
-        Err(error) if ExitStatus::find_cause::<ClientError>(&error).is_some() => Ok(false),
-        result => Ok(result?.1),
+    loop {
+        let (used, error) = match (argument.load(), run_command()) {
+            (Ok(used), Err(error)) => (used, error),
+            (_, result) => return result,
+        };
+        let code = ExitStatus::find_cause(&error).and_then(ClientError::code);
+        let is_earlier_round = round.is_some_and(|id| RoundId(id) < used.get_earliest_round());
+        if code != Some(ErrorCode::OtherCommittee) && !is_earlier_round {
+            return Err(error);
+        }
+        let is_new = |chain: &Committee| {
+            chain.id() != used.id() || chain.list_chain().count() > used.list_chain().count()
+        };
+        if !argument.load().is_ok_and(|chain| is_new(&chain)) {
+            match update_file(&argument, None, output) {
+                Ok(chain) if is_new(&chain) => {}
+                Err(cause) if ExitStatus::find_cause::<ClientError>(&cause).is_none() => {
+                    return Err(cause);
+                }
+                _ => return Err(error),
+            }
+        }
     }
 }

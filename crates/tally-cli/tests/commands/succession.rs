@@ -395,6 +395,23 @@ pub fn cancel_first_round() -> Workspace {
 }
 
 #[test]
+fn waiting_command_follows_a_successor_that_another_command_has_saved() {
+    let mut workspace = cancel_first_round();
+    let mut command = workspace.create_command("round result --round 2 --wait 10m");
+    let waiter = (command.stderr(std::process::Stdio::piped()).spawn()).unwrap();
+    workspace.create_firm(5, |_, _| ());
+    let (_, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command("committee update", 0);
+    workspace.start_next_node();
+    workspace.restart_nodes(&[2, 3, 4, 5]);
+    workspace.run_command("exchange cancel --round 2 --reason test", 0);
+    let message = String::from_utf8(waiter.wait_with_output().unwrap().stderr).unwrap();
+    assert!(message.contains("round 2 was cancelled"), "{message}");
+}
+
+#[test]
 fn committee_without_succession_keys_certifies_with_its_identities() {
     let mut workspace = cancel_first_round();
     for node in 1..=4 {
