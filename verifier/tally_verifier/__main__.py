@@ -80,6 +80,8 @@ def main(command_line: list[str] | None = None) -> ExitCode:
                 "ciphertexts are valid bids\nof distinct carriers of the roster, and that the "
                 "claims are valid."
             )
+    if not report.has_certified_events:
+        print("No certificate shows that the archive has every outage hold and extension.")
     if arguments.require_checkpoint and not report.has_checkpoint:
         print("error: the archive has no checkpoint", file=sys.stderr)
         return ExitCode.NO_CHECKPOINT

@@ -58,7 +58,8 @@ class Committee:
         )
 
     def hash_statement(self, statement: Statement) -> bytes:
-        return compute_hash(statement.DOMAIN, self.id, encode(statement))
+        prefix = getattr(statement, "PREFIX", b"")
+        return compute_hash(statement.DOMAIN, self.id, prefix, encode(statement))
 
     def verify_signature(self, statement: Statement, signer: int, signature: bytes) -> None:
         require(1 <= signer <= len(self.node_keys), f"node {signer} is not in the committee")

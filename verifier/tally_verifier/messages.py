@@ -135,8 +135,13 @@ class ManifestV3(TermsV3):
     carriers: list[Carrier]
 
 
+@dataclass(frozen=True)
+class ManifestV4(ManifestV3):
+    PREFIX: ClassVar[bytes] = b"TLM\x04"
+
+
 Lane = LaneV2 | LaneV1
-Manifest = ManifestV3 | ManifestV2 | ManifestV1
+Manifest = ManifestV4 | ManifestV3 | ManifestV2 | ManifestV1
 
 
 @dataclass(frozen=True)
@@ -271,12 +276,21 @@ class LaneResult:
 
 
 @dataclass(frozen=True)
-class ResultSummary:
+class ResultSummaryV1:
     DOMAIN: ClassVar[str] = "tally v1 result"
     round: U64
     closed_set: Digest
     lanes: Digest
     seed: Digest
+
+
+@dataclass(frozen=True)
+class ResultSummaryV4(ResultSummaryV1):
+    PREFIX: ClassVar[bytes] = b"\xff" * 8
+    events: Digest
+
+
+ResultSummary = ResultSummaryV4 | ResultSummaryV1
 
 
 @dataclass(frozen=True)
@@ -321,7 +335,14 @@ class VoidedLate:
     defaulters: U64
 
 
-Conclusion = Completed | Cancelled | Declared | VoidedLate
+@dataclass(frozen=True)
+class CancelledWithEvents:
+    proposal: Digest
+    defaulters: U64 | None
+    events: Digest
+
+
+Conclusion = Completed | Cancelled | Declared | VoidedLate | CancelledWithEvents
 
 
 @dataclass(frozen=True)

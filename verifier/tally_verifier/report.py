@@ -45,6 +45,12 @@ class Report:
     has_checkpoint: bool
     tally: Tally | None
     cancellation: Cancellation | None
+    events: bytes | None
+
+    @property
+    def has_certified_events(self) -> bool:
+        """archive.md 3.10."""
+        return self.events is not None and self.state != "cancellation_approved"
 
     @property
     def state(self) -> str:

@@ -11,6 +11,7 @@ from .checks.declarations import (
     rank_declarers,
     summarize_declarations,
 )
+from .checks.events import check_events, hash_events
 from .checks.key_generation import check_key_generation, check_round_keys
 from .checks.proposals import check_close, check_proposals
 from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
@@ -45,22 +46,24 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
     generation = check_key_generation(committee, round_id, terms, setup)
     key_set = check_round_keys(round_, terms, generation, setup) if round_ else None
     check_close(committee, terms, setup)
+    events = hash_events(committee, terms, setup)
 
     conclusion: Conclusion
     if cancellation is not None:
-        tally, conclusion = None, cancellation.conclusion
+        tally, conclusion = None, cancellation.get_conclusion(events)
     else:
         # `group_entries` requires a Round and a Result entry unless the round is cancelled.
         assert round_ is not None
         assert key_set is not None
         assert archive.result is not None
         if archive.id_digests is not None:
-            return _verify_public_sections(round_, key_set, terms.withdrawn_lanes, archive)
+            return _verify_public_sections(round_, key_set, terms.withdrawn_lanes, events, archive)
         counted = check_bids(round_, archive.bids)
         check_result(
             round_, key_set, counted, terms.withdrawn_lanes, archive.shares, archive.result
         )
         manifest, result = round_.manifest, archive.result
+        check_events(result.certificate.statement, events)
         check_clearing_steps(round_, archive, result)
         if isinstance(manifest, ManifestV1):
             claims = check_public_claims(round_, counted, result, archive.claims)
@@ -73,11 +76,15 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
         tally = Tally(manifest, list(counted.bids.values()), result, claims)
     if archive.checkpoint is not None:
         check_checkpoint(committee, archive.checkpoint, Checkpoint(round_id, conclusion))
-    return Report(round_id, archive.checkpoint is not None, tally, cancellation)
+    return Report(round_id, archive.checkpoint is not None, tally, cancellation, events)
 
 
 def _verify_public_sections(
-    round_: VerifiedRound, key_set: KeySet, withdrawn_lanes: set[int], archive: Archive
+    round_: VerifiedRound,
+    key_set: KeySet,
+    withdrawn_lanes: set[int],
+    events: bytes | None,
+    archive: Archive,
 ) -> Report:
     """archive.md 10."""
     assert archive.id_digests is not None
@@ -85,9 +92,10 @@ def _verify_public_sections(
     counted = check_ciphertexts(round_, archive.id_digests, archive.ciphertexts)
     check_result(round_, key_set, counted, withdrawn_lanes, archive.shares, archive.result)
     claim_count, summary = 0, archive.result.certificate.statement
+    check_events(summary, events)
     if archive.checkpoint is not None:
         claim_count = check_public_checkpoint(
             round_.committee, archive.checkpoint, summary, archive.declared_totals
         )
     tally = Tally(round_.manifest, [], archive.result, [], certified_claim_count=claim_count)
-    return Report(round_.id, archive.checkpoint is not None, tally, None)
+    return Report(round_.id, archive.checkpoint is not None, tally, None, events)

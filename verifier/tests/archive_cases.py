@@ -14,16 +14,20 @@ from sample import (
     FIRST_CARRIER_SEED,
     ROUND_ID,
     Sample,
+    certify_statement,
     flip_bit,
     set_fields,
     sign_record,
 )
+from tally_verifier.checks.events import hash_events
 from tally_verifier.checks.key_generation import check_key_generation
 from tally_verifier.checks.proposals import check_proposals
 from tally_verifier.crypto.ristretto import GENERATOR
 from tally_verifier.messages import (
     Approve,
     Cancel,
+    Cancelled,
+    Checkpoint,
     Cleared,
     Complaint,
     Confirm,
@@ -540,6 +544,41 @@ def certify_another_cancellation(sample):
     sample.forge_checkpoint(proposal=bytes(32))
 
 
+# Deleted proposals and holds
+
+
+@expect_failure("3.10", "outage holds", "held")
+def remove_holds(sample):
+    sample.remove_records(Hold)
+
+
+@expect_failure("3.10", "outage holds", "held")
+def remove_one_report_of_a_hold(sample):
+    sample.archive.setup.remove(sample.find_record(Hold, 1))
+
+
+@expect_failure("3.10", "other proposals", "held")
+def remove_release(sample):
+    # The proposal and its three approvals precede the three seals.
+    del sample.archive.setup[-7:-3]
+
+
+@expect_failure("3.10", "other proposals")
+def add_unadopted_extension(sample):
+    sample.adopt_motion(Extend(1))
+
+
+@expect_failure("7.1", "other proposals", "cancelled")
+def remove_extension_of_cancelled_round(sample):
+    del sample.archive.setup[-8:-4]
+
+
+@expect_failure("7.1", "not Cancelled", "cancelled")
+def remove_manifest_of_cancelled_round(sample):
+    sample.archive.round = None
+    del sample.archive.setup[:-4]
+
+
 # Edits that leave the archive valid
 
 
@@ -563,6 +602,15 @@ def cancel_before_round_keys(sample):
 def cancel_before_manifest(sample):
     sample.archive.round = None
     del sample.archive.setup[:-4]
+    conclusion = Cancelled(sample.archive.checkpoint.statement.conclusion.proposal)
+    sample.archive.checkpoint = certify_statement(Checkpoint(ROUND_ID, conclusion))
+
+
+@expect_state("result_published", "held")
+def add_reports_that_decide_no_hold(sample):
+    sample.archive.setup += [
+        sign_record(3, Hold(time)) for time in (1, sample.round.manifest.close_time)
+    ]
 
 
 @expect_state("cancellation_approved", "cancelled")
@@ -604,6 +652,8 @@ def add_ignored_seal_and_confirmation(sample):
 @expect_state("completed")
 def extend_to_earlier_time(sample):
     sample.adopt_motion(Extend(1))
+    terms = check_proposals(COMMITTEE, ROUND_ID, sample.archive.setup)
+    sample.forge_summary(events=hash_events(COMMITTEE, terms, sample.archive.setup))
 
 
 @expect_state("completed")

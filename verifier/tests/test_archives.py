@@ -10,12 +10,12 @@ import pytest
 
 from archive_cases import CASES
 from public_cases import PUBLIC_CASES
-from sample import COMMITTEE, COMMITTEE_PATH, Sample, sign_record
+from sample import COMMITTEE, COMMITTEE_PATH, Sample
 from tally_verifier.__main__ import main
 from tally_verifier.borsh import encode
 from tally_verifier.checks.structure import MAGIC, read_entries
 from tally_verifier.errors import InvalidArchiveError
-from tally_verifier.messages import Entry, Hold, PublishedResult
+from tally_verifier.messages import Entry, PublishedResult
 from tally_verifier.verify import verify_archive
 from vectors import SAMPLE_DIRECTORY
 
@@ -53,7 +53,14 @@ def test_cancelled_archive_of_version_2_passes(name):
     assert run_verifier(path, "--require-checkpoint") == 0
 
 
-@pytest.mark.parametrize("directory_name", ["archive", "archive-v2", "archive-v1"])
+@pytest.mark.parametrize("name", ["public", "withdrawn", "cancelled", "voided", "voided-late"])
+@pytest.mark.parametrize("directory_name", ["archive", "archive-v3"])
+def test_only_version_3_is_reported_without_certified_holds(directory_name, name, capsys):
+    assert run_verifier(SAMPLE_DIRECTORY.with_name(directory_name) / f"{name}.archive") == 0
+    assert ("No certificate shows" in capsys.readouterr().out) == (directory_name == "archive-v3")
+
+
+@pytest.mark.parametrize("directory_name", ["archive", "archive-v3", "archive-v2", "archive-v1"])
 def test_tables_equal_the_committed_files(directory_name, tmp_path):
     directory = SAMPLE_DIRECTORY.with_name(directory_name)
     assert run_verifier(directory / "completed.archive", "--output", tmp_path) == 0
@@ -123,7 +130,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
     ("data", "check", "pattern"),
     [
         (b"", "1.1", "header"),
-        (b"TALLYAR\x04", "1.1", "header"),
+        (b"TALLYAR\x05", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
         (MAGIC + encode(b"\x09"), "1.2", "variant 9"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),
@@ -202,14 +209,3 @@ def test_committee_file_may_start_with_a_byte_order_mark(tmp_path):
     path = tmp_path / "committee.toml"
     path.write_text(COMMITTEE_PATH.read_text(), encoding="utf-8-sig")
     assert run_verifier(COMPLETED_PATH, committee_path=path) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no certificate covers a hold")
-def test_known_issue_archive_without_its_hold_records_fails():
-    sample = Sample("completed")
-    hold = Hold(sample.round.manifest.close_time)
-    sample.archive.setup += [sign_record(node, hold) for node in (1, 2, 3)]
-    verify_archive(COMMITTEE, io.BytesIO(sample.encode()))
-    sample.remove_records(Hold)
-    with pytest.raises(InvalidArchiveError):
-        verify_archive(COMMITTEE, io.BytesIO(sample.encode()))

@@ -9,6 +9,7 @@ from tally_verifier.crypto.awards import (
     verify_declaration,
     verify_loss,
     verify_shortfall,
+    verify_win,
 )
 from tally_verifier.crypto.bids import BidKeys
 from tally_verifier.crypto.layout import Layout
@@ -42,6 +43,12 @@ def assert_equality_proof(transcript, pairs, proof):
     response = FieldReader(proof[16:], 1).read_scalar()
     transcript.append(*((response * base - challenge * image).encoding for base, image in pairs))
     assert transcript.derive_coefficients("challenge", 1) == [challenge]
+
+
+def compute_proof_sizes(keys, demand, supply):
+    maxima = [[supply - demand - 1] * 2 + [demand - 1] * 2, [demand - 1] * 3 + [supply]]
+    count = 4 if keys.is_cheapest_first else 1
+    return [112 + 32 * sum(each.bit_length() for each in row[:count]) for row in maxima]
 
 
 def test_secrets_follow_from_the_seeds(lane):
@@ -119,14 +126,18 @@ def test_disclosures_open_the_notices(lane):
         keystream = transcript.derive_bytes("keystream", len(sealed))
         tag, *body = (left ^ right for left, right in zip(sealed, keystream, strict=True))
         assert DECISIONS[tag] == each["decision"]
-        if each["decision"] == "outranked":
-            bounds = lane["demand"], lane["supply"]
-            verify_loss(keys, context, bounds, [ahead, total], bytes(body))
-        else:
-            assert not any(body)
+        bounds, proof_size = (lane["demand"], lane["supply"]), 0
+        loss_size, win_size = compute_proof_sizes(keys, *bounds)
+        assert len(body) == max(loss_size, win_size)
+        if each["answer"] == 1:
+            is_winner = each["decision"] == "awarded"
+            verify, proof_size = (verify_win, win_size) if is_winner else (verify_loss, loss_size)
+            verify(keys, context, bounds, [ahead, total], bytes(body[:proof_size]))
+        assert not any(body[proof_size:])
 
         transcript = Transcript("tally v2 notice", *items, answer + ahead + total, shared_secret)
         relisted = bytes.fromhex(each["relisted_notice"])
         tag, *body = (left ^ right for left, right in zip(relisted, keystream, strict=True))
         assert tag == 4 + transcript.derive_bytes("tag")[0] % 2
-        assert not any(body)
+        transcript = Transcript("tally v2 notice", *items, answer + ahead + total, shared_secret)
+        assert bytes(body) == transcript.derive_bytes("padding", len(body))

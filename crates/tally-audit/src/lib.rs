@@ -64,6 +64,7 @@ pub fn audit_archive(
         extension_count: transcript.extension_count,
         seal_time: transcript.seal_time,
         holds: transcript.holds.clone(),
+        has_certified_events: false,
         disqualified_dealers: transcript.disqualified_dealers,
         cancellation: None,
         bids: CountedBids::default(),
@@ -107,9 +108,17 @@ pub fn audit_archive(
         }
     };
 
+    if (report.result.iter()).any(|result| result.certificate.statement.events != transcript.events)
+    {
+        let cause = "it certifies other proposals or outage holds than the archive has".to_owned();
+        return Err(Finding::Result { cause }.into());
+    }
+
     report.checkpoint = reader.take_checkpoint()?;
     reader.expect_end()?;
     check_checkpoint(committee, &report, conclusion)?;
+    report.has_certified_events =
+        transcript.events.is_some() && report.state() != ArchiveState::CancellationApproved;
     report
         .declared_totals
         .take_if(|_| report.checkpoint.is_none());
@@ -189,7 +198,7 @@ fn check_checkpoint(
         return Ok(());
     }
     let content = match (&report.result, expected) {
-        (None, _) => "cancellation".to_owned(),
+        (None, _) => "cancellation, proposals and outage holds".to_owned(),
         (Some(_), None) => "result and declared totals".to_owned(),
         (Some(_), Some(_)) => format!("result and {} claims", report.claims.len()),
     };

@@ -8,8 +8,8 @@ use tally_crypto::PointBytes;
 use tally_crypto::threshold::{Dealing, DkgParameters, PublicKeySet, verify_complaint};
 use tally_protocol::{
     Cancellation, Committee, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId,
-    NodeSet, Record, RecordBody, RoundId, Signed, SignedProposal, Statement, Timestamp,
-    VerifiedRound, get_dkg_parameters, is_valid_withdrawal,
+    NodeSet, Record, RecordBody, RoundEvents, RoundId, Signed, SignedProposal, Statement,
+    Timestamp, VerifiedRound, get_dkg_parameters, is_valid_withdrawal,
 };
 
 use crate::close::{CloseRecords, OutageHold};
@@ -25,6 +25,8 @@ pub(crate) struct Transcript {
     pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     pub(crate) seal_time: Option<Timestamp>,
     pub(crate) holds: Vec<OutageHold>,
+    /// The digest of the proposals and holds, if the round's version certifies it.
+    pub(crate) events: Option<Digest>,
     pub(crate) disqualified_dealers: NodeSet,
     /// The adopted cancellation, and what the checkpoint has to say about it.
     pub(crate) cancellation: Option<(Cancellation, Conclusion)>,
@@ -302,6 +304,15 @@ impl<'a> RecordState<'a> {
         self.check_approvals()?;
         (self.end.check_voiding(self.committee, round.is_some())).map_err(report_round)?;
         let keys = round.map(|round| self.check_keys(round));
+        let holds = self
+            .close
+            .list_holds(self.committee, self.end.is_cancelled());
+        let events = RoundEvents {
+            proposals: self.proposals.iter().map(|(digest, _)| *digest).collect(),
+            held_closes: holds.iter().map(|hold| hold.close_time).collect(),
+        };
+        let events =
+            (self.manifest.as_ref()).and_then(|manifest| events.get_digest(manifest.format));
         Ok(Transcript {
             keys: keys.transpose()?,
             close_time: self.check_close()?,
@@ -311,12 +322,11 @@ impl<'a> RecordState<'a> {
                 .manifest
                 .as_ref()
                 .and_then(|manifest| self.close.get_seal_time(self.committee, manifest)),
-            holds: self
-                .close
-                .list_holds(self.committee, self.end.is_cancelled()),
+            holds,
+            events,
             withdrawn_lanes: self.withdrawn_lanes,
             disqualified_dealers: self.disqualified_dealers,
-            cancellation: self.end.into_cancellation(),
+            cancellation: self.end.into_cancellation(events),
         })
     }
 

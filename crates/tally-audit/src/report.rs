@@ -39,6 +39,9 @@ pub struct Report {
     pub seal_time: Option<Timestamp>,
     /// The outage holds, oldest first.
     pub holds: Vec<OutageHold>,
+    /// Whether a certificate shows that the archive omits no hold and no adopted proposal. That takes
+    /// a manifest of version 4, and a result or a checkpoint.
+    pub has_certified_events: bool,
     /// The nodes that a valid complaint shows to have dealt a wrong share.
     pub disqualified_dealers: NodeSet,
     /// How and why the round was cancelled or voided, if it was.

@@ -51,20 +51,13 @@ impl EndRecords {
     }
 
     /// Returns the cancellation, and what the checkpoint has to say about it.
-    pub fn into_cancellation(self) -> Option<(Cancellation, Conclusion)> {
+    pub fn into_cancellation(self, events: Option<Digest>) -> Option<(Cancellation, Conclusion)> {
         let (proposal, mut cancellation) = self.cancellation?;
         // Version 2 has no statements of holders.
-        if cancellation.kind != CancellationKind::LateVoid || self.holders.is_empty() {
-            return Some((cancellation, Conclusion::Cancelled(proposal)));
-        }
-        let defaulters = self.holders.intersection(self.shareless);
-        cancellation.defaulters = defaulters;
-        Some((
-            cancellation,
-            Conclusion::VoidedLate {
-                proposal,
-                defaulters,
-            },
-        ))
+        let is_late = cancellation.kind == CancellationKind::LateVoid && !self.holders.is_empty();
+        let defaulters = is_late.then(|| self.holders.intersection(self.shareless));
+        cancellation.defaulters = defaulters.unwrap_or_default();
+        let conclusion = Conclusion::from_cancellation(proposal, defaulters, events);
+        Some((cancellation, conclusion))
     }
 }

@@ -147,6 +147,8 @@ pub struct Summary<'a> {
     extension_count: usize,
     seal_time: Option<Timestamp>,
     holds: &'a [OutageHold],
+    /// Whether `holds` and `extension_count` are certified to be complete.
+    has_certified_events: bool,
     #[serde(skip)]
     cancellation: Option<&'a Cancellation>,
     cancellation_kind: Option<CancellationKind>,
@@ -180,6 +182,7 @@ impl<'a> Summary<'a> {
             extension_count: report.extension_count,
             seal_time: report.seal_time,
             holds: &report.holds,
+            has_certified_events: report.has_certified_events,
             cancellation,
             cancellation_kind: cancellation.map(|cancellation| cancellation.kind),
             cancellation_reason: cancellation.map(|cancellation| &*cancellation.reason),
@@ -250,6 +253,9 @@ impl<'a> Summary<'a> {
             ("Claims", format_count(self.claim_count, claim_verb)),
         ]);
         let mut text = format!("Audit passed: round {} {state}.\n{fields}", self.round);
+        if !self.has_certified_events && self.close_time.is_some() {
+            text += "\nNo certificate shows that the archive has every outage hold and extension of this round.";
+        }
         if self.is_public {
             text += "\nThis is the public archive. The audit trusts the committee that:";
             text.extend(self.trusted.iter().map(|line| format!("\n  - {line}")));

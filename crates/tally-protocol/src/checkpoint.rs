@@ -31,13 +31,63 @@ pub enum Conclusion {
         /// The nodes that stated both that they hold a key share and that they hold none.
         defaulters: NodeSet,
     },
+    /// A round whose manifest has version 4 was cancelled or voided.
+    CancelledWithEvents {
+        /// The digest of the proposal.
+        proposal: Digest,
+        /// Those of [`Self::VoidedLate`], if the proposal is a late void.
+        defaulters: Option<NodeSet>,
+        /// [`RoundEvents::get_digest`](crate::RoundEvents::get_digest).
+        events: Digest,
+    },
 }
 
 impl Conclusion {
+    /// Returns the conclusion of a round that `proposal` ended. Only a late void has `defaulters`,
+    /// and only a round with a manifest of version 4 has `events`.
+    pub fn from_cancellation(
+        proposal: Digest,
+        defaulters: Option<NodeSet>,
+        events: Option<Digest>,
+    ) -> Self {
+        match (defaulters, events) {
+            (None, None) => Self::Cancelled(proposal),
+            (Some(defaulters), None) => Self::VoidedLate {
+                proposal,
+                defaulters,
+            },
+            (_, Some(events)) => Self::CancelledWithEvents {
+                proposal,
+                defaulters,
+                events,
+            },
+        }
+    }
+
+    /// Returns the defaulters of a late void.
+    pub fn get_defaulters(&self) -> Option<NodeSet> {
+        match *self {
+            Self::VoidedLate { defaulters, .. } => Some(defaulters),
+            Self::CancelledWithEvents { defaulters, .. } => defaulters,
+            Self::Completed { .. } | Self::Cancelled(_) | Self::Declared { .. } => None,
+        }
+    }
+
+    /// Returns the digest of the round's events, if its manifest has version 4.
+    pub fn get_events(&self) -> Option<Digest> {
+        match *self {
+            Self::Declared { result, .. } => result.events,
+            Self::CancelledWithEvents { events, .. } => Some(events),
+            Self::Completed { .. } | Self::Cancelled(_) | Self::VoidedLate { .. } => None,
+        }
+    }
+
     /// Returns the digest of the proposal that ended the round without a result, if one did.
     pub fn get_cancellation(&self) -> Option<Digest> {
         match *self {
-            Self::Cancelled(proposal) | Self::VoidedLate { proposal, .. } => Some(proposal),
+            Self::Cancelled(proposal)
+            | Self::VoidedLate { proposal, .. }
+            | Self::CancelledWithEvents { proposal, .. } => Some(proposal),
             Self::Completed { .. } | Self::Declared { .. } => None,
         }
     }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    Certificate, CertificateError, Checkpoint, Committee, Conclusion, Format, ItemKind, Motion,
-    NodeSet, Proposal, Record, RecordBody, RoundId, Signed, Statement, Timestamp,
+    Certificate, CertificateError, Checkpoint, Committee, Format, ItemKind, Motion, NodeSet,
+    Proposal, Record, RecordBody, RoundId, Signed, Statement, Timestamp,
 };
 
 /// The evidence of a [`RoundEnding`], as a node serves it.
@@ -211,9 +211,7 @@ impl PublishedEnding {
                 .filter(|proposal| proposal.get_digest(committee) == digest)
                 .and_then(|proposal| Cancellation::from_motion(&proposal.motion))
                 .ok_or(EndingError::Missing("cancellation"))?;
-            if let Conclusion::VoidedLate { defaulters, .. } = conclusion {
-                cancellation.defaulters = defaulters;
-            }
+            cancellation.defaulters = conclusion.get_defaulters().unwrap_or_default();
             let first_record = self.close_records.first();
             let extension = first_record.and_then(|record| get_extension(committee, record));
             if let Some((_, approval)) = &extension {

@@ -15,6 +15,7 @@ mod committee;
 pub mod encoding;
 mod ending;
 mod enrolment;
+mod events;
 mod hash_many;
 mod ids;
 pub mod key_backup;
@@ -55,6 +56,7 @@ pub use committee::{
 };
 pub use ending::{Cancellation, CancellationKind, EndingError, PublishedEnding, RoundEnding};
 pub use enrolment::{EnrolmentError, EnrolmentRequest};
+pub use events::RoundEvents;
 pub use ids::{CarrierIndex, Digest, ItemId, LaneIndex, NodeId, NodeSet, RoundId, Timestamp};
 pub use lane_set::LaneSet;
 pub use manifest::{

@@ -1,6 +1,7 @@
 //! The closed set of bids, and the supply curves and clearing prices decrypted from it.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -10,7 +11,8 @@ use crate::encoding::hash;
 use crate::lane_set::LaneSetBuilder;
 use crate::{
     CarrierIndex, Certificate, CertificateError, Digest, Format, ItemId, LaneIndex, LaneSet,
-    LaneSummaries, LaneSummary, Manifest, ResultOverview, RoundId, Statement, VerifiedRound,
+    LaneSummaries, LaneSummary, Manifest, ResultOverview, RoundEvents, RoundId, Statement,
+    VerifiedRound,
 };
 
 /// The number of lanes that one record of decryption shares covers.
@@ -147,19 +149,26 @@ impl ClosedSet {
     }
 
     /// Returns what nodes sign for `lanes`, the output of [`Self::clear_lanes`].
-    pub fn summarize(&self, round: RoundId, lanes: &[LaneResult], seed: Digest) -> ResultSummary {
+    pub fn summarize(
+        &self,
+        round: RoundId,
+        lanes: &[LaneResult],
+        seed: Digest,
+        events: &RoundEvents,
+    ) -> ResultSummary {
         ResultSummary {
             round,
             closed_set: self.digest,
             lanes: self.hash_lanes(lanes),
             seed,
+            events: events.get_digest(self.format),
         }
     }
 
     fn hash_lanes(&self, lanes: &[LaneResult]) -> Digest {
         match self.format {
             Format::V1 => hash("tally v1 lane results", lanes),
-            Format::V2 | Format::V3 => LaneSummaries::new(lanes).get_digest(),
+            _ => LaneSummaries::new(lanes).get_digest(),
         }
     }
 }
@@ -222,7 +231,7 @@ impl LaneResult {
 }
 
 /// What nodes sign for a result.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResultSummary {
     /// The round.
     pub round: RoundId,
@@ -232,6 +241,40 @@ pub struct ResultSummary {
     pub lanes: Digest,
     /// The public seed for drawing among claims.
     pub seed: Digest,
+    /// [`RoundEvents::get_digest`].
+    pub events: Option<Digest>,
+}
+
+/// Starts the encoding of a summary with `events`. Any other starts with its round's number.
+const EVENTS_PREFIX: RoundId = RoundId(u64::MAX);
+
+impl BorshSerialize for ResultSummary {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let fields = (self.round, self.closed_set, self.lanes, self.seed);
+        match self.events {
+            Some(events) => BorshSerialize::serialize(&(EVENTS_PREFIX, fields, events), writer),
+            None => BorshSerialize::serialize(&fields, writer),
+        }
+    }
+}
+
+impl BorshDeserialize for ResultSummary {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut round = RoundId::deserialize_reader(reader)?;
+        let has_events = round == EVENTS_PREFIX;
+        if has_events {
+            round = RoundId::deserialize_reader(reader)?;
+        }
+        let (closed_set, lanes, seed) = <_>::deserialize_reader(reader)?;
+        let events = has_events.then(|| Digest::deserialize_reader(reader));
+        Ok(Self {
+            round,
+            closed_set,
+            lanes,
+            seed,
+            events: events.transpose()?,
+        })
+    }
 }
 
 impl Statement for ResultSummary {

@@ -13,7 +13,7 @@ use tally_crypto::{Backend, Context, PointBytes};
 use crate::encoding::{deserialize_bounded, hash};
 use crate::signature::verify_signatures;
 use crate::{
-    CarrierIndex, Certificate, CertificateError, Committee, Digest, LaneIndex, Manifest,
+    CarrierIndex, Certificate, CertificateError, Committee, Digest, Format, LaneIndex, Manifest,
     ManifestError, NodeSet, PublicKey, Reason, RoundId, Signature, Statement, Submission,
     SubmissionHeader,
 };
@@ -127,7 +127,8 @@ impl VerifiedRound {
                 .map_err(|error| RoundError::Keys(error.to_string()))?;
         let scheme = manifest.award_rule.answer_scheme();
         let award_key = AwardKey::new(&encryption_key, scheme, &manifest.award_key)
-            .map_err(|error| RoundError::Keys(error.to_string()))?;
+            .map_err(|error| RoundError::Keys(error.to_string()))?
+            .with_win_proofs(manifest.format >= Format::V4);
         let carrier_keys = manifest
             .carriers
             .listed()

@@ -196,10 +196,7 @@ impl Checkpointer {
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
         let has_receipts = execution.has_every_receipt()
-            || matches!(
-                certificate.statement.conclusion,
-                Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }
-            );
+            || (certificate.statement.conclusion.get_cancellation()).is_some();
         let is_done = match self.received_end {
             // A crash of all nodes can leave this log as the only source of the last outcomes.
             Some(_) => {

@@ -84,6 +84,7 @@ impl Replica {
         rng: Box<dyn CryptoRng + Send>,
         now: Now,
     ) -> Self {
+        let approval = Approval::new(&stored.checkpoints);
         let round = get_current_round(&config.committee, &stored.checkpoints);
         let mut context = Context::new(config, round, rng, now);
         let mut mempool = Mempool::new(&stored.batches);
@@ -125,7 +126,7 @@ impl Replica {
             startup_queue: StartupQueue::new(now.monotonic),
             outbox: Outbox::default(),
             secrets: Secrets::load(stored.secrets),
-            approval: Approval::default(),
+            approval,
             relayed_proposals: BTreeSet::new(),
             participant: Participant::default(),
             repair: Repair::default(),
@@ -572,7 +573,8 @@ impl Replica {
                 let share = (decryption.partial)
                     .produce_shares(context, peers, ledger, keys, execution, secrets);
                 decryption.decrypt_chunks(context, peers, round, keys, share);
-                decryption.produce_result(context, round, ledger.may_endorse_result(context.node));
+                let may_endorse = ledger.may_endorse_result(context.node);
+                decryption.produce_result(context, round, &ledger.events, may_endorse);
                 if decryption.has_decrypted(context.node) {
                     self.share_monitor.handle_decryption(context, ledger);
                 }

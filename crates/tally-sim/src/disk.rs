@@ -21,7 +21,7 @@ pub(crate) const DIRECTORIES: [Directory; 2] = [Directory::Data, Directory::Key]
 #[derive(Clone)]
 enum Change {
     Write(RoundId, Write),
-    EndRound(Certificate<Checkpoint>),
+    EndRound(Box<Certificate<Checkpoint>>),
 }
 
 /// The durable files of one round.
@@ -211,7 +211,7 @@ impl Disk {
     /// Stores the certificate, and erases the round's secrets and vote logs.
     pub(crate) fn end_round(&mut self, certificate: Certificate<Checkpoint>) {
         for directory in DIRECTORIES {
-            self.record_change(directory, Change::EndRound(certificate.clone()));
+            self.record_change(directory, Change::EndRound(certificate.clone().into()));
         }
         let erasure = Write::Secrets(Zeroizing::default());
         for write in [Write::RotateVotes, Write::RotateVotes, erasure] {
@@ -305,7 +305,7 @@ impl Disk {
                     .last()
                     .is_none_or(|last| last.statement.round < round)
                 {
-                    self.checkpoints.push(certificate);
+                    self.checkpoints.push(*certificate);
                 }
             }
         }

@@ -5,6 +5,7 @@ from ..committee import Committee
 from ..errors import InvalidValueError, attribute_errors, require
 from ..messages import (
     Cancelled,
+    CancelledWithEvents,
     Certificate,
     Checkpoint,
     Completed,
@@ -36,6 +37,12 @@ def check_checkpoint(
                 require(proposal == expected_proposal, "it is for another Cancel proposal")
             case VoidedLate(), VoidedLate():
                 require(actual == expected, "it is for another proposal or other defaulters")
+            case CancelledWithEvents() as certified, CancelledWithEvents() as archived:
+                require(
+                    certified.proposal == archived.proposal, "it is for another Cancel proposal"
+                )
+                require(certified.defaulters == archived.defaulters, "it is for other defaulters")
+                require(certified == archived, "it is for other proposals or outage holds")
             case _:
                 require(False, f"the conclusion is not {type(expected.conclusion).__name__}")
 

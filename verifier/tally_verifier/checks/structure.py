@@ -29,8 +29,8 @@ from ..messages import (
     Void,
 )
 
-MAGIC = b"TALLYAR\x03"
-OLDER_MAGICS = (b"TALLYAR\x01", b"TALLYAR\x02")
+MAGIC = b"TALLYAR\x04"
+OLDER_MAGICS = (b"TALLYAR\x01", b"TALLYAR\x02", b"TALLYAR\x03")
 MAX_FRAME_SIZE = 64 * 2**20
 
 

@@ -4,7 +4,17 @@ from dataclasses import dataclass
 
 from ..committee import Committee
 from ..errors import attribute_errors, require
-from ..messages import Cancel, Cancelled, HoldsShare, NoKeyShare, SignedRecord, Void, VoidedLate
+from ..messages import (
+    Cancel,
+    Cancelled,
+    CancelledWithEvents,
+    Conclusion,
+    HoldsShare,
+    NoKeyShare,
+    SignedRecord,
+    Void,
+    VoidedLate,
+)
 from .proposals import Terms
 from .records import select_records
 
@@ -16,6 +26,13 @@ class Cancellation:
     kind: str
     defaulters: list[int]
     conclusion: Cancelled | VoidedLate
+
+    def get_conclusion(self, events: bytes | None) -> Conclusion:
+        """Return `conclusion`, or its form with `events` in a round that certifies them."""
+        if events is None:
+            return self.conclusion
+        defaulters = self.conclusion.defaulters if isinstance(self.conclusion, VoidedLate) else None
+        return CancelledWithEvents(self.conclusion.proposal, defaulters, events)
 
 
 def check_cancellation(

@@ -1,4 +1,4 @@
-"""The award keys, declarations, and the proofs of a loss and a shortfall (awards.md 1 to 4)."""
+"""The award keys, declarations, and proofs of a loss, a win and a shortfall (awards.md 1 to 4)."""
 
 import struct
 
@@ -115,9 +115,26 @@ def verify_loss(
         numbers.append((supply - demand - 1, (0, 1)))
         numbers += [(demand - 1, (-1, _CHEAPER - 1)), (demand - 1, (_CHEAPER, 0))]
         equations.append((total, demand + 1))
-    encoded_bounds = (struct.pack("<I", bound) for bound in bounds)
-    transcript = Transcript("tally v2 loss", keys.digest, context, *encoded_bounds, ahead + total)
+    transcript = Transcript("tally v2 loss", keys.digest, context, *_encode_position(bounds, sums))
     _verify_sum_proof(keys, transcript, numbers, equations, proof)
+
+
+def verify_win(
+    keys: AwardKeys, context: bytes, bounds: tuple[int, int], sums: list[bytes], proof: bytes
+) -> None:
+    """awards.md 4.5. The parameters are those of `verify_loss`."""
+    (demand, supply), (ahead, total) = bounds, sums
+    numbers: list[tuple[int, tuple[int, ...]]] = [(demand - 1, (-1, 0))]
+    equations = [(ahead, demand - 1)]
+    if keys.is_cheapest_first:
+        numbers += [(demand - 1, (-1, _CHEAPER)), (demand - 1, (_CHEAPER, 0)), (supply, (0, 1))]
+        equations.append((total, 0))
+    transcript = Transcript("tally v4 win", keys.digest, context, *_encode_position(bounds, sums))
+    _verify_sum_proof(keys, transcript, numbers, equations, proof)
+
+
+def _encode_position(bounds: tuple[int, int], sums: list[bytes]) -> list[bytes]:
+    return [*(struct.pack("<I", bound) for bound in bounds), b"".join(sums)]
 
 
 def verify_shortfall(

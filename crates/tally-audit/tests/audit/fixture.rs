@@ -304,7 +304,12 @@ impl Fixture {
         bids: &[PlainBid],
         withdrawn: &[LaneIndex],
     ) -> Self {
-        let mut fixture = Self::open_round(lane_count);
+        Self::close_round(Self::open_round(lane_count), bids, withdrawn)
+    }
+
+    /// Takes the open round `fixture` to its result.
+    pub fn close_round(mut fixture: Self, bids: &[PlainBid], withdrawn: &[LaneIndex]) -> Self {
+        let lane_count = fixture.round.manifest().lanes.len();
         if !withdrawn.is_empty() {
             fixture.withdraw_lanes(withdrawn);
         }
@@ -358,7 +363,12 @@ impl Fixture {
 
     /// The round of [`BIDS`], with the declarations of carriers 0 to 3 on lane 0 and a checkpoint.
     pub fn complete_round() -> Self {
-        let mut fixture = Self::publish_result(4, &BIDS);
+        Self::finish_round(Self::open_round(4))
+    }
+
+    /// Does [`Self::complete_round`] from the open round `fixture`.
+    pub fn finish_round(fixture: Self) -> Self {
+        let mut fixture = Self::close_round(fixture, &BIDS, &[]);
         let mut answers = Vec::new();
         for carrier in [2, 0, 3, 1] {
             let item = fixture.create_claim(carrier, 0, 5);
@@ -394,14 +404,14 @@ impl Fixture {
     /// Adopts a cancellation and certifies it.
     pub fn cancel_round(&mut self) {
         let reason = "Wrong lanes".to_owned();
-        self.end_round(Motion::Cancel { reason }, Conclusion::Cancelled);
+        self.end_round(Motion::Cancel { reason }, None);
     }
 
     /// Returns a closed round that nodes 3 and 4 cannot decrypt, whose keys took a second attempt.
     pub fn void_round() -> Self {
         let reason = "Lost shares".to_owned();
         let mut fixture = Self::lose_key_shares(&[1, 2]);
-        fixture.end_round(Motion::Void { reason }, Conclusion::Cancelled);
+        fixture.end_round(Motion::Void { reason }, None);
         fixture
     }
 
@@ -409,12 +419,7 @@ impl Fixture {
     pub fn void_round_late() -> Self {
         let reason = "Lost shares".to_owned();
         let mut fixture = Self::lose_key_shares(&[1, 2, 3]);
-        fixture.end_round(Motion::LateVoid { reason }, |proposal| {
-            Conclusion::VoidedLate {
-                proposal,
-                defaulters: NodeId(3).into(),
-            }
-        });
+        fixture.end_round(Motion::LateVoid { reason }, Some(NodeId(3).into()));
         fixture
     }
 
@@ -438,14 +443,45 @@ impl Fixture {
         fixture
     }
 
-    fn end_round(&mut self, motion: Motion, conclude: fn(Digest) -> Conclusion) {
+    fn end_round(&mut self, motion: Motion, defaulters: Option<NodeSet>) {
         let (digest, records) = adopt_motion(motion);
         self.records.extend(records);
-        let conclusion = conclude(digest);
+        let events = self.collect_events();
+        let has_manifest = events.proposals.len() > 1;
+        let events = events.get_digest(Format::CURRENT).filter(|_| has_manifest);
+        let conclusion = Conclusion::from_cancellation(digest, defaulters, events);
         self.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,
             conclusion,
         }));
+    }
+
+    fn collect_events(&self) -> RoundEvents {
+        let mut events = RoundEvents::default();
+        let bodies = self.records.iter().map(get_record_body);
+        for body in bodies.clone() {
+            let signer_count = bodies.clone().filter(|other| *other == body).count();
+            match body {
+                RecordBody::Approve(digest) => events.proposals.insert(*digest),
+                RecordBody::Hold { close_time } if signer_count > 1 => {
+                    events.held_closes.insert(*close_time)
+                }
+                _ => continue,
+            };
+        }
+        events
+    }
+
+    /// Holds both closes. The extension ends the first hold, and a release the second.
+    pub fn hold_closes(mut self) -> Self {
+        for close_time in [CLOSE_TIME, EXTENDED_CLOSE_TIME] {
+            (self.records)
+                .extend([1, 2].map(|node| sign_record(node, RecordBody::Hold { close_time })));
+        }
+        let close_time = EXTENDED_CLOSE_TIME;
+        self.records
+            .extend(adopt_motion(Motion::Release { close_time }).1);
+        self
     }
 
     pub fn encrypt_bid(&mut self, (carrier, lane, step): PlainBid) -> (Item, BidSecret) {
@@ -528,7 +564,8 @@ impl Fixture {
             self.shares.extend((1..).zip(share_sets).map(sign_shares));
         }
         let lanes = set.clear_lanes(self.round.manifest(), histograms);
-        let certificate = certify_statement(set.summarize(ROUND, &lanes, seed));
+        let certificate =
+            certify_statement(set.summarize(ROUND, &lanes, seed, &self.collect_events()));
         self.result = Some(PublishedResult { lanes, certificate });
     }
 
@@ -597,6 +634,13 @@ impl Fixture {
                 "{message:?} does not contain {part:?}"
             );
         }
+    }
+}
+
+pub fn get_record_body(entry: &Entry) -> &RecordBody {
+    match entry {
+        Entry::Record(record) => &record.statement.body,
+        _ => panic!("the entry is not a record"),
     }
 }
 

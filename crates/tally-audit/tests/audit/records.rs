@@ -114,7 +114,7 @@ fn undated_seal_or_one_dated_before_the_close_does_not_count() {
 #[test]
 fn hold_is_reported_with_its_end_once_a_weak_quorum_states_it() {
     let list_ends = |nodes: &[u8], close_time, is_released| -> Vec<_> {
-        let mut fixture = Fixture::complete_round();
+        let mut fixture = Fixture::open_round(4);
         let holds = nodes
             .iter()
             .map(|node| sign_record(*node, RecordBody::Hold { close_time }));
@@ -124,7 +124,7 @@ fn hold_is_reported_with_its_end_once_a_weak_quorum_states_it() {
                 .records
                 .extend(adopt_motion(Motion::Release { close_time }).1);
         }
-        let report = audit_bytes(&create_committee(), &fixture.encode_archive()).unwrap();
+        let report = Fixture::finish_round(fixture).run_audit().unwrap();
         assert_eq!(
             report.seal_time,
             Some(Timestamp(EXTENDED_CLOSE_TIME.0 + 4_000))

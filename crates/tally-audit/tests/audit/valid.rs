@@ -134,12 +134,22 @@ fn archives_of_released_versions_pass() {
         ("archive-v2/completed.archive", ArchiveState::Completed),
         ("archive-v2/cancelled.archive", ArchiveState::Cancelled),
         ("archive-v2/voided.archive", ArchiveState::Cancelled),
+        ("archive-v3/completed.archive", ArchiveState::Completed),
+        ("archive-v3/public.archive", ArchiveState::Completed),
+        (
+            "archive-v3/withdrawn.archive",
+            ArchiveState::ResultPublished,
+        ),
+        ("archive-v3/cancelled.archive", ArchiveState::Cancelled),
+        ("archive-v3/voided.archive", ArchiveState::Cancelled),
+        ("archive-v3/voided-late.archive", ArchiveState::Cancelled),
     ] {
         let path = vectors.join(path);
         let text = fs::read_to_string(path.with_file_name("committee.toml")).unwrap();
         let committee = Committee::from_toml(&text).unwrap();
         let report = audit_bytes(&committee, &fs::read(&path).unwrap()).unwrap();
         assert_eq!(report.state(), expected, "{path:?}");
+        assert!(!report.has_certified_events, "{path:?}");
     }
 }
 
@@ -189,6 +199,10 @@ fn committed_archives_pass() {
     let flags: Vec<_> = result.lanes.iter().map(|lane| lane.is_withdrawn).collect();
     assert_eq!(flags, [true, false, false, true]);
     assert!(result.lanes[0].supply.is_empty() && !result.lanes[1].supply.is_empty());
+
+    let held = Fixture::close_round(Fixture::open_round(4).hold_closes(), &BIDS, &[]);
+    let archive = load_file("held.archive", &held.encode_archive());
+    assert_eq!(audit_bytes(&committee, &archive).unwrap().holds.len(), 2);
 
     let public = crate::public::convert_to_public(Fixture::complete_round());
     let archive = load_file("public.archive", &public.encode_archive());

@@ -38,8 +38,8 @@ fn valid_archive_passes_and_lists_its_bids() {
 fn exit_codes_separate_invalid_unreadable_and_incomplete_archives() {
     let workspace = copy_vectors("archive");
     let mut archive = fs::read(workspace.get_path("completed.archive")).unwrap();
-    // The frame of a 3-of-4 checkpoint has 413 bytes.
-    workspace.write_file("open.archive", &archive[..archive.len() - 413]);
+    // The frame of a 3-of-4 checkpoint has 453 bytes.
+    workspace.write_file("open.archive", &archive[..archive.len() - 453]);
     workspace.assert_output(
         "audit open.archive",
         0,

@@ -438,6 +438,8 @@ fn winners_and_losers_have_the_same_sizes_and_public_content_at_demands_of_1_to_
             }
         }
         assert_eq!(sizes.len(), 1, "{sizes:?}");
-        assert_eq!(sealed_notices.len(), 13 * 10 * 9);
+        // At demands of 1 to 10, the longer proof has this many bits, and 7 chunks besides.
+        let bit_count: usize = [1, 1, 2, 2, 3, 3, 3, 3, 4, 4].iter().sum();
+        assert_eq!(sealed_notices.len(), 13 * (10 * 7 + 2 * bit_count));
     });
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use rayon::prelude::*;
 use tally_crypto::bid::award::{
-    AnswerCounts, AwardSecret, Ciphertext, Decision, NoticeKey, decide_lane, open_total,
+    Answer, AnswerCounts, AwardSecret, Ciphertext, Decision, NoticeKey, decide_lane, open_total,
 };
 use tally_protocol::{
     CarrierIndex, Checkpoint, Declarations, ExchangeSigned, LaneAward, LaneIndex, LaneOpenings,
@@ -50,7 +50,7 @@ pub struct Awards<'a> {
     declarations: &'a Declarations,
     /// For each lane, the counts ahead of each rank, then those of all answers.
     counts: Vec<Vec<AnswerCounts>>,
-    notice_keys: Vec<Vec<NoticeKey>>,
+    notice_keys: Vec<Vec<(Answer, NoticeKey)>>,
     relisted_lanes: BTreeSet<LaneIndex>,
     /// For each lane of the manifest, the decision on each declarer, in the order of the draw.
     pub decisions: Vec<Vec<Decision>>,
@@ -95,11 +95,9 @@ impl<'a> Awards<'a> {
                 secret.decrypt_answers(round.award_key(), &ciphertexts)
             };
             let chunks = lane.declarers.par_chunks(JOB_SIZE).map(decrypt_chunk);
-            let (answers, notice_keys): (Vec<_>, Vec<_>) = chunks
-                .collect::<Option<Vec<_>>>()?
-                .into_iter()
-                .flatten()
-                .unzip();
+            let notice_keys =
+                Vec::from_iter(chunks.collect::<Option<Vec<_>>>()?.into_iter().flatten());
+            let answers = Vec::from_iter(notice_keys.iter().map(|(answer, _)| *answer));
             let decisions = decide_lane(terms.demand, &answers);
             Some((
                 (AnswerCounts::count_prefixes(&answers), notice_keys),

@@ -128,7 +128,7 @@ pub fn create_result(round: &VerifiedRound, lane_steps: [[usize; 3]; 3]) -> Publ
     let lanes = set.clear_lanes(round.manifest(), lane_steps.map(create_histogram));
     let certificate = certify(
         round.committee(),
-        set.summarize(round.id(), &lanes, Digest([0; 32])),
+        set.summarize(round.id(), &lanes, Digest([0; 32]), &Default::default()),
     );
     PublishedResult { lanes, certificate }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::merkle::MerkleTree;
 use tally_protocol::{
-    Certificate, Checkpoint, Conclusion, PublishedEnding, PublishedResult, RoundId, VerifiedRound,
+    Certificate, Checkpoint, PublishedEnding, PublishedResult, RoundId, VerifiedRound,
     build_curve_tree,
 };
 use tally_replica::{ArchivePlan, Replica};
@@ -158,7 +158,7 @@ impl Api {
     pub(super) fn check_not_cancelled(&self, round: RoundId) -> HttpResult<()> {
         let checkpoint = self.storage.get_checkpoint(round);
         match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
-            Some(Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }) => Err(HttpError::new(
+            Some(conclusion) if conclusion.get_cancellation().is_some() => Err(HttpError::new(
                 ErrorCode::RoundEnded,
                 format!("round {round} was cancelled"),
             )),

@@ -18,11 +18,14 @@ use rustls::{
     CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, Error,
     ServerConfig, SignatureScheme,
 };
-use tally_protocol::{Committee, Format, NodeId, NodeSet, PublicKey, SigningKey};
+use tally_protocol::{Committee, NodeId, NodeSet, PublicKey, SigningKey};
 use zeroize::Zeroizing;
 
 use super::Channel;
 use crate::network::get_crypto_provider;
+
+/// Rounds of version 4 need no other messages than those of version 3.
+const PEER_PROTOCOL_VERSION: u8 = 3;
 
 /// The DER encodings of Ed25519 keys (RFC 8410), up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -58,7 +61,7 @@ impl PeerTls {
     /// The ALPN name. A peer with another protocol version or committee fails the handshake.
     fn get_protocol_name(&self, channel: Channel) -> Vec<u8> {
         let (channel, committee) = (channel.name(), self.committee.id());
-        format!("tally/{}/{channel}/{committee}", Format::CURRENT as u8).into_bytes()
+        format!("tally/{PEER_PROTOCOL_VERSION}/{channel}/{committee}").into_bytes()
     }
 
     /// Returns the channel that a completed handshake has agreed on.

@@ -20,13 +20,16 @@ pub enum Format {
     /// Rounds of release 0.2.0, with lane details, a roster commitment, an outage hold and private
     /// awards. They can be read and audited, but not proposed.
     V2 = 2,
-    /// Rounds whose public record need not say who bid where.
+    /// Rounds of release 0.3.0, whose public record need not say who bid where. They can be proposed
+    /// until a round of version 4 has ended.
     V3 = 3,
+    /// Rounds whose holds and adopted proposals are certified, and whose awards have proofs.
+    V4 = 4,
 }
 
 impl Format {
-    /// The version of new rounds and of the peer protocol.
-    pub const CURRENT: Self = Self::V3;
+    /// The version of new rounds.
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl Manifest {
@@ -34,7 +37,7 @@ impl Manifest {
     pub fn get_digest(&self) -> Digest {
         match self.format {
             Format::V1 => hash("tally v1 manifest", self),
-            Format::V2 | Format::V3 => hash("tally v2 manifest", &self.get_terms()),
+            _ => hash("tally v2 manifest", &self.get_terms()),
         }
     }
 
@@ -46,7 +49,7 @@ impl Manifest {
             lanes: self.lanes.clone(),
             carriers: match self.format {
                 Format::V1 => self.carriers.clone(),
-                Format::V2 | Format::V3 => self.carriers.to_omitted(),
+                _ => self.carriers.to_omitted(),
             },
             ..*self
         }
@@ -186,6 +189,7 @@ fn parse_format(start: [u8; 4]) -> io::Result<Option<Format>> {
         None => Ok(None),
         Some([2]) => Ok(Some(Format::V2)),
         Some([3]) => Ok(Some(Format::V3)),
+        Some([4]) => Ok(Some(Format::V4)),
         Some(_) => {
             let (version, newest) = (start[3], Format::CURRENT as u8);
             let message =

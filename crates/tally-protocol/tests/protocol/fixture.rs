@@ -138,7 +138,7 @@ pub fn create_set(round: &VerifiedRound, bid_counts: &[u32]) -> ClosedSet {
 pub fn create_result(round: &VerifiedRound) -> PublishedResult {
     let set = create_set(round, &[4, 3, 2, 0]);
     let lanes = set.clear_lanes(round.manifest(), [vec![1, 0, 2, 1], vec![0, 0, 0, 1]]);
-    let summary = set.summarize(ROUND, &lanes, Digest([0x22; 32]));
+    let summary = set.summarize(ROUND, &lanes, Digest([0x22; 32]), &RoundEvents::default());
     PublishedResult {
         lanes,
         certificate: certify_statement(round.committee(), summary),

@@ -184,6 +184,10 @@ fn describe_statements(
             defaulters: committee.nodes(),
         },
     };
+    let late_void_with_events = Checkpoint {
+        round: ROUND,
+        conclusion: Conclusion::from_cancellation(digest, Some(committee.nodes()), summary.events),
+    };
     let proposals = list_proposals(round);
     let signed_proposal =
         SignedProposal::new(committee, &derive_key(EXCHANGE), proposals[1].1.clone());
@@ -214,6 +218,11 @@ fn describe_statements(
         describe_statement(committee, "ResultSummary", &summary),
         describe_statement(committee, "Checkpoint Completed", &checkpoint),
         describe_statement(committee, "Checkpoint Cancelled", &cancellation),
+        describe_statement(
+            committee,
+            "Checkpoint CancelledWithEvents",
+            &late_void_with_events,
+        ),
         describe_statement(committee, "Checkpoint VoidedLate", &late_void),
     ];
     statements.extend(proposals.map(|(name, proposal)| {

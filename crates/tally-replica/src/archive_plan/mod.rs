@@ -100,7 +100,7 @@ impl ArchivePlan {
         let result = self.result.as_ref()?.certificate.statement;
         Some(match self.round.as_ref()?.manifest.format {
             Format::V1 => Conclusion::completed(result, &self.claims),
-            Format::V2 | Format::V3 => Conclusion::Declared {
+            _ => Conclusion::Declared {
                 result,
                 declarations: self.declarations.as_ref()?.0,
             },
@@ -142,7 +142,10 @@ impl ArchivePlan {
         use ArchivePiece::{Magic, Record};
 
         let format = self.round.as_ref().map(|round| round.manifest.format);
-        std::iter::once(Magic(format.unwrap_or(Format::CURRENT)))
+        // Without keys, the plan does not have the manifest.
+        let events = checkpoint.and_then(|end| end.statement.conclusion.get_events());
+        let format = format.unwrap_or(events.map_or(Format::V3, |_| Format::V4));
+        std::iter::once(Magic(format))
             .chain(self.round.clone().map(|round| Entry::Round(round).into()))
             .chain(self.records.iter().copied().map(Record))
             .chain(bids)

@@ -22,7 +22,7 @@ use tally_crypto::threshold::{
 };
 use tally_protocol::{
     ClosedSet, Digest, LANES_PER_CHUNK, LaneResult, Manifest, NodeId, NodeSet, PublishedResult,
-    Record, RecordBody, ResultSummary, Signed, VerifiedRound,
+    Record, RecordBody, ResultSummary, RoundEvents, Signed, VerifiedRound,
 };
 
 pub(crate) use self::partial::{PartialDecryption, PartialDecryptionOutput};
@@ -246,9 +246,10 @@ impl Decryption {
         &mut self,
         context: &mut Context,
         round: &VerifiedRound,
+        events: &RoundEvents,
         may_endorse: bool,
     ) {
-        self.compute_result(context, round);
+        self.compute_result(context, round, events);
         if let Some((summary, _)) = self.own_result
             && may_endorse
             && !std::mem::replace(&mut self.has_endorsed, true)
@@ -362,7 +363,12 @@ impl Decryption {
     }
 
     /// Computes the result once every chunk is decrypted from synced shares, or checked.
-    fn compute_result(&mut self, context: &mut Context, round: &VerifiedRound) {
+    fn compute_result(
+        &mut self,
+        context: &mut Context,
+        round: &VerifiedRound,
+        events: &RoundEvents,
+    ) {
         let (Some(set), Some(keys)) = (self.partial.closed_set(), &self.keys) else {
             return;
         };
@@ -374,7 +380,7 @@ impl Decryption {
         }
         if let (Some(seed), Some(histograms)) = (self.seed, self.search.poll_histograms(context)) {
             let lanes = set.clear_lanes(round.manifest(), histograms);
-            self.own_result = Some((set.summarize(context.round, &lanes, seed), lanes));
+            self.own_result = Some((set.summarize(context.round, &lanes, seed, events), lanes));
         }
     }
 

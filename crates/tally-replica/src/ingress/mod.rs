@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
-    Answer, Answers, Certificate, Checkpoint, Conclusion, Digest, ItemId, ItemKind, NodeSet,
-    Reason, Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
+    Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeSet, Reason, Refusal,
+    RefusalScope, RoundId, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
@@ -239,7 +239,7 @@ impl Ingress {
                 .iter()
                 .rfind(|checkpoint| checkpoint.statement.round == round);
             return match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
-                Some(Conclusion::Cancelled(_) | Conclusion::VoidedLate { .. }) => {
+                Some(conclusion) if conclusion.get_cancellation().is_some() => {
                     Ok(Some(sign_answers(
                         context,
                         round,

@@ -21,8 +21,8 @@ use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
     CertifiedRound, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId, NodeSet,
-    Record, RecordBody, ResultSummary, RoundKeys, Signature, Signed, Timestamp, VerifiedRound,
-    is_valid_withdrawal,
+    Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed, Timestamp,
+    VerifiedRound, is_valid_withdrawal,
 };
 
 pub(crate) use self::endorsements::Endorsements;
@@ -105,6 +105,8 @@ pub(crate) struct Ledger {
     seals: BTreeMap<NodeId, Position>,
     sealed_set: Option<SealedSet>,
     pub hold: HoldBallot,
+    /// They are final once the set of bids is closed, unless a void follows.
+    pub events: RoundEvents,
     result_endorsements: Endorsements<ResultSummary>,
     result_times: BTreeMap<NodeId, Timestamp>,
     pub claim_deadline: Option<Timestamp>,
@@ -145,10 +147,11 @@ impl Ledger {
         let Stage::Cancelled(digest) = self.stage else {
             return None;
         };
-        Some(match self.proposals.get(&digest)?.motion {
-            Motion::LateVoid { .. } => self.voiding.get_late_conclusion(digest),
-            _ => Conclusion::Cancelled(digest),
-        })
+        let is_late_void = self.proposals.get(&digest)?.is_late_void();
+        let defaulters = is_late_void.then(|| self.voiding.get_defaulters());
+        let format = self.terms.as_ref().map(|terms| terms.manifest.format);
+        let events = format.and_then(|format| self.events.get_digest(format));
+        Some(Conclusion::from_cancellation(digest, defaulters, events))
     }
 
     pub fn is_cancelled(&self) -> bool {
@@ -346,6 +349,9 @@ impl Ledger {
             RecordBody::Hold { close_time } if self.is_bidding_until(*close_time) => {
                 let records = self.hold.add_hold(context.committee(), node, position);
                 self.transcript.extend(records);
+                if self.hold.decision == HoldDecision::Held {
+                    self.events.held_closes.insert(*close_time);
+                }
             }
             RecordBody::HoldExpired { close_time } if self.is_bidding_until(*close_time) => {
                 self.hold.add_expiry(context.committee(), node)
@@ -489,6 +495,7 @@ impl Ledger {
             }
         }
         proposal.is_adopted = true;
+        self.events.proposals.insert(*digest);
         self.transcript.extend(&proposal.records);
         tracing::info!(round = %context.round, proposal = %proposal.get_status().summary, "adopted a proposal");
     }

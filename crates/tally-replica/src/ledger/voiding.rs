@@ -1,7 +1,7 @@
 //! The conditions for releasing decryption shares, and for voiding a closed round that cannot be
 //! decrypted (`docs/spec/keys.md`, section 10).
 
-use tally_protocol::{Committee, Conclusion, Digest, NodeId, NodeSet};
+use tally_protocol::{Committee, NodeId, NodeSet};
 
 use super::Position;
 
@@ -55,11 +55,8 @@ impl Voiding {
         }
     }
 
-    /// Returns what the checkpoint certifies after the late void with digest `proposal`.
-    pub(super) fn get_late_conclusion(&self, proposal: Digest) -> Conclusion {
-        Conclusion::VoidedLate {
-            proposal,
-            defaulters: self.holders.intersection(self.shareless),
-        }
+    /// Returns the nodes that the checkpoint of a late void names.
+    pub(super) fn get_defaulters(&self) -> NodeSet {
+        self.holders.intersection(self.shareless)
     }
 }

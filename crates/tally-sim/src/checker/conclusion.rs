@@ -212,26 +212,27 @@ impl Checker<'_> {
             let Some(checkpoint) = &record.checkpoint else {
                 continue;
             };
-            let is_expected = match checkpoint.statement.conclusion {
-                Conclusion::Cancelled(_) => {
+            let conclusion = checkpoint.statement.conclusion;
+            let is_expected = match (conclusion, conclusion.get_defaulters()) {
+                (Conclusion::Completed { result, .. } | Conclusion::Declared { result, .. }, _) => {
+                    record
+                        .result
+                        .as_ref()
+                        .is_some_and(|published| published.certificate.statement == result)
+                }
+                (_, None) => {
                     let model = &record.model;
                     model.is_cancelled
                         && !model.is_voided_late
                         && record.shares.is_empty()
                         && record.result.is_none()
                 }
-                Conclusion::VoidedLate { defaulters, .. } => {
+                (_, Some(defaulters)) => {
                     report.defaulters.push(defaulters);
                     let model = &record.model;
                     model.is_voided_late
                         && record.result.is_none()
                         && defaulters == model.holders.intersection(model.shareless)
-                }
-                Conclusion::Completed { result, .. } | Conclusion::Declared { result, .. } => {
-                    record
-                        .result
-                        .as_ref()
-                        .is_some_and(|published| published.certificate.statement == result)
                 }
             };
             require!(

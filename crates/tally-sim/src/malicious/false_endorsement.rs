@@ -44,6 +44,7 @@ impl Behaviour for FalseEndorsement {
             closed_set: digest,
             lanes: digest,
             seed: digest,
+            events: Some(digest),
         };
         let checkpoint = Checkpoint {
             round,

@@ -161,6 +161,7 @@ impl Fixture {
                     closed_set: digest,
                     lanes: digest,
                     seed: digest,
+                    events: None,
                 },
                 signatures: Vec::new(),
             },

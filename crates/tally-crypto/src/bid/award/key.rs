@@ -27,6 +27,7 @@ pub struct AwardKeyError;
 pub struct AwardKey {
     pub(super) layout: BidLayout,
     scheme: AnswerScheme,
+    pub(super) has_win_proofs: bool,
     /// `X`, to which answers are encrypted.
     pub(super) answer_key: RistrettoPoint,
     /// `Z`, from which the key of each notice is agreed.
@@ -62,6 +63,7 @@ impl AwardKey {
         Ok(Self {
             layout,
             scheme,
+            has_win_proofs: true,
             answer_key,
             notice_key,
             digest,
@@ -84,6 +86,14 @@ impl AwardKey {
     #[must_use]
     pub fn with_backend(mut self, backend: Backend) -> Self {
         self.verifier_points = self.verifier_points.to_backend(backend).into_owned();
+        self
+    }
+
+    /// Selects whether the notice of an award proves it, as it does by default. Rounds before
+    /// version 4 have no such proof.
+    #[must_use]
+    pub fn with_win_proofs(mut self, has_win_proofs: bool) -> Self {
+        self.has_win_proofs = has_win_proofs;
         self
     }
 

@@ -52,25 +52,32 @@ impl LaneBounds {
     }
 }
 
+impl Position<'_> {
+    /// Returns the statement that `ahead`, and with tiered answers `total`, are `terms` plus `offsets`.
+    pub(super) fn create_statement(
+        &self,
+        domain: &'static str,
+        terms: Vec<Term>,
+        offsets: [u32; 2],
+    ) -> Option<Statement> {
+        let mut transcript = self.key.start_transcript(domain, &self.context);
+        transcript
+            .append(&self.bounds.demand.to_le_bytes())
+            .append(&self.bounds.supply.to_le_bytes())
+            .append([self.ahead, self.total].as_flattened().as_flattened());
+        let sums = [
+            (self.ahead, offsets[0].into()),
+            (self.total, offsets[1].into()),
+        ];
+        let sum_count = 1 + usize::from(self.key.scheme() == AnswerScheme::Tiered);
+        Statement::new(terms, &sums[..sum_count], transcript)
+    }
+}
+
 fn create_statement(position: &Position<'_>) -> Option<Statement> {
-    let (key, bounds) = (position.key, position.bounds);
-    let mut transcript = key.start_transcript("tally v2 loss", &position.context);
-    transcript
-        .append(&bounds.demand.to_le_bytes())
-        .append(&bounds.supply.to_le_bytes())
-        .append(
-            [position.ahead, position.total]
-                .as_flattened()
-                .as_flattened(),
-        );
-    let demand = u64::from(bounds.demand);
-    let sums = [(position.ahead, demand), (position.total, demand + 1)];
-    let sum_count = 1 + usize::from(key.scheme() == AnswerScheme::Tiered);
-    Statement::new(
-        bounds.list_terms(key.scheme())?,
-        &sums[..sum_count],
-        transcript,
-    )
+    let terms = position.bounds.list_terms(position.key.scheme())?;
+    let demand = position.bounds.demand;
+    position.create_statement("tally v2 loss", terms, [demand, demand + 1])
 }
 
 /// Proves that `position` is outranked, given the `counts` of its `ahead` and `total`. Returns

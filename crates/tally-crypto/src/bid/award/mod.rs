@@ -2,8 +2,8 @@
 //!
 //! After the result, a carrier *declares*: it encrypts its [`Answer`] at the clearing price to the
 //! exchange, and proves that this is the answer of its bid. The ciphertexts add, so the exchange
-//! can prove how many carriers in a lane said yes, or that enough did ahead of a loser, and name
-//! none of them.
+//! can prove how many carriers in a lane said yes, or whether enough did ahead of a declarer, and
+//! name none of them.
 //!
 //! | Party | Calls |
 //! |---|---|
@@ -22,6 +22,7 @@ mod loss;
 mod notice;
 mod opening;
 mod shortfall;
+mod win;
 
 pub use answer::{Answer, AnswerCounts, AnswerScheme, Decision, decide_lane};
 pub use declaration::{

@@ -10,6 +10,7 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
 use super::loss::{prove_loss, verify_loss};
+use super::win::{get_win_proof_size, prove_win, verify_win};
 use super::{Answer, AnswerCounts, AwardKey, AwardSecret, Ciphertext, Decision, LaneBounds};
 use crate::bid::BidSecret;
 use crate::encoding::parse_point;
@@ -47,12 +48,22 @@ pub enum NoticeFault {
     /// The notice is an award, but the exchange's openings re-list the lane.
     #[error("the notice awards a lane that the exchange has re-listed")]
     RelistingIgnored,
+    /// The notice is an award to a yes, without a valid proof that it ranks within the demand.
+    #[error("the notice awards the lane without proving that the bid ranks within the demand")]
+    UnprovenAward,
 }
 
 impl AwardKey {
     /// Returns the size in bytes of every sealed notice on a lane with `bounds`.
     pub fn get_notice_size(&self, bounds: LaneBounds) -> usize {
-        1 + bounds.get_proof_size(self.scheme())
+        1 + (bounds.get_proof_size(self.scheme())).max(self.get_win_proof_size(bounds))
+    }
+
+    fn get_win_proof_size(&self, bounds: LaneBounds) -> usize {
+        match self.has_win_proofs {
+            true => get_win_proof_size(bounds, self.scheme()),
+            false => 0,
+        }
     }
 }
 
@@ -84,17 +95,22 @@ pub struct Position<'a> {
 }
 
 impl Position<'_> {
-    /// Encrypts `decision`, with its proof, to the carrier. `counts` are the plaintexts of `ahead`
-    /// and `total`. The output is deterministic, and has [`AwardKey::get_notice_size`] bytes.
+    /// Encrypts `decision`, with its proof, to the carrier. `answer` and `notice_key` are from
+    /// [`AwardSecret::decrypt_answers`], and `counts` are the plaintexts of `ahead` and `total`.
+    /// The output is deterministic, and has [`AwardKey::get_notice_size`] bytes.
     pub fn seal_notice(
         &self,
         secret: &AwardSecret,
-        notice_key: &NoticeKey,
+        (answer, notice_key): &(Answer, NoticeKey),
         decision: Decision,
         counts: [AnswerCounts; 2],
     ) -> Vec<u8> {
         let mut notice = match decision {
             Decision::AbovePrice => vec![ABOVE_PRICE_TAG],
+            Decision::Awarded if self.get_proof_size(AWARDED_TAG, *answer) > 0 => {
+                let proof = prove_win(self, secret, counts).unwrap_or_default();
+                [vec![AWARDED_TAG], proof].concat()
+            }
             Decision::Awarded => vec![AWARDED_TAG],
             Decision::Relisted => {
                 let digest = self
@@ -107,8 +123,29 @@ impl Position<'_> {
                 [vec![OUTRANKED_TAG], proof].concat()
             }
         };
-        notice.resize(self.key.get_notice_size(self.bounds), 0);
+        let padding_size = self.key.get_notice_size(self.bounds) - notice.len();
+        notice.extend(self.derive_padding(notice_key, notice[0], padding_size));
         self.apply_keystream(notice_key, &notice)
+    }
+
+    /// Returns the size in bytes of the proof that follows `tag` in a notice for `answer`.
+    fn get_proof_size(&self, tag: u8, answer: Answer) -> usize {
+        match (tag, answer) {
+            (OUTRANKED_TAG, _) => self.bounds.get_proof_size(self.key.scheme()),
+            (AWARDED_TAG, Answer::Yes) => self.key.get_win_proof_size(self.bounds),
+            _ => 0,
+        }
+    }
+
+    /// Returns the last `size` bytes of a notice with `tag`. They are zeros, except that a re-listed
+    /// lane's are secret. Otherwise the XOR of its two notices would show whether one has a win proof.
+    fn derive_padding(&self, notice_key: &NoticeKey, tag: u8, size: usize) -> Vec<u8> {
+        let mut padding = vec![0; size];
+        if self.key.has_win_proofs && RELISTED_TAGS.contains(&tag) {
+            let mut transcript = self.start_notice_transcript(notice_key);
+            transcript.derive_stream("padding").fill(&mut padding);
+        }
+        padding
     }
 
     /// Decrypts and checks `notice`. Returns `None` if `secret` is not that of the declared bid.
@@ -204,8 +241,9 @@ impl Position<'_> {
             return Err(NoticeFault::Malformed);
         }
         let plaintext = self.apply_keystream(notice_key, notice);
-        let (tag, body) = (plaintext[0], &plaintext[1..]);
-        if tag != OUTRANKED_TAG && body.iter().any(|byte| *byte != 0) {
+        let tag = plaintext[0];
+        let (proof, padding) = plaintext[1..].split_at(self.get_proof_size(tag, answer));
+        if padding != self.derive_padding(notice_key, tag, padding.len()) {
             return Err(NoticeFault::Malformed);
         }
         match (tag, answer) {
@@ -214,8 +252,11 @@ impl Position<'_> {
             (ABOVE_PRICE_TAG, Answer::No) => Ok(Decision::AbovePrice),
             (ABOVE_PRICE_TAG, _) => Err(NoticeFault::YesIgnored),
             (_, Answer::No) => Err(NoticeFault::NoIgnored),
-            (AWARDED_TAG, _) => Ok(Decision::Awarded),
-            (_, Answer::Yes) if verify_loss(self, body) => Ok(Decision::Outranked),
+            (AWARDED_TAG, _) if proof.is_empty() || verify_win(self, proof) => {
+                Ok(Decision::Awarded)
+            }
+            (AWARDED_TAG, _) => Err(NoticeFault::UnprovenAward),
+            (_, Answer::Yes) if verify_loss(self, proof) => Ok(Decision::Outranked),
             (_, Answer::Yes | Answer::Cheaper) => Err(NoticeFault::PassedOver),
         }
     }

@@ -231,6 +231,7 @@ impl Fixture {
             closed_set: digest,
             lanes: digest,
             seed: digest,
+            events: None,
         };
         let lanes = [(3, vec![1, 2, 2], Some(1)), (1, Vec::new(), None)].map(
             |(bid_count, supply, clearing_step)| LaneResult {

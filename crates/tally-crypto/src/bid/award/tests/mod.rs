@@ -5,6 +5,7 @@ mod losses;
 mod notices;
 mod shortfalls;
 mod vectors;
+mod wins;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
 use rand_chacha::ChaCha20Rng;
@@ -129,7 +130,7 @@ impl TestRound {
             .secret
             .decrypt_answers(&self.key, &[position.answer])
             .unwrap();
-        position.seal_notice(&self.secret, &decrypted[0].1, decision, counts)
+        position.seal_notice(&self.secret, &decrypted[0], decision, counts)
     }
 
     /// Returns the plaintexts of `ahead` and `total` at `rank`.

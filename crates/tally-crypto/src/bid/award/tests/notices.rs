@@ -190,23 +190,3 @@ fn ephemeral_identity_decrypts_and_does_not_affect_its_neighbours() {
         );
     }
 }
-
-#[test]
-#[should_panic(expected = "known issue: a loser of the draw accepts a notice that it won")]
-fn known_issue_award_beyond_the_demand_is_a_fault() {
-    let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
-    let lane = round.create_lane(&STEPS, 5);
-    let (decisions, rank) = (decide_lane(BOUNDS.demand, &round.decrypt_lane(&lane)), 4);
-    assert_eq!(decisions[rank], Decision::Outranked);
-    let position = &round.list_positions(&lane, BOUNDS)[rank];
-    let notice = round.seal_notice(
-        position,
-        Decision::Awarded,
-        round.count_answers(&lane, rank),
-    );
-    let verdict = position.open_notice(&lane[rank].secret, &notice).unwrap();
-    assert!(
-        verdict.is_err(),
-        "known issue: a loser of the draw accepts a notice that it won"
-    );
-}

@@ -19,14 +19,12 @@ const CLEARING_STEP: u16 = 5;
 
 #[test]
 fn committed_vectors_are_current() {
-    let lanes =
-        (1..=4).map(|k| describe_lane(TestRound::new(10, k, SCHEMES[usize::from(k + 1) % 2])));
     let vectors = json!({
-        "version": 2,
+        "version": 4,
         "exchange_seed": hex::encode(EXCHANGE_SEED),
         "round_context": hex::encode(ROUND_CONTEXT),
         "lane_context": hex::encode(LANE_CONTEXT),
-        "lanes": lanes.collect::<Vec<_>>(),
+        "lanes": describe_lanes(true),
     });
     if std::env::var_os("UPDATE_VECTORS").is_some() {
         std::fs::write(PATH, format!("{vectors:#}\n")).unwrap();
@@ -38,6 +36,21 @@ fn committed_vectors_are_current() {
     );
 }
 
+#[test]
+fn vectors_of_version_3_are_unchanged() {
+    let bytes = std::fs::read(PATH.replace("awards.json", "awards-v3.json")).unwrap();
+    let committed: Value = serde_json::from_slice(&bytes).unwrap();
+    assert!(committed["lanes"] == describe_lanes(false));
+}
+
+fn describe_lanes(has_win_proofs: bool) -> Value {
+    Value::from_iter((1..=4).map(|k| {
+        let mut round = TestRound::new(10, k, SCHEMES[usize::from(k + 1) % 2]);
+        round.key = round.key.with_win_proofs(has_win_proofs);
+        describe_lane(round)
+    }))
+}
+
 fn describe_lane(mut round: TestRound) -> Value {
     let lane = round.create_lane(&[5, 9, 5, 1, 5], CLEARING_STEP);
     let (answers, positions) = (
@@ -47,6 +60,14 @@ fn describe_lane(mut round: TestRound) -> Value {
     let decisions = decide_lane(BOUNDS.demand, &answers);
     let describe_declarer = |(rank, declarer): (usize, &Declarer)| {
         let (position, counts) = (positions[rank], round.count_answers(&lane, rank));
+        let [notice, relisted_notice] = [decisions[rank], Decision::Relisted].map(|decision| {
+            let notice = round.seal_notice(&position, decision, counts);
+            assert_eq!(
+                position.open_notice(&declarer.secret, &notice),
+                Some(Ok(decision))
+            );
+            hex::encode(notice)
+        });
         json!({
             "seed": hex::encode(declarer.context),
             "context": hex::encode(declarer.context),
@@ -63,8 +84,8 @@ fn describe_lane(mut round: TestRound) -> Value {
                 Decision::Outranked => "outranked",
                 Decision::Relisted => "relisted",
             },
-            "notice": hex::encode(round.seal_notice(&position, decisions[rank], counts)),
-            "relisted_notice": hex::encode(round.seal_notice(&position, Decision::Relisted, counts)),
+            "notice": notice,
+            "relisted_notice": relisted_notice,
             "disclosure": hex::encode(position.disclose_notice(&declarer.secret).unwrap()),
         })
     };
