@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use jiff::civil::DateTime;
-use jiff::fmt::temporal::{Pieces, TimeZoneAnnotation, TimeZoneAnnotationKind};
-use jiff::tz::{Offset, TimeZone, TimeZoneDatabase};
+use jiff::fmt::temporal::{Pieces, PiecesOffset, TimeZoneAnnotation, TimeZoneAnnotationKind};
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use jiff::{SignedDuration, Span, SpanRelativeTo, Unit};
 use tally_protocol::{Timestamp, get_wall_time};
 
@@ -108,7 +108,11 @@ fn parse_pieces(text: &str) -> Option<Pieces<'_>> {
 
 /// Refuses an offset that no zone has, such as that of `17:00-18:00`, or that the named zone lacks.
 fn check_offset(time: jiff::Timestamp, pieces: &Pieces) -> Result<(), String> {
-    let offset = pieces.to_numeric_offset().unwrap_or(Offset::UTC);
+    // `Z` gives the instant, and says nothing about the local offset.
+    let Some(PiecesOffset::Numeric(offset)) = pieces.offset() else {
+        return Ok(());
+    };
+    let offset = offset.offset();
     let (minutes, seconds) = (offset.seconds() / 60, offset.seconds() % 60);
     if !(-12 * 60..=14 * 60).contains(&minutes) || minutes % 15 != 0 || seconds != 0 {
         return Err(format!("no time zone has the UTC offset {offset}"));
@@ -146,6 +150,7 @@ mod tests {
             "2027-01-15T09:00:00 europe/berlin",
             "2027-01-15 08:00 UTC",
             "2027-01-15T08:00Z",
+            "2027-01-15T08:00Z[America/Chicago]",
             "2027-01-15 02:00 -06:00",
             "2027-01-15T13:30+05:30",
             "2027-01-15T02:00-06:00[America/Chicago]",

@@ -142,9 +142,14 @@ fn deliver_submissions(
         tokio::time::sleep(watch_delay).await;
         let mut watcher = session.client.create_watcher();
         let is_held = |status: RoundStatus| status.round == session.round.id() && status.is_held;
-        // An error is an outage of the committee, which a hold may follow.
-        while watcher.wait_until(is_held).await.is_err() {}
-        output.print_message(HOLD_EXPLANATION);
+        loop {
+            match watcher.wait_until(is_held).await {
+                Ok(_) => break output.print_message(HOLD_EXPLANATION),
+                Err(tally_client::ClientError::Replaced) => break,
+                // An outage of the committee, which a hold may follow.
+                Err(_) => {}
+            }
+        }
         std::future::pending().await
     };
     let reports = session.runtime.block_on(async {

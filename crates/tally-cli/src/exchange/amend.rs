@@ -18,14 +18,17 @@ use crate::time::{format_deadline, parse_duration, parse_time};
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("time").required(true), after_help = "Examples:
   tally exchange extend --by 30m
-  tally exchange extend --close \"2027-03-04 18:00 America/Chicago\"")]
+  tally exchange extend --round 12 --close \"2027-03-04 18:00 America/Chicago\"")]
 pub struct ExtendArguments {
-    /// The new close, with a time zone. Repeating the command with the same time is safe.
+    /// The new close, with a time zone. Repeating the command with the same time and --round is safe.
     #[arg(long, group = "time", value_name = "TIME", value_parser = parse_time)]
     close: Option<Timestamp>,
     /// How much later than the current close.
     #[arg(long, group = "time", value_name = "DURATION", value_parser = parse_duration)]
     by: Option<Duration>,
+    /// The round, so that a repeated command cannot affect the next one. Without it, the current round.
+    #[arg(long, value_name = "NUMBER")]
+    round: Option<u64>,
     #[command(flatten)]
     proposal: ProposalArguments,
 }
@@ -110,7 +113,7 @@ pub(super) async fn get_expected_round(
 pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        let status = proposer.client.get_current_round().await?;
+        let status = get_expected_round(&proposer, arguments.round.map(RoundId)).await?;
         let round = status.round;
         let Some(current_close) = status.close_time else {
             return Err(ExitStatus::Failed.attach(anyhow!("round {round} is not created yet")));

@@ -54,6 +54,15 @@ pub enum Decision {
     Pending,
 }
 
+impl Decision {
+    fn from_ended_round(is_adopted: bool) -> Self {
+        match is_adopted {
+            true => Self::Adopted,
+            false => Self::Expired,
+        }
+    }
+}
+
 /// A proposal's decision, with the nodes' answers unless the round ended before they were seen.
 #[derive(Serialize)]
 pub struct ProposalReport {
@@ -137,20 +146,44 @@ impl Proposer {
         })
     }
 
-    /// Decides a cancellation by the certified end of its round. A cancelled round can end, and take
-    /// its proposals with it, between two polls.
-    async fn decide_by_ending(&self, proposal: &Proposal) -> Option<Decision> {
-        let (round, proposed) = (proposal.round, Cancellation::from_motion(&proposal.motion)?);
-        let decode = |bytes: &[u8]| decode_ending(self.client.committee(), round, bytes);
-        let ending = self.client.get_document(round, "ending", None, decode);
-        Some(match ending.await.ok()? {
-            RoundEnding::Cancelled { cancellation, .. }
-                if cancellation.kind == proposed.kind && cancellation.reason == proposed.reason =>
-            {
-                Decision::Adopted
+    /// Decides `proposal` by the certified documents of its ended round, and returns the close of a completed
+    /// one too. A round can end, and take its proposals with it, between two polls.
+    async fn decide_by_ending(&self, proposal: &Proposal) -> Option<(Decision, Option<Timestamp>)> {
+        let (client, round) = (&self.client, proposal.round);
+        let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
+        let final_close = match client
+            .get_document(round, "ending", None, decode)
+            .await
+            .ok()?
+        {
+            RoundEnding::Completed { close_time } => close_time,
+            RoundEnding::Cancelled { cancellation, .. } => {
+                let is_adopted =
+                    Cancellation::from_motion(&proposal.motion).is_some_and(|proposed| {
+                        cancellation.kind == proposed.kind && cancellation.reason == proposed.reason
+                    });
+                return Some((Decision::from_ended_round(is_adopted), None));
             }
-            _ => Decision::Expired,
-        })
+        };
+        let is_adopted = match &proposal.motion {
+            Motion::Extend { close_time } if *close_time < final_close => {
+                return Some((Decision::Superseded, Some(final_close)));
+            }
+            Motion::Extend { close_time } | Motion::Release { close_time } => {
+                *close_time == final_close
+            }
+            Motion::Open(manifest) => {
+                let certified = client.get_round(round).await.ok()?;
+                certified.manifest().get_digest() == manifest.get_digest()
+            }
+            Motion::WithdrawLanes { lanes, .. } => {
+                let terms = client.get_terms(round).await.ok()?;
+                let summaries = client.get_lane_summaries(&terms).await.ok()?;
+                (lanes.iter()).all(|lane| summaries[lane.0 as usize].is_withdrawn)
+            }
+            Motion::Cancel { .. } | Motion::Void { .. } | Motion::LateVoid { .. } => false,
+        };
+        Some((Decision::from_ended_round(is_adopted), Some(final_close)))
     }
 
     /// Sends `proposal`, which has no further effect if the nodes already have it.
@@ -180,9 +213,10 @@ impl Proposer {
         let first_node = self.client.post_proposal(&signed, |_| 0).await;
         if let Err(error) = &first_node
             && error.code() == Some(ErrorCode::RoundEnded)
-            && let Some(decision) = self.decide_by_ending(&signed.proposal).await
+            && let Some(outcome) = self.decide_by_ending(&signed.proposal).await
         {
-            return Ok(ProposalReport { decision, ..report });
+            (report.decision, report.close_time) = outcome;
+            return Ok(report);
         }
         let mut entry_nodes = vec![first_node.map_err(explain_refusal)?];
         let mut send_time = Instant::now();
@@ -195,9 +229,9 @@ impl Proposer {
             report.decision = decide_proposal(committee, &statuses, &signed.proposal, digest);
             if report.decision == Decision::Pending
                 && statuses.iter().any(|status| status.round > round)
-                && let Some(decision) = self.decide_by_ending(&signed.proposal).await
+                && let Some(outcome) = self.decide_by_ending(&signed.proposal).await
             {
-                report.decision = decision;
+                (report.decision, report.close_time) = outcome;
             }
             if report.decision != Decision::Pending || start_time.elapsed() >= self.timeout {
                 let is_adopted = report.decision == Decision::Adopted;
@@ -294,7 +328,7 @@ fn find_close_time(
 fn decide_proposal(
     committee: &Committee,
     statuses: &[NodeStatus],
-    &Proposal { round, ref motion }: &Proposal,
+    Proposal { motion, .. }: &Proposal,
     digest: Digest,
 ) -> Decision {
     let is_cancellation = Cancellation::from_motion(motion).is_some();
@@ -321,10 +355,7 @@ fn decide_proposal(
         is_proposal(status, &|proposal| proposal.objections.len() > spare_count)
     }) {
         Decision::Declined
-    } else if has_weak_quorum(&|status| {
-        is_proposal(status, &|proposal| proposal.is_expired)
-            || !is_cancellation && status.round > round
-    }) {
+    } else if has_weak_quorum(&|status| is_proposal(status, &|proposal| proposal.is_expired)) {
         Decision::Expired
     } else {
         Decision::Pending

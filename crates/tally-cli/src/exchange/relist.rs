@@ -3,6 +3,7 @@
 //! The exchange must sign notices for only one selection of lanes, whichever machine runs the command.
 //! So a quorum stores the selection first. A copy beside the key outlasts the loss of the nodes' disks.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -14,6 +15,8 @@ use crate::round::{find_lanes, format_lanes, list_lane_ids};
 
 /// JSON escapes a quote or a backslash in an id with a second byte.
 const MAX_SELECTION_FILE_SIZE: usize = Manifest::MAX_LANES * (2 * Manifest::MAX_TEXT_LENGTH + 4);
+const WRITE_ERROR: &str = "no notice was posted, since the selection of re-listed lanes must first be \
+    stored beside --key; for a key in a read-only directory, pass a symbolic link to it";
 
 #[derive(clap::Args)]
 pub struct RelistArguments {
@@ -59,8 +62,8 @@ impl RelistArguments {
             );
             // Only a real choice needs a writable directory for the key.
             let is_choice = state == SIGNED && has_short_lane;
-            if !is_dry_run && (is_choice || file.lanes.is_some()) {
-                file.save_lanes(&lanes)?;
+            if !is_dry_run && is_choice {
+                file.create_if_absent(&lanes)?;
             }
             Ok(lanes)
         };
@@ -71,11 +74,15 @@ impl RelistArguments {
                 None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
             }
         };
-        match selection.await {
+        let lanes = match selection.await {
             // Only one selection is possible, so it needs no agreement.
-            Err(_) if !has_short_lane => Ok(Vec::new()),
-            result => result,
+            Err(_) if !has_short_lane => return Ok(Vec::new()),
+            result => result?,
+        };
+        if !is_dry_run {
+            file.correct_lanes(&lanes)?;
         }
+        Ok(lanes)
     }
 }
 
@@ -121,19 +128,29 @@ impl<'a> SelectionFile<'a> {
         })
     }
 
-    /// Fails if a concurrent run has created the file. It replaces the selection of a run that
-    /// reached no quorum.
-    fn save_lanes(&mut self, lanes: &[LaneIndex]) -> anyhow::Result<()> {
+    /// Stores `lanes`, which are not final yet, unless an earlier or a concurrent run has created the file.
+    fn create_if_absent(&mut self, lanes: &[LaneIndex]) -> anyhow::Result<()> {
+        if self.lanes.is_none() {
+            let bytes = serde_json::to_vec(&list_lane_ids(self.manifest, lanes))?;
+            let result = create_private_file(&self.path, |file| file.write_all(&bytes));
+            self.lanes = read_selection(self.manifest, &self.path)?;
+            let error = (result.as_ref().err()).and_then(|error| error.downcast_ref::<io::Error>());
+            if self.lanes.is_none()
+                || error.map(io::Error::kind) != Some(io::ErrorKind::AlreadyExists)
+            {
+                result.context(WRITE_ERROR)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replaces the selection of a run that reached no quorum with the final `lanes`.
+    fn correct_lanes(self, lanes: &[LaneIndex]) -> anyhow::Result<()> {
+        if self.lanes.is_none_or(|stored_lanes| stored_lanes == lanes) {
+            return Ok(());
+        }
         let bytes = serde_json::to_vec(&list_lane_ids(self.manifest, lanes))?;
-        let result = match self.lanes.replace(lanes.to_vec()) {
-            Some(stored_lanes) if stored_lanes == lanes => Ok(()),
-            Some(_) => write_private_file(&self.path, |file| file.write_all(&bytes)),
-            None => create_private_file(&self.path, |file| file.write_all(&bytes)),
-        };
-        result.context(
-            "no notice was posted, since the selection of re-listed lanes must first be stored \
-             beside --key; for a key in a read-only directory, pass a symbolic link to it",
-        )
+        write_private_file(&self.path, |file| file.write_all(&bytes)).context(WRITE_ERROR)
     }
 }
 
@@ -143,4 +160,33 @@ fn read_selection(manifest: &Manifest, path: &Path) -> anyhow::Result<Option<Vec
     }
     let bytes = read_file(path, MAX_SELECTION_FILE_SIZE as u64)?;
     find_lanes(manifest, &serde_json::from_slice::<Vec<String>>(&bytes)?).map(Some)
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::Lane;
+
+    use super::*;
+
+    #[test]
+    fn concurrent_runs_share_the_file_and_leave_the_final_selection() {
+        let directory = tempfile::tempdir().unwrap();
+        let lane = Lane {
+            id: "SHORT".to_owned(),
+            ..Lane::default()
+        };
+        let manifest = Manifest {
+            lanes: vec![lane],
+            ..Manifest::default()
+        };
+        let open_file = || SelectionFile::open(&manifest, &directory.path().join("key")).unwrap();
+        let [mut first, mut same, mut other] = [(); 3].map(|()| open_file());
+        let final_lanes = vec![LaneIndex(0)];
+        first.create_if_absent(&[]).unwrap();
+        same.create_if_absent(&[]).unwrap();
+        other.create_if_absent(&final_lanes).unwrap();
+        assert_eq!(open_file().lanes, Some(Vec::new()));
+        other.correct_lanes(&final_lanes).unwrap();
+        assert_eq!(open_file().lanes, Some(final_lanes));
+    }
 }

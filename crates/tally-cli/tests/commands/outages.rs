@@ -4,21 +4,29 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
 use serde_json::{Value, json};
 use tally_node::get_wall_time;
 
+use crate::proxy::Proxies;
 use crate::workspace::Workspace;
 
 const CARRIERS: [&str; 5] = ["A", "B", "C", "D", "E"];
 
-fn start_committee() -> Workspace {
-    let mut workspace = Workspace::new();
+fn prepare_workspace() -> Workspace {
+    let workspace = Workspace::new();
     CARRIERS
         .into_iter()
         .for_each(|id| workspace.enrol_carrier(id));
     let lanes = "lane_id,origin,destination,min_price,price_step,demand\nL,x,y,100,10,2\n";
     workspace.write_file("lanes.csv", lanes);
     workspace.write_file("prices.csv", "lane_id,price\nL,120\n");
+    workspace
+}
+
+fn start_committee() -> Workspace {
+    let mut workspace = prepare_workspace();
     workspace.start_committee(|_, _| ());
     workspace
 }
@@ -88,6 +96,25 @@ fn exchange_extends_a_held_round() {
     let audit = assert_archived_hold(&workspace, &close_time, "extended");
     assert_eq!(audit["bid_count"], 2);
     assert!(audit["seal_time"].as_u64() > extended["close_time"].as_u64());
+}
+
+#[test]
+fn release_is_reported_as_adopted_if_the_round_ends_between_two_polls() {
+    let mut workspace = prepare_workspace();
+    let proxies = Proxies::start_committee(&mut workspace);
+    let close_time = create_round(&workspace, "--close +40s --claim-period 1s");
+    cause_hold(&mut workspace, &close_time);
+    let checkpoints = [1, 2, 3, 4].map(|node| format!("keys-{node}/last-checkpoint"));
+    let checkpoints = checkpoints.map(|name| workspace.get_path(&name));
+    let mut is_proposed = false;
+    proxies.intercept_requests(move |_, uri| {
+        is_proposed |= uri.path().ends_with("/proposals");
+        let has_ended = checkpoints.iter().all(|path| path.exists());
+        (is_proposed && !has_ended && uri.path() == "/v1/status")
+            .then(|| StatusCode::BAD_GATEWAY.into_response())
+    });
+    let report = workspace.run_json("exchange release --round 1", 0);
+    assert_eq!(report["proposal"]["decision"], "adopted");
 }
 
 #[test]
@@ -227,6 +254,31 @@ fn round_with_too_few_key_shares_raises_an_alarm_and_is_voided() {
     workspace.assert_output("round result --round 1", 1, expected);
     create_round(&workspace, "--close +1h");
     submit_bid(&workspace, "A");
+}
+
+/// Node 4 is gone with its share, and node 1 has none. A void needs a second node without one.
+#[test]
+fn round_whose_holder_is_gone_is_voided_once_another_holder_deletes_its_share() {
+    let (mut workspace, _) = open_round("--close +40s --outage-hold 0s");
+    submit_bid(&workspace, "A");
+    workspace.stop_node(4);
+    let delete_share = |workspace: &mut Workspace, node| {
+        workspace.stop_node(node);
+        for entry in fs::read_dir(workspace.get_path(&format!("keys-{node}/round-1"))).unwrap() {
+            let entry = entry.unwrap();
+            if entry.file_name().to_string_lossy().starts_with("secrets-") {
+                fs::remove_file(entry.path()).unwrap();
+            }
+        }
+        workspace.restart_node(node);
+    };
+    delete_share(&mut workspace, 1);
+    workspace.wait_for_json("exchange void --round 1 --reason Lost", |report| {
+        report.to_string().contains("too few nodes have stated")
+    });
+    delete_share(&mut workspace, 2);
+    void_round(&workspace, "", " --late");
+    workspace.assert_output("round archive --round 1 --wait 2m", 0, "was voided");
 }
 
 /// Nodes 2 and 3 return with data from before the last bid, and meet node 4, which missed that bid.

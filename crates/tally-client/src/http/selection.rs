@@ -14,7 +14,7 @@ use tally_protocol::{
     Ballot, Checkpoint, ExchangeSigned, LaneIndex, LaneOpenings, NodeId, SelectionRequest,
     SelectionState, SigningKey, Statement, VerifiedRound, get_wall_time,
 };
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::awards::UPLOAD_TIMEOUT;
 use super::body::{describe_error, read_body};
@@ -23,6 +23,8 @@ use crate::{Call, Document, DocumentError, Failure, Request, Response, decode_op
 
 /// The attempts that concurrent runs may preempt before this one fails.
 const MAX_ATTEMPT_COUNT: usize = 16;
+/// The longest wait between two of them.
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a node may take to say whether it has the openings.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -205,7 +207,8 @@ impl SelectionRegister<'_> {
             number: get_wall_time().0.max(1),
             nonce: RandomState::new().hash_one(()),
         };
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt_count in 1..=MAX_ATTEMPT_COUNT {
+            let start_time = Instant::now();
             let mut states = self.send_request(ballot, None).await?;
             if find_highest_ballot(&states) <= ballot {
                 let lanes = choose_lanes(SelectionState::find_latest_lanes(&states))?;
@@ -214,7 +217,12 @@ impl SelectionRegister<'_> {
                     return Ok(lanes);
                 }
             }
-            ballot.number = find_highest_ballot(&states).number.saturating_add(1);
+            // Runs that retry at once keep preempting each other.
+            let jitter = f64::from(RandomState::new().hash_one(()) as u8) / f64::from(u8::MAX);
+            let backoff = (start_time.elapsed() * (1 << attempt_count)).min(MAX_BACKOFF);
+            sleep(backoff.mul_f64(jitter)).await;
+            let next_number = find_highest_ballot(&states).number.saturating_add(1);
+            ballot.number = next_number.max(get_wall_time().0);
         }
         Err(ClientError::Preempted.into())
     }
