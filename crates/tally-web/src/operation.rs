@@ -195,7 +195,11 @@ impl Watch {
     pub fn new(network: &Network, now_ms: f64, unix_time_ms: f64) -> Self {
         let wall_time = Timestamp(unix_time_ms as u64);
         Self {
-            machine: tally_client::Watch::new(&network.committee, convert_time(now_ms), wall_time),
+            machine: tally_client::Watch::for_page(
+                &network.committee,
+                convert_time(now_ms),
+                wall_time,
+            ),
         }
     }
 

@@ -137,7 +137,19 @@ fn describe_outage(watch: &Watch) -> ClientError {
 impl Client {
     /// Returns a watcher that has not asked any node yet.
     pub fn create_watcher(&self) -> Watcher {
-        let watch = Watch::new(self.committee(), self.now(), get_wall_time());
+        self.drive_watch(Watch::new(self.committee(), self.now(), get_wall_time()))
+    }
+
+    /// Does the same with [`Watch::for_page`].
+    pub fn create_page_watcher(&self) -> Watcher {
+        self.drive_watch(Watch::for_page(
+            self.committee(),
+            self.now(),
+            get_wall_time(),
+        ))
+    }
+
+    fn drive_watch(&self, watch: Watch) -> Watcher {
         Watcher {
             driver: Driver::new(self, watch),
             next_successor_check_at: Instant::now(),

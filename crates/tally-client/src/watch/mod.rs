@@ -98,6 +98,7 @@ pub struct Watch {
     /// Those of them that have failed since the last status of any node.
     recently_failed: NodeSet,
     has_read_failed: bool,
+    is_page: bool,
     has_unsent_bids: bool,
     warm_up_lead: Option<Duration>,
     /// The close for which further connections have been opened.
@@ -134,10 +135,20 @@ impl Watch {
             failures: BTreeMap::new(),
             recently_failed: NodeSet::default(),
             has_read_failed: false,
+            is_page: false,
             has_unsent_bids: false,
             warm_up_lead: None,
             prepared_close_time: None,
             next_wakeup: now,
+        }
+    }
+
+    /// Does what [`Self::new`] does for a client whose uploads do not wait for the first status, such
+    /// as a page. It gives each node longer, so that a crowd does not multiply its handshakes.
+    pub fn for_page(committee: &Committee, now: Duration, wall_time: Timestamp) -> Self {
+        Self {
+            is_page: true,
+            ..Self::new(committee, now, wall_time)
         }
     }
 

@@ -15,6 +15,9 @@ const READ_DELAY: Duration = Duration::from_secs(3);
 /// How long a quorum read waits for a node before it asks another, and for a quorum once a weak one has
 /// answered. It doubles each time that a quorum read grows beyond a weak quorum.
 pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// How long a read without any answer waits instead, unless an upload needs it. The nodes may be busy
+/// with a crowd's handshakes, to which each further request adds one.
+const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug)]
 pub(super) struct QuorumRead {
@@ -26,6 +29,7 @@ pub(super) struct QuorumRead {
     width: usize,
     widens_at: Duration,
     hedge_delay: Duration,
+    has_answer: bool,
 }
 
 impl QuorumRead {
@@ -37,7 +41,23 @@ impl QuorumRead {
             width,
             widens_at: now + HEDGE_DELAY,
             hedge_delay: HEDGE_DELAY,
+            has_answer: false,
         }
+    }
+
+    /// Returns when more nodes are asked. `may_wait` says that no upload needs the first answer.
+    fn update_hedge_time(&mut self, now: Duration, has_answer: bool, may_wait: bool) -> Duration {
+        let had_answer = std::mem::replace(&mut self.has_answer, has_answer);
+        let latest = self.widens_at + UNANSWERED_HEDGE_DELAY.saturating_sub(self.hedge_delay);
+        if may_wait && !has_answer {
+            return latest;
+        }
+        // The other nodes get as long again as the first has taken.
+        if may_wait && !had_answer {
+            let time = now + now.saturating_sub(self.started_at);
+            self.widens_at = time.clamp(self.widens_at, latest);
+        }
+        self.widens_at
     }
 }
 
@@ -81,7 +101,13 @@ impl Watch {
             .filter(|status| Some(RoundStatus::from(*status)) == summary)
             .count();
         let is_from_minority = is_cut_off_minority(&self.committee, statuses);
-        let is_overdue = now >= read.widens_at;
+        // A weak quorum includes a running node, so more requests would not bring an answer sooner.
+        let is_page = self.is_page;
+        let get_hedge_time = |read: &mut QuorumRead| {
+            let may_wait = is_page || read.width >= weak_quorum;
+            read.update_hedge_time(now, !reports.is_empty(), may_wait)
+        };
+        let is_overdue = now >= get_hedge_time(read);
         if is_overdue {
             read.overdue = read.asked;
         }
@@ -123,7 +149,7 @@ impl Watch {
                 }
             }
             if self.requests.pending.values().any(|value| is_read(&value)) {
-                return Some(read.widens_at);
+                return Some(get_hedge_time(read));
             }
         }
         let started_at = read.started_at;

@@ -250,7 +250,7 @@ impl Simulation<'_> {
         };
         let client = Client {
             health,
-            watch: Driver::new(Watch::new(&self.committee, now, to_wall_time(now, 0))),
+            watch: Driver::new(Watch::for_page(&self.committee, now, to_wall_time(now, 0))),
             status: None,
             round: None,
             watched_round: None,

@@ -148,23 +148,6 @@ fn known_issue_client_stays_with_censors_in_an_overload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: opening pages multiply their connections")]
-fn known_issue_opening_pages_amplify_a_slow_api() {
-    let count_connections_per_client = |api_cost_factor| {
-        let report = run_to_result(&extend_run(Scenario {
-            api_cost_factor,
-            ..create_crowd(1)
-        }));
-        report.connection_count as f64 / report.client_count as f64
-    };
-    assert!(count_connections_per_client(130) <= 5.0);
-    assert!(
-        count_connections_per_client(400) <= 5.0,
-        "known issue: opening pages multiply their connections"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: declined polls multiply the clients' traffic")]
 fn known_issue_clients_repeat_queries_that_cannot_wait() {
     let measure_traffic = |has_tight_limits| {

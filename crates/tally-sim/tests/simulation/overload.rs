@@ -399,6 +399,20 @@ fn hold_reaches_every_carrier_within_five_seconds_of_the_restart() {
     assert_status_spreads(&report, 5_000, |status| status.is_held);
 }
 
+#[test]
+fn opening_pages_do_not_amplify_a_slow_api() {
+    for api_cost_factor in [130, 400] {
+        let report = run_to_result(&extend_run(Scenario {
+            api_cost_factor,
+            ..create_crowd(1)
+        }));
+        assert!(
+            report.connection_count <= 5 * report.client_count,
+            "{report:?}"
+        );
+    }
+}
+
 /// Handshakes alone keep the nodes from reading bids that were sent long before the close.
 #[test]
 fn crowd_above_the_capacity_of_the_api_holds_the_result() {

@@ -96,3 +96,36 @@ fn wait_for_a_document_polls_running_nodes_while_paused_ones_exhaust_the_budget(
     });
     assert!(harness.operation.body().is_some());
 }
+
+/// Returns how many nodes a command asks for its first status, if each takes 1 s to answer.
+fn count_busy_nodes_asked(is_confirmed: bool) -> usize {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    if is_confirmed {
+        harness.operation.confirm_status(ms(0));
+    }
+    let committee = harness.committee.clone();
+    harness.run_until(ms(1_500), |now, request| {
+        let mut status = create_connected_status(&committee, request.node, |_| true);
+        (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+        match now < request.sent_at + ms(1_000 + 10 * u64::from(request.node.0)) {
+            true => Reply::Nothing,
+            false => Reply::Complete(Response::Status(status.into())),
+        }
+    });
+    assert!(harness.operation.status().is_some());
+    harness.contacted.len()
+}
+
+#[test]
+fn read_of_a_weak_quorum_of_busy_nodes_asks_no_others() {
+    assert_eq!(count_busy_nodes_asked(true), 7);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a submit multiplies its connections to busy nodes")]
+fn known_issue_first_status_of_a_submit_amplifies_a_slow_api() {
+    assert!(
+        count_busy_nodes_asked(false) == 1,
+        "known issue: a submit multiplies its connections to busy nodes"
+    );
+}

@@ -24,7 +24,7 @@ pub(super) struct Page {
 impl Page {
     /// Opens the round, and returns once the result of every lane is verified.
     pub async fn follow_round(self) {
-        let mut watcher = self.client.create_watcher();
+        let mut watcher = self.client.create_page_watcher();
         watcher.set_has_unsent_bids(self.last_send_time_ms.is_some());
         for phase in [Phase::Bidding, Phase::Claiming] {
             while self.load_documents(&mut watcher, phase).await.is_err() {
