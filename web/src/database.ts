@@ -6,6 +6,9 @@ export interface Stored<Value> {
   value: Value;
 }
 
+export const OTHER_TAB_MESSAGE =
+  "Another tab has changed the saved data. Reload this page to continue.";
+
 const DATABASE_VERSION = 1;
 const STORE_NAME = "records";
 
@@ -30,10 +33,18 @@ async function openStore(mode: IDBTransactionMode): Promise<IDBObjectStore> {
     request.onupgradeneeded = () => request.result.createObjectStore(STORE_NAME);
     database = waitForRequest(request);
   }
-  // By default, a transaction completes before its data is synced.
-  return (await database)
-    .transaction(STORE_NAME, mode, { durability: "strict" })
-    .objectStore(STORE_NAME);
+  const connection = await database;
+  try {
+    // By default, a transaction completes before its data is synced.
+    return connection
+      .transaction(STORE_NAME, mode, { durability: "strict" })
+      .objectStore(STORE_NAME);
+  } catch (cause) {
+    throw new Error(
+      "The browser has closed or cleared this page's storage. Reload this page to continue.",
+      { cause },
+    );
+  }
 }
 
 export async function readRecord<Value>(name: string): Promise<Stored<Value> | undefined> {
@@ -72,7 +83,7 @@ export async function writeRecord(name: string, revision: number, value: unknown
         store.put(revision + 1, revisionName);
         store.put({ revision: revision + 1, value }, name);
       } else {
-        reject(new Error("Another tab has changed the saved data. Reload this page to continue."));
+        reject(new Error(OTHER_TAB_MESSAGE));
       }
     };
     store.transaction.oncomplete = () => resolve(revision + 1);

@@ -108,6 +108,26 @@ test("the claim period is not called paused while a quorum runs it out", async (
   assert.equal(await page.getByText("the claim period is paused").count(), 0);
 });
 
+test("in the claim period, the search for bids resumes soon after a long failure", async () => {
+  const recordedBids = /carriers\/\w+\/submissions/;
+  const device = await openPage(browser, `${committee.pageUrl}#bid`, (page) =>
+    page.clock.install(),
+  );
+  await waitForText(device, "Claims close in");
+  await device.route(recordedBids, (route) => route.abort());
+  await importKey(device, committee.readFile("carrier/secret.key"));
+  await waitForText(device, "Bids from another device may be missing.");
+  // Unlimited doubling would reach intervals of over seven minutes.
+  for (let count = 0; count < 12; count++) {
+    await device.clock.fastForward("25:00");
+    await device.waitForResponse(/v1\/status/);
+  }
+  await device.clock.setSystemTime(Date.now());
+  await device.unroute(recordedBids);
+  await waitForBid(device, "L1", "Accepted", "1,200.00");
+  await device.context().close();
+});
+
 test("the saved bids open while the only nodes that answer are catching up", async () => {
   await page.route("**/v1/status*", async (route) => {
     const response = await route.fetch({ url: route.request().url().split("?")[0] });

@@ -93,6 +93,27 @@ test("saved bids are reviewed before they are sent, also after a reload", async 
   assert.match(await committee.run("round status"), /\b3 accepted/);
 });
 
+test("a tab does not send a price that another tab has replaced", async () => {
+  await reviewPrice(page, "L7", "1500", "Encrypt, send later");
+  await waitForBid(page, "L7", "Not sent");
+  const otherTab = await page.context().newPage();
+  await otherTab.goto(`${committee.pageUrl}#bid`);
+  await unlockKey(otherTab);
+  await reviewPrice(otherTab, "L7", "1800", "Encrypt, send later");
+  await waitForBid(otherTab, "L7", "1,800.00");
+  await otherTab.close();
+  await clickButton(page, "Check for new bids");
+  await waitForBid(page, "L7", "1,800.00");
+  assert.equal(await page.getByLabel("Price for lane L7").inputValue(), "1800.00");
+  await clickButton(page, "Review and send");
+  await clickButton(page, "Encrypt and send");
+  await waitForText(page, "Nothing new was sent. Another tab has changed");
+  await page.reload();
+  await unlockKey(page);
+  await clickButton(page, "Discard unsent bids");
+  await getRow(getCard(page, "Your bids"), "L7").waitFor({ state: "detached" });
+});
+
 test("after a duplicate, the bid that counts is shown", async () => {
   await committee.run("carrier submit", committee.writeFile("L4.csv", "lane_id,price\nL4,1400"));
   await reviewPrice(page, "L4", "1450", "Encrypt and send");

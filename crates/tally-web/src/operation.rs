@@ -178,7 +178,7 @@ impl Download {
         let failure = self.machine.failures().first_key_value();
         failure
             .map(|(node, failure)| format!("node {node}: {failure}"))
-            .unwrap_or_default()
+            .unwrap_or_else(|| "earlier requests have failed".to_owned())
     }
 }
 

@@ -159,12 +159,17 @@ export class PricesCard extends Observable {
   #updateSavedLanes(): void {
     const previous = this.#savedLanes;
     this.#savedLanes = new Map(this.session.lanes.map((saved) => [saved.lane, saved]));
-    for (const saved of previous.values())
-      if (!this.#savedLanes.has(saved.lane) && this.#hasEntry(saved))
-        this.#entries.delete(saved.lane);
+    const replacedLanes = new Set<number>();
+    for (const saved of previous.values()) {
+      const current = this.#savedLanes.get(saved.lane);
+      if (!this.#hasEntry(saved) || (current && current.price === saved.price)) continue;
+      this.#entries.delete(saved.lane);
+      replacedLanes.add(saved.lane);
+    }
     for (const { lane, isFinal, bid, price } of this.session.lanes) {
+      const isNew = replacedLanes.has(lane) || !isUnsent(previous.get(lane)?.bid);
       if (isFinal) this.#entries.delete(lane);
-      else if (isUnsent(bid) && !isUnsent(previous.get(lane)?.bid) && !this.#entries.has(lane)) {
+      else if (isUnsent(bid) && isNew && !this.#entries.has(lane)) {
         const text = price ?? "decoy";
         const offer = this.session.round.core.parseOffer(lane, text, "point");
         this.#entries.set(lane, { text, isTyped: false, offer });

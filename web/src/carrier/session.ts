@@ -16,6 +16,7 @@ import {
   type Transfer,
 } from "tally-web";
 
+import { OTHER_TAB_MESSAGE } from "../database";
 import { runOperation } from "../http";
 import type { JobRunner } from "../jobs";
 import { UnpublishedDocumentError, readCopy } from "../loaded-round";
@@ -30,7 +31,7 @@ const REFRESH_INTERVAL_MS = 200;
 /** A failed attempt has asked every node, so the interval between attempts doubles up to a limit. */
 const MIN_RETRY_INTERVAL_MS = 4_000;
 const MAX_RETRY_INTERVAL_MS = 900_000;
-/** The longest pause between two deliveries of the same items. */
+/** The longest pause between two deliveries of the same items, or two attempts before a claim. */
 const MAX_RESUME_INTERVAL_MS = 30_000;
 
 /** How long a recovery waits for verdicts. It then continues, and is repeated later. */
@@ -45,6 +46,17 @@ export function isUnsent(item: ItemView | undefined): boolean {
 
 export function isUndecided(item: ItemView | undefined): boolean {
   return item?.isSent === true && item.status === "unknown";
+}
+
+/** Returns whether the unsent prices of `current` differ from `previous`, other than by being sent. */
+function hasOtherDraft(previous: SavedLaneView[], current: SavedLaneView[]): boolean {
+  const finalLanes = new Set(current.flatMap(({ lane, isFinal }) => (isFinal ? lane : [])));
+  const formatDraft = (lanes: SavedLaneView[]) =>
+    lanes
+      .filter(({ lane, bid }) => isUnsent(bid) && !finalLanes.has(lane))
+      .map(({ lane, price }) => `${lane} ${price ?? ""}`)
+      .join();
+  return formatDraft(previous) !== formatDraft(current);
 }
 
 export class Session extends Observable {
@@ -69,6 +81,8 @@ export class Session extends Observable {
   awardsError: string | undefined;
   readonly #startedSteps = new Set<string>();
   readonly #awardsWakeup = new Wakeup();
+  /** Those of the steps that wait for their next attempt. */
+  readonly #retryWakeups = new Set<Wakeup>();
   #lastRecovery: Promise<unknown> = Promise.resolve();
   /** The step during which the book must not be changed otherwise. */
   task: { label: string; fraction?: number } | undefined;
@@ -78,6 +92,8 @@ export class Session extends Observable {
   /** The outcome of loading saved bids, until the next task. */
   mergeReport: MergeView | undefined;
   #isAwardReported = false;
+  /** Whether another tab has changed the unsent bids, which this one's entries would replace. */
+  #hasOutdatedPrices = false;
   #resumeIntervalMs = MIN_RETRY_INTERVAL_MS;
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
@@ -132,7 +148,10 @@ export class Session extends Observable {
   /** Takes over what another tab has saved since this one last did. */
   async adoptSavedBook(): Promise<void> {
     await this.#runExclusively(async () => {
-      if (await this.#loadBook()) await this.#resumeDeliveries();
+      const previous = this.#book.listLanes(this.round.core);
+      if (!(await this.#loadBook())) return;
+      this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#book.listLanes(this.round.core));
+      await this.#resumeDeliveries();
     }).catch((error: unknown) => this.#showError(error));
   }
 
@@ -148,6 +167,11 @@ export class Session extends Observable {
     }
     if (monitor.phase ? monitor.phase === "completed" : round.results)
       void this.#runStep("awards", () => this.#loadAwards(), this.#awardsWakeup);
+  }
+
+  /** Repeats the steps that have failed, because the nodes answer again. */
+  retrySteps(): void {
+    for (const wakeup of this.#retryWakeups) wakeup.set();
   }
 
   get isCancelled(): boolean {
@@ -219,6 +243,7 @@ export class Session extends Observable {
   /** Makes the `reviewed` offers the only unsent bids, and sends them if `shouldSend` is set. */
   submitOffers(reviewed: OfferView[], shouldSend: boolean): Promise<boolean> {
     return this.#runTask(async () => {
+      if (this.#hasOutdatedPrices) throw new Error(`Nothing new was sent. ${OTHER_TAB_MESSAGE}`);
       const offers = this.#removeDisplacedOffers(reviewed);
       const outputs = await this.#runJobs(
         "Encrypting",
@@ -264,7 +289,12 @@ export class Session extends Observable {
         await step();
         return;
       } catch {
-        await wakeup.wait(Math.min(intervalMs, MAX_RETRY_INTERVAL_MS) * (0.5 + Math.random()));
+        const { progress } = this.monitor.overview;
+        const mayBeClaiming = this.round.results && (progress?.round ?? 0) <= this.round.terms.id;
+        const limitMs = mayBeClaiming ? MAX_RESUME_INTERVAL_MS : MAX_RETRY_INTERVAL_MS;
+        this.#retryWakeups.add(wakeup);
+        await wakeup.wait(Math.min(intervalMs, limitMs) * (0.5 + Math.random()));
+        this.#retryWakeups.delete(wakeup);
       }
     }
   }

@@ -43,6 +43,7 @@ async function createSessionCards(
   const session = await Session.open(round, identity, monitor, jobs);
   const prices = new PricesCard(session, jobs);
   const [guard, biddingGuard] = [createChangeGuard(), createChangeGuard()];
+  const availabilityGuard = createChangeGuard();
   monitor.subscribe(() => {
     // Bids that are unsent at the close may have been sent from another tab.
     biddingGuard([monitor.mayBeBidding], () => void session.adoptSavedBook());
@@ -51,6 +52,10 @@ async function createSessionCards(
       session.refresh(),
     );
     session.followRound();
+    const isAvailable = monitor.overview.availability === "available";
+    availabilityGuard([isAvailable], () => {
+      if (isAvailable) session.retrySteps();
+    });
   });
   const unsentGuard = createChangeGuard();
   const reportUnsentBids = () => {
