@@ -1,4 +1,4 @@
-// A sheet that the page sends in the last seconds before the close.
+// Bids that the page sends in the last seconds before the close, or during another upload.
 
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
@@ -10,7 +10,9 @@ import {
   importKey,
   launchBrowser,
   openPage,
+  reviewPrice,
   uploadFile,
+  waitForBid,
   waitForFigure,
 } from "./browser";
 import { Committee } from "./committee";
@@ -72,4 +74,26 @@ test("a sheet that is sent 2 s before the close is pipelined and accepted", asyn
   assert.ok(response.ok(), `the pipelined request got status ${response.status()}`);
   await resumeClock();
   await waitForFigure(page, "Accepted", `${BID_COUNT}`);
+});
+
+test("a further bid or a recovered one does not repeat an upload that is running", async () => {
+  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(page, committee.readFile("B/secret.key"));
+  // Each transfer signs its own submissions, and a repeated bid makes them larger.
+  const sizes = new Set<number>();
+  let isBlocked = true;
+  await page.route(/v1\/submissions/, async (route) => {
+    sizes.add(route.request().postDataBuffer()?.length ?? 0);
+    await (isBlocked ? route.abort() : route.continue());
+  });
+  await reviewPrice(page, "L11", "1850");
+  await waitForBid(page, "L11", "Not yet known");
+  await reviewPrice(page, "L12", "1850");
+  await waitForBid(page, "L12", "Not yet known");
+  await committee.submitPrices("B", "L13,1850");
+  await clickButton(page, "Check for new bids");
+  await waitForBid(page, "L13", "From another device.");
+  isBlocked = false;
+  await waitForFigure(page, "Accepted", "3");
+  assert.equal(sizes.size, 1, `the uploads had the sizes ${[...sizes].join()}`);
 });

@@ -1,5 +1,7 @@
 //! The carrier's saved bids and claims of one round.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use tally_client::{BidBook, SavedItem, SavedLane};
 use tally_protocol::api::ItemStatus;
@@ -197,6 +199,7 @@ impl Book {
 
     /// Returns the transfer of the sent items without a verdict. With `should_send_unsent`, it
     /// first marks the unsent items as sent. **Save the book before polling the transfer.**
+    /// It omits the items of transfers that have not been freed, since copies would share the uplink.
     #[wasm_bindgen(js_name = releaseTransfer)]
     pub fn release_transfer(
         &mut self,
@@ -208,13 +211,23 @@ impl Book {
         now_ms: f64,
     ) -> Result<Transfer, JsError> {
         let kind = convert_kind(kind)?;
-        let sign = match should_send_unsent {
-            true => BidBook::release_submissions,
-            false => BidBook::resume_submissions,
-        };
-        let is_resent = self.book.has_undecided_items(kind);
-        let submissions = sign(&mut self.book, &round.verified, &identity.0, kind)?;
-        let mut transfer = Transfer::new(network, kind, submissions, now_ms);
+        let (book, verified) = (&self.book, &round.verified);
+        let (mut item_ids, mut is_resent) = (BTreeMap::new(), false);
+        for (&lane, saved) in book.lanes() {
+            if let Some(item) = saved.get_item(kind)
+                && item.verdict().status() == ItemStatus::Unknown
+                && (item.is_sent() || should_send_unsent)
+                && let Some(id) = book.get_item_id(verified, kind, lane)
+                && !network.is_in_transfer(lane, id)
+            {
+                item_ids.insert(lane, id);
+                is_resent |= item.is_sent();
+            }
+        }
+        let is_selected = |lane, _: &_| item_ids.contains_key(&lane);
+        let submissions =
+            (self.book).sign_undecided_items(verified, &identity.0, kind, is_selected)?;
+        let mut transfer = Transfer::new(network, kind, submissions, item_ids, now_ms);
         if let Some(entry) = round.find_entry(&identity.0.public_key()) {
             transfer.machine.set_carrier_index(entry.index);
         }

@@ -1,15 +1,20 @@
 //! The pinned committee, and what the page has learnt about its nodes.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::{Rc, Weak};
 
 use tally_client::{NodeHealth, decode_ending, decode_round};
-use tally_protocol::{Committee, RoundEnding, RoundId};
+use tally_protocol::{Committee, ItemId, LaneIndex, RoundEnding, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_time;
 use crate::request::HttpRequest;
 use crate::round::Round;
+
+/// The items of one transfer.
+pub(crate) type ItemIds = BTreeMap<LaneIndex, ItemId>;
 
 define_views! {
     /// One firm's node.
@@ -47,6 +52,23 @@ pub struct Network {
     pub(crate) committee: Committee,
     pub(crate) health: NodeHealth,
     pub(crate) has_seen_other_committee: Cell<bool>,
+    transfers: RefCell<Vec<Weak<ItemIds>>>,
+}
+
+impl Network {
+    /// Counts `item_ids` as in a transfer until the returned value is dropped.
+    pub(crate) fn register_transfer(&self, item_ids: ItemIds) -> Rc<ItemIds> {
+        let (item_ids, mut transfers) = (Rc::new(item_ids), self.transfers.borrow_mut());
+        transfers.retain(|transfer| transfer.strong_count() > 0);
+        transfers.push(Rc::downgrade(&item_ids));
+        item_ids
+    }
+
+    pub(crate) fn is_in_transfer(&self, lane: LaneIndex, id: ItemId) -> bool {
+        (self.transfers.borrow().iter())
+            .filter_map(Weak::upgrade)
+            .any(|item_ids| item_ids.get(&lane) == Some(&id))
+    }
 }
 
 #[wasm_bindgen]
@@ -58,6 +80,7 @@ impl Network {
         Ok(Self {
             health: NodeHealth::new(&committee, seed.into()),
             has_seen_other_committee: Cell::default(),
+            transfers: RefCell::default(),
             committee,
         })
     }

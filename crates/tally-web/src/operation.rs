@@ -1,5 +1,6 @@
 //! The client's state machines, in the form that `web/src/http.ts` drives.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use tally_client::{DeliveryOptions, Document, Failure, Operation, RequestId};
@@ -8,7 +9,7 @@ use tally_protocol::{ItemKind, RoundId, Submission, Timestamp};
 use wasm_bindgen::prelude::*;
 
 use crate::convert_time;
-use crate::network::Network;
+use crate::network::{ItemIds, Network};
 use crate::request::{Command, HttpRequest, HttpResponse};
 use crate::round::Round;
 
@@ -61,6 +62,7 @@ export_operations!(Transfer, Download, Watch);
 pub struct Transfer {
     pub(crate) kind: ItemKind,
     pub(crate) machine: tally_client::Transfer,
+    _item_ids: Rc<ItemIds>,
 }
 
 impl Transfer {
@@ -68,6 +70,7 @@ impl Transfer {
         network: &Network,
         kind: ItemKind,
         submissions: Vec<Submission>,
+        item_ids: ItemIds,
         now_ms: f64,
     ) -> Self {
         let options = DeliveryOptions {
@@ -80,7 +83,11 @@ impl Transfer {
             convert_time(now_ms),
             options,
         );
-        Self { kind, machine }
+        Self {
+            kind,
+            machine,
+            _item_ids: network.register_transfer(item_ids),
+        }
     }
 }
 

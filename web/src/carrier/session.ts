@@ -95,6 +95,11 @@ export class Session extends Observable {
   /** Whether another tab has changed the unsent bids, which this one's entries would replace. */
   #hasOutdatedPrices = false;
   #resumeIntervalMs = MIN_RETRY_INTERVAL_MS;
+  /** Each resolves when all transfers of its kind that have started so far have ended. */
+  readonly #transferEnds: Record<Kind, Promise<unknown>> = {
+    bid: Promise.resolve(),
+    claim: Promise.resolve(),
+  };
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
   #book: Book;
@@ -419,7 +424,8 @@ export class Session extends Observable {
   /** Returns whether every sent item of `kind` got its verdict before the timeout. */
   async #fetchVerdicts(kind: Kind): Promise<boolean> {
     const end = new Wakeup();
-    await this.#runExclusively(() => this.#startDeliveries(kind, false, () => end.set()));
+    await this.#runExclusively(() => this.#startDeliveries(kind, false));
+    void this.#transferEnds[kind].then(() => end.set());
     await end.wait(RECOVERY_VERDICT_TIMEOUT_MS);
     return !this.lanes.some((saved) => isUndecided(saved[kind]));
   }
@@ -516,8 +522,8 @@ export class Session extends Observable {
     await this.#runTask(() => this.#resumeDeliveries());
   }
 
-  /** Resolves once the book is saved. `onEnd` follows the last verdict. */
-  async #startDeliveries(kind: Kind, shouldSendUnsent: boolean, onEnd?: () => void): Promise<void> {
+  /** Sends the undecided items that no running transfer has. Resolves once the book is saved. */
+  async #startDeliveries(kind: Kind, shouldSendUnsent: boolean): Promise<void> {
     const { network } = this.monitor;
     const { core } = this.round;
     const transfer = this.#book.releaseTransfer(
@@ -528,8 +534,14 @@ export class Session extends Observable {
       shouldSendUnsent,
       performance.now(),
     );
-    await this.#commitBook();
-    void this.#runTransfer(kind, transfer).then(onEnd);
+    try {
+      await this.#commitBook();
+    } catch (error) {
+      transfer.free();
+      throw error;
+    }
+    const end = this.#runTransfer(kind, transfer);
+    this.#transferEnds[kind] = this.#transferEnds[kind].then(() => end);
   }
 
   /** Gets and saves the verdicts. If the page is closed first, a resend fetches them again. */
@@ -539,6 +551,9 @@ export class Session extends Observable {
       await runOperation(transfer, this.monitor.network, () => {
         if (this.#book.recordVerdicts(this.round.core, transfer))
           this.#refreshTimer ??= window.setTimeout(() => this.refresh(), REFRESH_INTERVAL_MS);
+      }).catch((error: unknown) => {
+        transfer.free();
+        throw error;
       });
       const lastError = transfer.intoLastError();
       this.refresh();

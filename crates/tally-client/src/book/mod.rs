@@ -354,7 +354,7 @@ impl BidBook {
         key: &SigningKey,
         kind: ItemKind,
     ) -> Result<Vec<Submission>, BookError> {
-        self.sign_undecided_items(round, key, kind, |_| true)
+        self.sign_undecided_items(round, key, kind, |_, _| true)
     }
 
     /// As [`Self::release_submissions`], but only for items that were sent before. It needs no
@@ -365,15 +365,16 @@ impl BidBook {
         key: &SigningKey,
         kind: ItemKind,
     ) -> Result<Vec<Submission>, BookError> {
-        self.sign_undecided_items(round, key, kind, SavedItem::is_sent)
+        self.sign_undecided_items(round, key, kind, |_, item| item.is_sent())
     }
 
-    fn sign_undecided_items(
+    /// As [`Self::release_submissions`], but only for the items for which `is_selected` holds.
+    pub fn sign_undecided_items(
         &mut self,
         round: &VerifiedRound,
         key: &SigningKey,
         kind: ItemKind,
-        is_selected: fn(&SavedItem) -> bool,
+        is_selected: impl Fn(LaneIndex, &SavedItem) -> bool,
     ) -> Result<Vec<Submission>, BookError> {
         if (key.public_key(), round.digest()) != (self.carrier, self.round) {
             return Err(BookError::Mismatch("carrier key or round"));
@@ -381,7 +382,7 @@ impl BidBook {
         let create_item = |(&lane, saved): (&LaneIndex, &SavedLane)| {
             let item = saved
                 .get_item(kind)
-                .filter(|item| item.verdict == Verdict::Unknown && is_selected(item))?;
+                .filter(|item| item.verdict == Verdict::Unknown && is_selected(lane, item))?;
             Some(Item {
                 lane,
                 bytes: item.bytes.clone().into(),
