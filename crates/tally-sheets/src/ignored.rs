@@ -44,7 +44,8 @@ pub(crate) fn list_fields<'a>(cells: impl Iterator<Item = &'a Cell>) -> Vec<Fiel
                             .take(free_count)
                             .map(create_field),
                     );
-                } else if let Some((id, amount)) = text.split_once([' ', '/'])
+                } else if let Some((id, amount)) =
+                    text.split_once([' ', '/']).or_else(|| text.split_once('.'))
                     && IdShapes::is_distinctive(id.trim_end_matches([':', '.']))
                     && is_amount(amount)
                 {

@@ -102,7 +102,13 @@ impl Amount {
         let mut amount = Self::from_plain(&value.abs().to_string(), format.currency.clone())?;
         let displayed: Option<Price> = match format.decimal_places {
             Some(_) => format.round_value(value).to_string().parse().ok(),
-            // `General` shows 10 digits, so 1850.0000001 looks like a whole amount.
+            // `General` rounds to the column's width, which is 7 digits by default, so 1900.0004 looks whole.
+            None if (100.0..1e6).contains(&value)
+                && format!("{value:.6e}").parse() == Ok(value.round()) =>
+            {
+                value.round().to_string().parse().ok()
+            }
+            // It shows at most 10 digits, so 1850.0000001 looks like a whole amount.
             None => {
                 let rounded: f64 = format!("{value:.9e}").parse().unwrap_or(value);
                 rounded

@@ -375,7 +375,8 @@ impl<'a> Sections<'a> {
             self.excluding_subtitle
                 .take_if(|subtitle| subtitle.row_number >= ended.row_number);
         }
-        let is_including = self.exclusion.classify_phrase(text) == Some(true)
+        let is_including = (self.exclusion.classify_phrase(text) == Some(true)
+            || is_period(text, "real actual"))
             && !has_word(text, "valid")
             && (is_group || has_word(text, "bid bidding include included active"));
         self.excluding_subtitle

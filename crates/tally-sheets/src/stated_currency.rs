@@ -1,19 +1,21 @@
 //! The currencies that titles, subtitles and footnotes give to the rows of a table.
 
-use crate::currency::{Mention, Relevance, list_mentions};
+use crate::currency::{AMOUNT_WORDS, Mention, Relevance, list_mentions};
 use crate::error::format_cell_name;
-use crate::grid::Cell;
+use crate::grid::{Cell, Grid};
 use crate::words::has_word;
 use crate::{Column, Currency, Table};
 
 /// How many different currencies of one relevance are kept for a section. More conflict in any case.
 const MAX_CURRENCY_COUNT: usize = 8;
+/// How many texts of text boxes and other worksheets are read.
+const MAX_OUTSIDE_TEXT_COUNT: usize = 2_000;
 
 #[derive(Clone)]
 struct Statement {
     currency: Currency,
     relevance: Relevance,
-    /// The row number and column index, or `None` for the worksheet's name.
+    /// The row number and column index, or `None` for a text outside the worksheet's cells.
     position: Option<(u32, u32)>,
 }
 
@@ -42,8 +44,8 @@ pub(crate) struct StatedCurrencies {
 
 impl StatedCurrencies {
     /// Reads the worksheet's name, the titles and the header of `table`.
-    pub fn new(
-        table: &Table,
+    pub fn new<'a>(
+        table: &'a Table,
         amount_columns: &[Column],
         expected: impl IntoIterator<Item = Currency>,
     ) -> Self {
@@ -80,6 +82,18 @@ impl StatedCurrencies {
                     false,
                     Some((header.row_number, header.column_index)),
                 );
+            }
+        }
+        // A worksheet without numbers has no table of its own that its sentences could be about.
+        let list_cells = |grid: &'a Grid| grid.rows.iter().flat_map(|row| &row.cells);
+        let term_grids =
+            (table.other_grids.iter()).filter(|grid| !list_cells(grid).any(Cell::is_amount));
+        let texts = term_grids.flat_map(list_cells).filter_map(Cell::as_text);
+        for text in
+            (table.box_texts.iter().map(String::as_str).chain(texts)).take(MAX_OUTSIDE_TEXT_COUNT)
+        {
+            if has_word(text, AMOUNT_WORDS) && has_word(text, "in") || has_word(text, "currency") {
+                stated.add_text(text, false, None);
             }
         }
         stated.in_header = std::mem::take(&mut stated.pending);
@@ -203,7 +217,7 @@ impl StatedCurrencies {
             {
                 let other = currency.get_or_insert_with(|| stated.clone());
                 *other = other.unify(stated).ok_or_else(|| {
-                    let source = position.map_or("the worksheet's name".to_owned(), |(number, index)| format!("cell {}", format_cell_name(number, index)));
+                    let source = position.map_or("the worksheet's name, a text box or another worksheet".to_owned(), |(number, index)| format!("cell {}", format_cell_name(number, index)));
                     format!("is in {stated} according to {source}, but the sheet also says {other}; nothing is converted, so name only the lane's currency")
                 })?;
             }

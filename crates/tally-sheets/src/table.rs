@@ -27,6 +27,10 @@ pub struct Table {
     /// The footnotes, and the other rows below the header that have no requested column.
     note_rows: Vec<GridRow>,
     footnote_numbers: Vec<u32>,
+    /// The visible worksheets without the header.
+    pub(crate) other_grids: Vec<Grid>,
+    /// The paragraphs of the workbook's text boxes.
+    pub(crate) box_texts: std::sync::Arc<[String]>,
     stale_formulas: Vec<(Position, String)>,
     pub(crate) is_comma_delimited: bool,
     /// The number of fields in the header of a CSV file.
@@ -213,7 +217,12 @@ impl Table {
         if !grid.quote_errors.0.is_empty() {
             return Err(grid.quote_errors);
         }
-        Self::from_grid(grid, header, columns)
+        // The other grids of a text have no name, and are the same rows with another delimiter.
+        let other_grids = others.into_iter().map(|(grid, _)| grid);
+        Ok(Self {
+            other_grids: other_grids.filter(|grid| !grid.name.is_empty()).collect(),
+            ..Self::from_grid(grid, header, columns)?
+        })
     }
 
     fn from_grid(
@@ -294,6 +303,8 @@ impl Table {
         errors.into_result(Self {
             is_comma_delimited: grid.is_comma_delimited,
             footnote_numbers,
+            other_grids: Vec::new(),
+            box_texts: grid.box_texts,
             stale_formulas: grid.stale_formulas,
             header_field_count: count_fields(header_rows),
             last_required_index: required_indices.into_iter().max().unwrap_or(0),

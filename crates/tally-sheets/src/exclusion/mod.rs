@@ -57,19 +57,28 @@ pub(crate) struct Exclusion {
     pub advice: &'static str,
 }
 
-pub(crate) static PRICE_EXCLUSION: Exclusion = Exclusion {
-    including_words: "bid bids bidding quote quoted quoting offer offered offering submit submitted submitting send participate participating interest interested accept accepted serve served participation available cover anbieten bieten teilnehmen ofertar cotizar participar offrir soumissionner participer",
-    excluding_words: "decline declined declining dnb pass passed rejected nocapacity",
-    decisive_words: "",
-    specific_stems: "bid dnb quot submit declin withdraw skip cancel",
-    outdated_words: "old outdated obsolete superseded expired stale",
-    instruction_words: "hold",
-    party_words: "customer shipper",
-    direction_words: "",
-    has_details: false,
-    decisions: OnceLock::new(),
-    advice: "but it has a price; clear the price",
-};
+/// A row with a price is no decoy, so that word contradicts it too.
+pub(crate) static PRICE_EXCLUSION: Exclusion = create_price_exclusion(
+    "decline declined declining dnb pass passed rejected nocapacity decoy decoys",
+);
+pub(crate) static DECOY_EXCLUSION: Exclusion =
+    create_price_exclusion("decline declined declining dnb pass passed rejected nocapacity");
+
+const fn create_price_exclusion(excluding_words: &'static str) -> Exclusion {
+    Exclusion {
+        including_words: "bid bids bidding quote quoted quoting offer offered offering submit submitted submitting send participate participating interest interested accept accepted serve served participation available cover anbieten bieten teilnehmen ofertar cotizar participar offrir soumissionner participer",
+        excluding_words,
+        decisive_words: "",
+        specific_stems: "bid dnb quot submit declin withdraw skip cancel decoy",
+        outdated_words: "old outdated obsolete superseded expired stale",
+        instruction_words: "hold",
+        party_words: "customer shipper",
+        direction_words: "",
+        has_details: false,
+        decisions: OnceLock::new(),
+        advice: "but it has a price; clear the price",
+    }
+}
 
 pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
     including_words: "publish published post listed offer offered tendered bid bidding open",
@@ -185,7 +194,10 @@ impl Exclusion {
             previous = word;
         }
         if words.is_empty() {
-            return None;
+            let is_deferred = has_word(phrase, "not")
+                && has_word(phrase, "this")
+                && has_word(phrase, "week round time");
+            return is_deferred.then_some(false);
         }
         // A negation applies to the words after it, or to all if it comes last.
         let index = negation_index.map_or(words.len(), |index| index % words.len());
@@ -219,7 +231,17 @@ impl Exclusion {
     }
 
     fn is_excluding_clause(&self, clause: &str) -> bool {
-        let words = split_words(clause).take(MAX_WORD_COUNT);
+        // `Per Mike do not bid` starts with its source.
+        let has_source = split_words(clause)
+            .take(2)
+            .any(|word| is_listed(word, "per"))
+            && self.is_specific(clause)
+            && split_words(clause)
+                .next()
+                .is_some_and(|word| is_listed(word, "as per"));
+        let words = (split_words(clause).take(MAX_WORD_COUNT)).skip_while(|word| {
+            has_source && !is_negation(word) && self.classify_word(word).is_none()
+        });
         let mut words = Vec::from_iter(
             words.take_while(|word| !is_listed(word, "until because due since per by")),
         );

@@ -60,6 +60,8 @@ pub(super) struct LayoutReader<'a> {
     text_kind: TextKind,
     /// The ranges of the current conditional formatting rules, separated by spaces.
     rule_ranges: String,
+    /// The fewest decimal places of those rules so far.
+    rule_places: u8,
     /// A rule in an extension has its format inline, before its ranges. From that format on, this
     /// is whether it changes what a cell means.
     is_inline_format_significant: Option<bool>,
@@ -76,6 +78,7 @@ impl<'a> LayoutReader<'a> {
             is_shared_string: false,
             text_kind: TextKind::Other,
             rule_ranges: String::new(),
+            rule_places: u8::MAX,
             is_inline_format_significant: None,
         }
     }
@@ -115,14 +118,14 @@ impl<'a> LayoutReader<'a> {
             .push(((position, position), CellFault::PartialStrikethrough));
     }
 
-    fn add_rule_ranges(&mut self, names: &str) {
+    fn add_rule_ranges(&mut self, names: &str, fault: CellFault) {
         let ranges = names
             .split_whitespace()
             .filter_map(parse_range)
             .take(MAX_CELL_COUNT + 1);
         self.layout
             .faults
-            .extend(ranges.map(|range| (range, CellFault::ConditionalFormat)));
+            .extend(ranges.map(|range| (range, fault)));
     }
 
     fn read_element(&mut self, name: &str, element: &BytesStart) {
@@ -167,13 +170,23 @@ impl<'a> LayoutReader<'a> {
                 self.layout.merges.extend(range);
             }
             "conditionalFormatting" => {
+                self.rule_places = u8::MAX;
                 self.rule_ranges = get_attribute(element, "sqref").unwrap_or_default()
             }
             "cfRule" => {
                 let indices = &self.properties.significant_format_indices;
                 if get_number(element, "dxfId").is_some_and(|index| indices.contains(&index)) {
                     let names = std::mem::take(&mut self.rule_ranges);
-                    self.add_rule_ranges(&names);
+                    self.add_rule_ranges(&names, CellFault::ConditionalFormat);
+                } else if let Some(&places) = get_number(element, "dxfId")
+                    .and_then(|index| self.properties.format_places.get(&index))
+                    && places < self.rule_places
+                {
+                    self.rule_places = places;
+                    self.add_rule_ranges(
+                        &self.rule_ranges.clone(),
+                        CellFault::ConditionalRounding(places),
+                    );
                 }
             }
             "dxf" => {
@@ -203,7 +216,7 @@ impl<'a> LayoutReader<'a> {
                     formula.extend(text.chars().take(free_length));
                 }
             }
-            TextKind::RuleRanges => self.add_rule_ranges(text),
+            TextKind::RuleRanges => self.add_rule_ranges(text, CellFault::ConditionalFormat),
             TextKind::StringIndex => {
                 let indices = &self.properties.struck_string_indices;
                 if text

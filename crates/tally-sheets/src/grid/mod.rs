@@ -71,6 +71,8 @@ pub(crate) enum CellFault {
     StaleResult,
     PartialStrikethrough,
     ConditionalFormat,
+    /// A rule can show only this many decimal places.
+    ConditionalRounding(u8),
 }
 
 /// A cell that is not blank. Each cell of a merged range has the content of its top left cell.
@@ -108,10 +110,23 @@ impl Cell {
             CellFault::PartialStrikethrough => {
                 "partly struck through; delete that part, or remove the strikethrough"
             }
+            CellFault::ConditionalRounding(_) => {
+                "under a conditional formatting rule that can hide some of its decimal places; round it, or remove the rule"
+            }
             CellFault::ConditionalFormat => {
                 "under a conditional formatting rule that can strike it through, hide it or give it a unit; remove the rule"
             }
         })
+    }
+
+    /// Returns whether the cell's own format shows a digit after the first `places` decimal places.
+    fn shows_digits_beyond(&self, places: u8) -> bool {
+        let Content::Number(value, format) = &self.content else {
+            return false;
+        };
+        let scaled = value * 10f64.powi(places.into());
+        format.decimal_places.is_none_or(|own| own > places.into())
+            && (scaled - scaled.round()).abs() > 1e-6
     }
 
     pub fn is_amount(&self) -> bool {
@@ -177,7 +192,10 @@ fn set_fault(rows: &mut [GridRow], (start, end): CellRange, fault: CellFault) ->
         let indices = row.find_cell_indices(start.1, end.1);
         visit_count += indices.len().max(1);
         for cell in &mut row.cells[indices] {
-            cell.fault.get_or_insert(fault);
+            if !matches!(fault, CellFault::ConditionalRounding(places) if !cell.shows_digits_beyond(places))
+            {
+                cell.fault.get_or_insert(fault);
+            }
         }
     }
     visit_count
@@ -192,6 +210,8 @@ pub(crate) struct Grid {
     pub hidden_columns: Vec<std::ops::RangeInclusive<u32>>,
     /// The formulas whose results are unknown, in ascending order.
     pub stale_formulas: Vec<(Position, String)>,
+    /// The paragraphs of all text boxes of the workbook.
+    pub box_texts: Arc<[String]>,
     pub is_comma_delimited: bool,
     /// The quotation marks of a CSV file that are never closed, or that join fields or rows.
     pub quote_errors: Errors,

@@ -54,6 +54,10 @@ pub(super) enum XmlNode<'a> {
 pub(super) struct WorkbookProperties {
     /// Whether the writer says that it has not computed the formulas.
     pub needs_calculation: bool,
+    /// The decimal places of the conditional formats that have a number format, by index.
+    pub format_places: HashMap<u32, u8>,
+    /// The first paragraphs of the text boxes.
+    pub box_texts: Vec<String>,
     /// The indices of the shared strings with a part that is struck through.
     pub struck_string_indices: HashSet<u32>,
     /// The indices of the conditional formats that change what a cell means.
@@ -132,6 +136,9 @@ impl<'a> Package<'a> {
             match &package.part_names[index] {
                 name if name.ends_with("styles.xml") => package.read_styles(index)?,
                 name if name.ends_with("sharedstrings.xml") => package.read_strings(index)?,
+                name if name.contains("/drawings/") && name.ends_with(".xml") => {
+                    package.read_drawing(index)?
+                }
                 name if name.ends_with("workbook.xml") || name.ends_with(".rels") => {
                     package.check_references(index)?;
                 }
@@ -181,15 +188,48 @@ impl<'a> Package<'a> {
         })
     }
 
+    fn read_drawing(&mut self, index: usize) -> Result<(), SheetError> {
+        const MAX_PARAGRAPH_COUNT: usize = 1_000;
+        const MAX_PARAGRAPH_LENGTH: usize = 1_000;
+        let (texts, mut is_in_run) = (&mut self.properties.box_texts, false);
+        visit_nodes(&mut self.archive, index, |node| {
+            match node {
+                _ if texts.len() > MAX_PARAGRAPH_COUNT => {}
+                XmlNode::Element(name, _) => {
+                    is_in_run = name == "t";
+                    texts.extend((name == "p").then(String::new));
+                }
+                XmlNode::Text(text) => {
+                    if let Some(last) = texts.last_mut().filter(|_| is_in_run) {
+                        last.extend(
+                            text.chars()
+                                .take(MAX_PARAGRAPH_LENGTH.saturating_sub(last.len())),
+                        );
+                    }
+                }
+            }
+            Ok(())
+        })
+    }
+
     fn read_styles(&mut self, index: usize) -> Result<(), SheetError> {
         let (mut style_count, mut max_size) = (0usize, 0);
         let (mut format_count, mut format_indices) = (0u32, HashSet::new());
+        let mut format_places = HashMap::new();
         self.visit_elements(index, |name, element| {
             match name {
                 "xf" => style_count += 1,
                 "dxf" => format_count += 1,
                 "styleSheet" => {}
                 _ => max_size = element.len().max(max_size),
+            }
+            if format_count > 0
+                && let Some(code) = get_attribute(element, "formatCode")
+                && let Some(places @ ..=6) = FormatCode::parse(&code, false)
+                    .select_section(1.0)
+                    .decimal_places
+            {
+                format_places.insert(format_count - 1, places as u8);
             }
             if format_count > 0 && is_significant_format(name, element) {
                 format_indices.insert(format_count - 1);
@@ -203,6 +243,7 @@ impl<'a> Package<'a> {
         self.properties
             .significant_format_indices
             .extend(format_indices);
+        self.properties.format_places.extend(format_places);
         Ok(())
     }
 

@@ -49,6 +49,7 @@ fn convert_styles(styles: &[Style]) -> Vec<CellStyle> {
 pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
     let mut package = Package::open(bytes)?;
     let needs_calculation = package.properties.needs_calculation;
+    let box_texts: Arc<[String]> = std::mem::take(&mut package.properties.box_texts).into();
     let mut workbook = Xlsx::new(Cursor::new(bytes)).map_err(create_unreadable_error)?;
     let (mut grids, mut budget, mut formatted_count) = (Vec::new(), Budget::default(), 0);
     let (mut styles, default_style) = (None, CellStyle::default());
@@ -127,6 +128,7 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
         stale_formulas.shrink_to_fit();
         grids.push(Grid {
             stale_formulas,
+            box_texts: Arc::clone(&box_texts),
             name: sheet.name,
             rows,
             hidden_columns: layout.hidden_columns,

@@ -52,7 +52,7 @@ pub(super) fn find_route_difference(row: Row, lane: &Lane) -> Option<Column> {
 }
 
 /// Returns whether `text` names a price per distance and not per load, or `None` for neither.
-fn classify_basis(text: &str) -> Option<bool> {
+pub(super) fn classify_basis(text: &str) -> Option<bool> {
     let is_per_distance = has_word(text, "mile mi km kilometre kilometer rpm");
     (is_per_distance != has_word(text, "flat load trip shipment truck")).then_some(is_per_distance)
 }

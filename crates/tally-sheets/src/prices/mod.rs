@@ -20,7 +20,7 @@ use self::finder::LaneFinder;
 pub use self::finder::is_lane_id;
 use self::notes::{NoteReader, Notes};
 use crate::currency::Relevance;
-use crate::exclusion::{ExclusionChecker, PRICE_EXCLUSION};
+use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, PRICE_EXCLUSION};
 use crate::grid::{Cell, CellFault};
 use crate::lane_columns::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
@@ -215,10 +215,14 @@ pub fn read_offers(
         .other_headers()
         .iter()
         .filter(|header| !echo_checker.is_detail(header.column_index));
+    let decoy_exclusions = (notes.decoy_sections.is_some())
+        .then(|| ExclusionChecker::new(&DECOY_EXCLUSION, &table, own_headers.clone()));
     let exclusions = ExclusionChecker::new(&PRICE_EXCLUSION, &table, own_headers);
     let mut reader = PriceReader {
         manifest,
         separator: separator.or_else(|| table.detect_separator(&[PRICE])),
+        is_per_distance: (table.get_header(PRICE))
+            .is_some_and(|header| echo::classify_basis(&header.title) == Some(true)),
         assumed_currency: None,
         notes: &notes,
         echo_checker: &echo_checker,
@@ -261,7 +265,9 @@ pub fn read_offers(
         if has_price {
             let mut read_offer = || {
                 echo_checker.check_row(row, terms)?;
-                exclusions.check_cells(row, echo_checker.list_own_cells(row))?;
+                let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));
+                (own_exclusions.unwrap_or(&exclusions))
+                    .check_cells(row, echo_checker.list_own_cells(row))?;
                 reader.read_offer(row, lane)
             };
             offers.extend(errors.record(read_offer()));
@@ -271,6 +277,7 @@ pub fn read_offers(
     alternatives.finish()?;
     note_reader.check_ignored_cells(&notes, &offers, &mut errors);
     note_reader.check_shifted_prices(&echo_checker, &mut errors);
+    errors.record(note_reader.check_other_worksheets(|lane| row_numbers.contains_key(&lane)));
     errors.into_result(offers)
 }
 
@@ -294,6 +301,8 @@ fn is_decoy(row: Row) -> bool {
 struct PriceReader<'a> {
     manifest: &'a Manifest,
     separator: Option<DecimalSeparator>,
+    /// Whether the price column's title says so.
+    is_per_distance: bool,
     /// The currency of the earlier prices on lanes for which the exchange named none.
     assumed_currency: Option<Currency>,
     notes: &'a Notes<'a>,
@@ -303,7 +312,8 @@ struct PriceReader<'a> {
 impl PriceReader<'_> {
     fn read_offer(&mut self, row: Row, lane: LaneIndex) -> Result<Offer, SheetError> {
         let id = &self.manifest.lanes[lane.0 as usize].id;
-        self.notes.sections.check_row(row, id, PRICE)?;
+        let decoy_sections = self.notes.decoy_sections.as_ref().filter(|_| is_decoy(row));
+        (decoy_sections.unwrap_or(&self.notes.sections)).check_row(row, id, PRICE)?;
         let cell = row.find_cell(PRICE);
         if cell.is_some_and(|cell| cell.is_merged_up) {
             let message = "price is merged with the cell above, so it may be for each lane or for all together; unmerge the cells, and enter one price per lane";
@@ -333,9 +343,15 @@ impl PriceReader<'_> {
             &manifest.lanes[lane.0 as usize],
             cell.and_then(Cell::as_text),
         );
-        let separator = self
-            .separator
-            .or_else(|| choose_separator(manifest, lane, text?));
+        // A rate per mile often has three decimal places, so the grid must not turn it into thousands.
+        let is_plausible = |separator: &DecimalSeparator| {
+            !self.is_per_distance
+                || text.is_some_and(|text| {
+                    text.contains(',') == (*separator == DecimalSeparator::Comma)
+                })
+        };
+        let separator = (self.separator)
+            .or_else(|| choose_separator(manifest, lane, text?).filter(is_plausible));
         let amount = row
             .get_amount(PRICE, separator)
             .map_err(|error| match text {

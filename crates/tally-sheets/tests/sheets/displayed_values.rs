@@ -317,3 +317,23 @@ fn uncomputed_title_or_note_is_refused_if_it_can_affect_rows() -> TestResult {
     assert_eq!(count_bids(bytes), Ok(1));
     Ok(())
 }
+
+#[test]
+fn digits_that_a_rule_or_the_width_can_hide_are_refused() -> TestResult {
+    let rule = ConditionalFormatFormula::new()
+        .set_rule("=$C2>$B2")
+        .set_format(create_format("$#,##0"));
+    let read_price = |price: f64| {
+        edit_prices(|sheet| {
+            sheet
+                .write(1, 1, price)?
+                .add_conditional_format(0, 1, 99, 1, &rule)
+        })
+        .map(count_bids)
+    };
+    assert_eq!(read_price(1900.0)?, Ok(1));
+    assert_error_contains(read_price(1900.4)?, "cell B2: price is under a conditional");
+    let bytes = edit_prices(|sheet| sheet.write(1, 1, 1900.0004))?;
+    assert_error_contains(count_bids(bytes), "cell B2: price is shown as 1900.00");
+    Ok(())
+}

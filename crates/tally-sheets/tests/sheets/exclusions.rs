@@ -412,3 +412,34 @@ fn known_issue_marks_under_an_unknown_title_are_refused() {
         "known issue: a title in another language above marks is not recognized"
     );
 }
+
+#[test]
+fn priced_row_that_is_marked_as_a_decoy_is_refused() {
+    for template in [
+        "lane,price,Decoy\nCHI-DAL,1850,N\nATL-MIA,PRICE,Y",
+        "lane,price,Notes\nCHI-DAL,1850,\nATL-MIA,PRICE,decoy",
+        "lane,price,Kind\nCHI-DAL,1850,real\nATL-MIA,PRICE,Decoy bid",
+        "lane,price\nDecoys\nATL-MIA,PRICE\nReal bids\nCHI-DAL,1850",
+    ] {
+        let read_price = |price| count_bids(template.replace("PRICE", price));
+        assert_error_contains(read_price("1500").map(|_| template), "seems to exclude");
+        assert_eq!(read_price("decoy"), Ok(2), "{template}");
+    }
+    assert_error_contains(count_bids("lane,price,Include\nCHI-DAL,decoy,N"), "cell C2");
+}
+
+#[test]
+fn exclusion_can_name_only_a_period_or_start_with_its_source() {
+    assert_error_contains(read_note_rows("Not this week"), "below the title");
+    for note in [
+        "not this round",
+        "Per Mike do not bid",
+        "as per dispatch skip",
+    ] {
+        assert_error_contains(read_column("Notes", ["", note]).map(|_| note), "cell C3");
+    }
+    assert_eq!(
+        read_column("Notes", ["Per Mike bid", "per diem not included"]),
+        Ok(2)
+    );
+}

@@ -461,3 +461,17 @@ fn decimal_comma_before_a_further_note_is_refused() {
         );
     }
 }
+
+#[test]
+fn rate_per_mile_is_not_read_as_thousands() {
+    assert_eq!(count_bids("lane,Rate\nCHI-DAL,$1.850"), Ok(1));
+    assert_error_contains(count_bids("lane,Rate per mile\nCHI-DAL,$1.850"), "cell B2");
+}
+
+#[test]
+fn row_with_a_point_for_its_delimiter_is_refused() {
+    assert_error_contains(
+        count_bids("lane,price\nCHI-DAL,1850\nATL-MIA.1900"),
+        "cell A3",
+    );
+}

@@ -212,3 +212,41 @@ fn worksheet_of_last_week_is_ignored() -> TestResult {
     );
     Ok(())
 }
+
+#[test]
+fn other_worksheet_or_text_box_cannot_hide_a_price_or_a_currency() -> TestResult {
+    const TABLE: [[&str; 2]; 2] = [["lane", "price"], ["CHI-DAL", "1850"]];
+    let read_worksheet = |rows: [[&str; 2]; 2]| -> TestResult<_> {
+        let mut workbook = rust_xlsxwriter::Workbook::new();
+        workbook.add_worksheet().write_row_matrix(0, 0, TABLE)?;
+        workbook.add_worksheet().write_row_matrix(0, 0, rows)?;
+        Ok(count_bids(workbook.save_to_buffer()?))
+    };
+    for (rows, expected) in [
+        (
+            [["lane", "Amount"], ["DEN-SEA", "2000"]],
+            "row 2 of worksheet",
+        ),
+        (
+            [["Terms", ""], ["All prices are in CAD", ""]],
+            "price is in CAD",
+        ),
+    ] {
+        assert_error_contains(read_worksheet(rows)?, expected);
+    }
+    for rows in [
+        [["CHI-DAL", "1200"], ["DEN-SEA", "2000"]],
+        [["Rates in CAD", ""], ["Toronto", "2000"]],
+        [["Terms", ""], ["All prices are in USD", ""]],
+    ] {
+        assert_eq!(read_worksheet(rows)?, Ok(1), "{rows:?}");
+    }
+    let text_box = rust_xlsxwriter::Shape::textbox().set_text("All prices are in CAD");
+    let bytes = create_workbook(|sheet| {
+        sheet
+            .write_row_matrix(0, 0, TABLE)?
+            .insert_shape(0, 4, &text_box)
+    })?;
+    assert_error_contains(count_bids(bytes), "price is in CAD");
+    Ok(())
+}

@@ -7,7 +7,7 @@ use tally_protocol::{LaneIndex, Manifest};
 use super::column::{check_repeated_header, is_other_header};
 use super::finder::LaneFinder;
 use super::{LANE, PRICE, has_price, is_decoy};
-use crate::exclusion::PRICE_EXCLUSION;
+use crate::exclusion::{DECOY_EXCLUSION, PRICE_EXCLUSION};
 use crate::grid::Cell;
 use crate::identifiers::IdShapes;
 use crate::money::is_amount;
@@ -31,6 +31,8 @@ pub(super) struct Notes<'a> {
     /// The rows below the header that are no lanes, in ascending order.
     rows: Vec<Row<'a>>,
     pub sections: Sections<'a>,
+    /// The same for decoys, if the sheet has any.
+    pub decoy_sections: Option<Sections<'a>>,
     pub currencies: StatedCurrencies,
 }
 
@@ -146,6 +148,8 @@ impl<'a> NoteReader<'a> {
         }
         let is_id = |token: &str| self.find_in_prose(token).is_some();
         Notes {
+            decoy_sections: (table.rows().any(is_decoy))
+                .then(|| Sections::new(&DECOY_EXCLUSION, table, headings.clone(), is_id)),
             sections: Sections::new(&PRICE_EXCLUSION, table, headings, is_id),
             currencies,
             rows,

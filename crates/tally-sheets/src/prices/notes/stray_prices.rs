@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use tally_protocol::{LaneIndex, Price};
 
 use super::{NoteReader, Notes};
-use crate::grid::Cell;
+use crate::grid::{Cell, GridRow};
 use crate::header::Header;
 use crate::identifiers::split_tokens;
 use crate::ignored::{Field, create_ignored_error, list_fields};
@@ -184,6 +184,36 @@ impl NoteReader<'_> {
                 ));
             }
         }
+    }
+
+    /// Refuses another worksheet that has a valid price and only lanes that are not `is_in_table`.
+    /// One that shares a lane is a table of costs or distances.
+    pub fn check_other_worksheets(
+        &self,
+        is_in_table: impl Fn(LaneIndex) -> bool,
+    ) -> Result<(), SheetError> {
+        let find_lane = |cell: &Cell| self.find_in_prose(cell.as_text()?);
+        for grid in &self.table.other_grids {
+            let mut rows = grid
+                .rows
+                .iter()
+                .filter_map(|row| Some((row, row.cells.iter().find_map(find_lane)?)));
+            let has_valid_price = |(row, lane): &(&GridRow, LaneIndex)| {
+                let fields = list_fields(row.cells.iter());
+                let mut prices = fields.iter().flat_map(|field| list_readings(&field.text));
+                prices.any(|price| create_offer(self.manifest, *lane, Some(price)).is_ok())
+            };
+            if !Header::from_title(&grid.name).is_reference()
+                && !rows.clone().any(|(_, lane)| is_in_table(lane))
+                && let Some((row, _)) = rows.find(has_valid_price)
+            {
+                return Err(SheetError::new(format!(
+                    "row {} of worksheet {:?} has a lane and a price, but only worksheet {:?} is read; move the row there, or hide its worksheet",
+                    row.number, grid.name, self.table.name
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Adds an error for each price outside the table that is not among `offers`.

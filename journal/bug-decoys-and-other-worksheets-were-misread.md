@@ -1,0 +1,19 @@
+# Marked decoys were bid, and other worksheets were ignored
+
+A model found these while testing `carrier preview`. Each exited with 0.
+
+| Sheet | Reading | Cause | Now an error if |
+|---|---|---|---|
+| A price with the note, column or subtitle `Decoy` | A real bid | The word excluded nothing. | The row has a price. A row whose price is `decoy` uses the old list. |
+| `$1.850` under `Rate per mile` | 1850 | The grid chose the separator. | That makes thousands of a rate per distance. |
+| 1900.4 under a conditional `$#,##0` | 1905 | A rule's decimal places were ignored. | The rule can hide a digit. |
+| 1900.0004 as `General` | 1905 | Ten digits were assumed to show. | It is whole in seven digits, which the default width shows. |
+| `All prices are in CAD` in a text box or a worksheet of terms | USD | Neither was read. | It contradicts the lane. A worksheet with numbers is about those. |
+| Prices on a worksheet without the header | Dropped | It was not read. | It shares no lane with the table. One that does is a table of costs or miles. |
+| `Not this week`, `Per Mike do not bid` | Bid | No deciding word remained. | Always |
+| `ATL-MIA.1900` | Dropped | A point split no field. | Always |
+
+**Not covered:** a column that is narrower than the default, a rounding rule in an `x14` extension, and carriers or lanes on a worksheet without the header.
+
+Tests: `priced_row_that_is_marked_as_a_decoy_is_refused`, `rate_per_mile_is_not_read_as_thousands`, `digits_that_a_rule_or_the_width_can_hide_are_refused`,
+`other_worksheet_or_text_box_cannot_hide_a_price_or_a_currency`, `exclusion_can_name_only_a_period_or_start_with_its_source`, `row_with_a_point_for_its_delimiter_is_refused`.
