@@ -22,6 +22,13 @@ const WORK_DIVISOR: u32 = 10;
 const WORK_BURST: Duration = Duration::from_secs(2);
 /// An address may run this far ahead of its share of time for loads.
 const LOAD_BURST: Duration = Duration::from_secs(10);
+/// The longest wait for a load. A stalled disk makes loads slow, which is not their address's fault.
+const MAX_LOAD_PAUSE: Duration = Duration::from_secs(60);
+/// An address that has over this fraction of a limit, 1 in 16, and more connections or bytes than
+/// one carrier needs, is not a crowd that the node fails to serve.
+const LARGE_SHARE_DIVISOR: usize = 16;
+const MAX_CARRIER_CONNECTIONS: usize = 256;
+const MAX_CARRIER_BYTES: usize = 16 << 20;
 /// An address cannot displace its own connections that were active this recently.
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 
@@ -177,15 +184,24 @@ impl Table {
     }
 
     fn record_refusal(&mut self, limit: Limit, address: IpAddr, now: Instant) {
-        // An address that has most of what is short has only reached its own share.
+        // An address that has much of what is short has only reached its own share.
+        let is_large = |own: usize, total: usize, carrier_maximum: usize| {
+            2 * own > total || LARGE_SHARE_DIVISOR * own > total && own > carrier_maximum
+        };
         let is_own_share = self.sources.get(&address).is_some_and(|source| {
             !source.is_trusted
                 && match limit {
                     Limit::AddressConnections => true,
-                    Limit::Connections => 2 * source.connections.len() > self.connection_count,
-                    Limit::BufferedBytes => {
-                        2 * source.get_buffered_bytes() > self.reserved_bytes + self.draining_bytes
-                    }
+                    Limit::Connections => is_large(
+                        source.connections.len(),
+                        self.connection_count,
+                        MAX_CARRIER_CONNECTIONS,
+                    ),
+                    Limit::BufferedBytes => is_large(
+                        source.get_buffered_bytes(),
+                        self.reserved_bytes + self.draining_bytes,
+                        MAX_CARRIER_BYTES,
+                    ),
                 }
         });
         if !is_own_share {
@@ -230,10 +246,14 @@ impl Table {
         }
         // No eviction frees the bytes of closed connections, so one address gets only half of their allowance.
         let source = &self.sources[&id.address];
-        let mut fits = self.reserved_bytes + self.draining_bytes + byte_count
-            <= budget + budget / 2
-            && (source.is_trusted
-                || source.get_buffered_bytes() + byte_count <= budget + budget / 4);
+        let (own_bytes, total_bytes) = (
+            source.get_buffered_bytes() + byte_count,
+            self.reserved_bytes + self.draining_bytes + byte_count,
+        );
+        // The last quarter of that allowance is for addresses with no more than one carrier needs.
+        let is_within_share = own_bytes <= budget + budget / 4
+            && (own_bytes <= MAX_CARRIER_BYTES || total_bytes <= budget + budget / 8 * 3);
+        let mut fits = total_bytes <= budget + budget / 2 && (source.is_trusted || is_within_share);
         while fits && self.reserved_bytes + byte_count > budget {
             match self.find_costliest_reservation(now) {
                 Some(victim) if victim != id => self.evict(victim, Limit::BufferedBytes, now),
@@ -308,7 +328,8 @@ impl Table {
         let Some(source) = self.find_limited_source(id) else {
             return Duration::ZERO;
         };
-        source.loading_until = source.loading_until.max(now) + cost * WORK_DIVISOR;
+        source.loading_until = (source.loading_until.max(now) + cost * WORK_DIVISOR)
+            .min(now + LOAD_BURST + MAX_LOAD_PAUSE);
         let pause = (source.loading_until - now).saturating_sub(LOAD_BURST);
         if !pause.is_zero() {
             self.metrics.throttled_operations.inc();

@@ -110,3 +110,41 @@ fn closed_connections_of_one_address_leave_room_for_others() {
     assert!(table.reserve(other, 250, now));
     assert!(table.metrics.service.is_serving(now));
 }
+
+#[test]
+fn load_from_a_stalled_disk_pauses_its_address_for_a_bounded_time() {
+    let (mut table, now) = create_table();
+    let (id, _) = connect(&mut table, 1, now).unwrap();
+    assert_eq!(table.charge_load(id, 600 * SECOND, now), 60 * SECOND);
+}
+
+#[test]
+fn few_addresses_that_fill_the_budget_cause_no_outage_but_a_crowd_does() {
+    for (address_count, is_serving) in [(3, true), (15, true), (100, false)] {
+        let (config, now) = (ApiConfig::default(), Instant::now());
+        let share = config.max_buffered_bytes / usize::from(address_count);
+        let mut table = Table::new(config, HttpMetrics::default());
+        table.metrics.service.record_idle(now);
+        for host in 1..=address_count {
+            let (id, _) = connect(&mut table, host, now).unwrap();
+            assert!(table.reserve(id, share - usize::from(host < address_count), now));
+            assert!(host < address_count || !table.reserve(id, 1 << 20, now));
+        }
+        assert_eq!(table.metrics.service.is_serving(now), is_serving);
+    }
+}
+
+#[test]
+fn closed_connections_of_a_few_addresses_leave_room_for_others() {
+    let (config, now) = (ApiConfig::default(), Instant::now());
+    let mut table = Table::new(config, HttpMetrics::default());
+    table.metrics.service.record_idle(now);
+    for host in (1..=4).cycle().take(500) {
+        let (id, _) = connect(&mut table, host, now).unwrap();
+        table.reserve(id, 1 << 20, now);
+        table.remove(id);
+    }
+    let (other, _) = connect(&mut table, 5, now).unwrap();
+    assert!(table.reserve(other, 4 << 20, now));
+    assert!(table.metrics.service.is_serving(now));
+}
