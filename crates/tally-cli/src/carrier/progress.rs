@@ -168,6 +168,7 @@ impl Session {
         let _progress = output.start_progress("Waiting for the result");
         let mut watcher = self.client.create_watcher();
         watcher.add_round(&self.round);
+        watcher.set_has_undeclared_bids(true);
         let milestone = (self.round.id(), Phase::Claiming);
         let wait = async {
             loop {

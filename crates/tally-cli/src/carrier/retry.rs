@@ -11,7 +11,7 @@ use crate::output::Output;
 /// The interval is a quarter of the time that a step has taken, within these limits.
 /// Jitter shortens it by up to half.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_INTERVAL: Duration = Duration::from_secs(4);
 
 /// When to try again, and for how long.
 pub struct Retry {

@@ -122,6 +122,13 @@ impl Watcher {
         self.driver.operation.set_has_unsent_bids(has_unsent_bids);
     }
 
+    /// See [`Watch::set_has_undeclared_bids`].
+    pub fn set_has_undeclared_bids(&mut self, has_undeclared_bids: bool) {
+        self.driver
+            .operation
+            .set_has_undeclared_bids(has_undeclared_bids);
+    }
+
     /// See [`Watch::confirm_status`].
     pub fn confirm_status(&mut self) {
         self.driver

@@ -25,7 +25,7 @@ pub use self::outlook::{Availability, Outlook};
 use self::quorum_read::QuorumRead;
 pub use self::table::Activity;
 use self::table::StatusTable;
-use crate::health::HealthTable;
+use crate::health::{HealthTable, SHORT_ATTEMPT_INTERVAL};
 use crate::operation::RequestTable;
 use crate::statuses::is_irreversibly_after;
 use crate::{Call, Command, Failure, NodeHealth, Operation, RequestId, Response, RoundStatus};
@@ -100,6 +100,7 @@ pub struct Watch {
     has_read_failed: bool,
     is_page: bool,
     has_unsent_bids: bool,
+    has_undeclared_bids: bool,
     warm_up_lead: Option<Duration>,
     /// The close for which further connections have been opened.
     prepared_close_time: Option<Timestamp>,
@@ -137,6 +138,7 @@ impl Watch {
             has_read_failed: false,
             is_page: false,
             has_unsent_bids: false,
+            has_undeclared_bids: false,
             warm_up_lead: None,
             prepared_close_time: None,
             next_wakeup: now,
@@ -233,7 +235,26 @@ impl Watch {
         self.has_unsent_bids = has_unsent_bids;
     }
 
-    /// Opens those connections when they are due, and otherwise returns that time.
+    /// Says whether declarations are to follow the result. An outage only suspends the claim period, so
+    /// the watch must then notice its end within seconds.
+    pub fn set_has_undeclared_bids(&mut self, has_undeclared_bids: bool) {
+        self.has_undeclared_bids = has_undeclared_bids;
+    }
+
+    /// Returns the longest interval between attempts, or `None` for that of background requests.
+    /// Before the close, and during a crowd's burst, timeouts more likely mean an overload.
+    fn get_max_interval(&self, now: Duration) -> Option<Duration> {
+        let close_time = (self.accepted.and_then(|status| status.close_time))
+            .or(self.terms.map(|(_, time)| time))?;
+        let burst_end = match self.get_connection_spread() > RECONNECT_DELAY {
+            true => close_time + BURST_PERIOD,
+            false => close_time,
+        };
+        (self.has_undeclared_bids && now >= self.convert_time(burst_end))
+            .then_some(SHORT_ATTEMPT_INTERVAL)
+    }
+
+    /// Opens the connections for a failover when they are due, and otherwise returns that time.
     fn poll_warm_up(&mut self, now: Duration, health: &mut HealthTable) -> Option<Duration> {
         let lead = *self.warm_up_lead.get_or_insert_with(|| {
             WARM_UP_LEAD + health.draw_delay(MAX_WARM_UP_LEAD - WARM_UP_LEAD)
@@ -519,7 +540,7 @@ impl Watch {
             Some((node, _)) => node,
             None => health.choose_node(now, NodeSet::default())?,
         };
-        if let Err(time) = health.reserve_node(now, node, None) {
+        if let Err(time) = health.reserve_node(now, node, self.get_max_interval(now)) {
             return Some(time);
         }
         if self.home.is_none() {

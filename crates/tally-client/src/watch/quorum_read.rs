@@ -66,6 +66,11 @@ impl Watch {
     pub(super) fn schedule_quorum_read(&mut self, now: Duration, health: &mut HealthTable) {
         let delay = match self.accepted {
             None if !self.has_read_failed => Duration::ZERO,
+            _ if self.has_read_failed
+                && let Some(interval) = self.get_max_interval(now) =>
+            {
+                health.add_jitter(interval)
+            }
             _ => health.add_jitter(READ_DELAY * (1 << self.fruitless_read_count.min(5))),
         };
         self.next_read_at.get_or_insert(now + delay);
@@ -86,6 +91,7 @@ impl Watch {
                 (read.width, read.widens_at) = (weak_quorum, now + read.hedge_delay);
             }
         }
+        let max_interval = self.get_max_interval(now);
         let Some(read) = &mut self.quorum_read else {
             return self.next_read_at;
         };
@@ -123,7 +129,9 @@ impl Watch {
         if !is_decided {
             if is_overdue || reports.len() >= read.width {
                 if is_overdue && read.width >= weak_quorum {
-                    read.hedge_delay = LONG_ATTEMPT_INTERVAL.min(2 * read.hedge_delay);
+                    read.hedge_delay = max_interval
+                        .unwrap_or(LONG_ATTEMPT_INTERVAL)
+                        .min(2 * read.hedge_delay);
                 }
                 // While answers arrive, the missing ones are more likely slow than lost.
                 let added_count = match weak_quorum.saturating_sub(reports.len()) {
@@ -137,7 +145,7 @@ impl Watch {
             let pending_count = self.requests.pending.values().filter(is_read).count();
             for _ in pending_count + reports.len()..read.width {
                 if let Some(node) = health.choose_node(now, read.asked)
-                    && health.reserve_node(now, node, None).is_ok()
+                    && health.reserve_node(now, node, max_interval).is_ok()
                 {
                     read.asked.insert(node);
                     self.requests.send_request(

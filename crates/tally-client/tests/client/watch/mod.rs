@@ -1,6 +1,7 @@
 //! [`Watch`] and [`Download`] against scripted nodes, on a simulated clock that equals Unix time.
 
 mod doubt;
+mod outages;
 mod slow_nodes;
 
 use std::collections::BTreeMap;
