@@ -86,6 +86,15 @@ impl Conditions {
         }
     }
 
+    /// Returns the conditions in the middle of `action`, if it restarts any of `nodes` that is not killed.
+    pub fn get_intermediate(&self, action: NodeAction, nodes: NodeSet) -> Option<Self> {
+        let mut conditions = self.clone();
+        for node in nodes.iter().filter(|_| action == NodeAction::Restart) {
+            conditions.apply_action(node, NodeAction::Kill).ok()?;
+        }
+        (conditions != *self).then_some(conditions)
+    }
+
     /// Records `action` on the node `id`, or returns why it cannot be applied.
     pub fn apply_action(&mut self, id: NodeId, action: NodeAction) -> Result<(), String> {
         use NodeAction::*;

@@ -183,7 +183,11 @@ fn create_timeline(faults: &[Fault], node_count: usize) -> Result<Timeline> {
                 conditions.set_partition(&Vec::from_iter(sides.iter().map(collect_nodes)))
             }
             Action::Nodes(action, _) => {
-                for node in fault.get_numbered_nodes().iter() {
+                let nodes = fault.get_numbered_nodes();
+                if let Some(intermediate) = conditions.get_intermediate(*action, nodes) {
+                    timeline.add_change(fault.at_ms, list_states(&intermediate));
+                }
+                for node in nodes.iter() {
                     conditions
                         .apply_action(node, *action)
                         .map_err(|cause| anyhow!(cause))?;
@@ -258,4 +262,29 @@ pub fn check_outputs(inputs: &CheckInputs) -> Result<Report> {
         archive.transpose()?.as_ref(),
         inputs.options,
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_history::ProcessState::{Killed, Running};
+    use tally_protocol::NodeId;
+
+    use super::*;
+    use crate::workload::NodeAction;
+
+    #[test]
+    fn timeline_shows_the_restart_of_a_running_node() {
+        let fault = Fault {
+            anchor: Anchor::Close,
+            at_ms: -462,
+            action: Action::Nodes(NodeAction::Restart, vec![NodeName::Number(NodeId(1))]),
+        };
+        let timeline = create_timeline(&[fault], 4).unwrap();
+        let list_processes = |number| {
+            let states = timeline.get_states(NodeId(number), &(-577..=0));
+            Vec::from_iter(states.map(|state| state.process))
+        };
+        assert_eq!(list_processes(1), [Running, Killed, Running]);
+        assert!(!list_processes(2).contains(&Killed));
+    }
 }

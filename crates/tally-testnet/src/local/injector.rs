@@ -162,6 +162,9 @@ impl<'a> FaultInjector<'a> {
         let description = match &fault.action {
             Action::Nodes(action, names) => {
                 let nodes = resolve_names(names);
+                if let Some(intermediate) = conditions.get_intermediate(*action, nodes) {
+                    timeline.add_change(get_wall_time_ms(), intermediate);
+                }
                 for node in nodes.iter() {
                     let result = conditions.apply_action(node, *action);
                     ensure!(
