@@ -4,12 +4,12 @@ use std::convert::Infallible;
 use std::io::{self, IoSlice};
 
 use bytes::BufMut;
-use tally_replica::{Envelope, Event};
+use tally_replica::{Envelope, Event, Message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 use super::link::Link;
-use super::{Channel, KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
+use super::{BULK_RECONNECTION_TIMEOUT, Channel, KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
 use crate::inbox::{Input, Priority};
 use crate::network::run_sized_work;
 
@@ -75,7 +75,12 @@ impl Link {
             self.metrics.received_bytes.inc_by(size as u64 + 4);
             let bytes = buffer.into_inner().into();
             let envelope = run_sized_work(size, || Envelope::decode(bytes)).await;
-            let envelope = envelope.map_err(|error| invalid_data(error.to_string()))?;
+            let mut envelope = envelope.map_err(|error| invalid_data(error.to_string()))?;
+            // A peer that can get no batch from this node is of no use to its clients, but can still vote.
+            if let Message::Heartbeat(heartbeat) = &mut envelope.message {
+                heartbeat.is_receiver_live &= (self.bulk_down_since.lock())
+                    .is_none_or(|time| time.elapsed() < BULK_RECONNECTION_TIMEOUT);
+            }
             let priority = if channel == Channel::Control {
                 Priority::High
             } else {

@@ -46,6 +46,8 @@ pub(super) struct Link {
     pub peer_is_up: Notify,
     /// The received bytes that can wait for the replica. It outlives connections.
     pub allowance: Arc<Semaphore>,
+    /// Since when the bulk channel to the peer has had no connection. Both of its links share this.
+    pub bulk_down_since: Arc<Mutex<Option<Instant>>>,
     pub inbox: Arc<Inbox>,
     /// Signalled after a message is added to `inbox`.
     pub has_messages: Arc<Notify>,
@@ -117,6 +119,12 @@ impl Link {
         }
     }
 
+    fn set_down_since(&self, time: Option<Instant>) {
+        if self.channel == Channel::Bulk {
+            *self.bulk_down_since.lock() = time;
+        }
+    }
+
     /// Returns once `stream` has failed and it is time to dial again.
     async fn serve_connection(&self, mut stream: Stream) {
         let (peer, channel, start) = (self.peer.0, self.channel.name(), Instant::now());
@@ -136,6 +144,7 @@ impl Link {
                 timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??;
             }
             self.metrics.is_connected.set(1);
+            self.set_down_since(None);
             tracing::info!(peer, channel, "connected to a peer");
             self.read_frames(reader).await
         };
@@ -145,6 +154,7 @@ impl Link {
         };
         if self.metrics.is_connected.set(0) == 1 {
             tracing::info!(peer, channel, %error, "lost the connection to a peer");
+            self.set_down_since(Some(Instant::now()));
             self.report_disconnection(&error);
         } else {
             // In TLS 1.3, a client learns only after its handshake that its key was refused.

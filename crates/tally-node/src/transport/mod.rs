@@ -19,11 +19,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tally_protocol::{NodeId, NodeSet};
 use tally_replica::Envelope;
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::time::Instant;
 
 use self::acceptor::Acceptor;
 use self::link::Link;
@@ -37,6 +39,8 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection on which nothing arrives for this long is dead.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A peer is unreachable if its bulk channel has had no connection for this long.
+const BULK_RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Channel {
@@ -109,6 +113,7 @@ impl Transport {
                 continue;
             }
             peers.insert(peer);
+            let bulk_down_since = Arc::new(Mutex::new(Some(Instant::now())));
             for channel in Channel::ALL {
                 let (accepted, accepted_receiver) = mpsc::channel(1);
                 let link = Arc::new(Link {
@@ -124,6 +129,7 @@ impl Transport {
                     accepted,
                     peer_is_up: Notify::new(),
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
+                    bulk_down_since: bulk_down_since.clone(),
                     inbox: inbox.clone(),
                     has_messages: has_messages.clone(),
                     metrics: metrics.get_link_metrics(peer, channel.name()),

@@ -521,3 +521,38 @@ async fn peer_with_another_committee_file_raises_an_alarm() {
         () = refuse_all => panic!("a handshake between two committees succeeded"),
     }
 }
+
+/// Returns a heartbeat of a peer that hears its receiver.
+fn create_heartbeat() -> Envelope {
+    let heartbeat = tally_replica::Heartbeat {
+        is_receiver_live: true,
+        ..Default::default()
+    };
+    Envelope {
+        round: RoundId(1),
+        message: Message::Heartbeat(heartbeat),
+    }
+}
+
+#[tokio::test]
+async fn peer_without_a_bulk_connection_is_unreachable() {
+    let receiver = Endpoint::start(3, bind_loopback().await, &[]);
+    let sender = Endpoint::start(2, bind_loopback().await, &[(3, receiver.address)]);
+    sender.wait_for_connections(3).await;
+    receiver.wait_for_connections(2).await;
+    sleep(BULK_RECONNECTION_TIMEOUT).await;
+    let committee = create_committee(&KEY_NUMBERS, 1);
+    let mut control_stream = receiver.connect_as(1, &committee, 3).await.unwrap();
+    let bytes = create_heartbeat().encode().concat();
+    let frame = [&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat();
+    control_stream.write_all(&frame).await.unwrap();
+    control_stream.flush().await.unwrap();
+    sender.transport.send(NodeId(3).into(), &create_heartbeat());
+    for (event, _) in receiver.receive_events(2).await {
+        if let Event::Message(peer, envelope) = event
+            && let Message::Heartbeat(heartbeat) = envelope.message
+        {
+            assert_eq!(heartbeat.is_receiver_live, peer == NodeId(2), "node {peer}");
+        }
+    }
+}
