@@ -11,3 +11,7 @@ A model found it while testing 21 node processes, on `08fd9ab`.
 **Cost.** Such a copy starts up to 0.5 s later, so a second failure is less likely to be made up for.
 
 **Test.** `stalled_upload_of_the_last_second_is_copied_only_to_a_node_that_answers` in the client's model.
+
+**Still open.** If the time left does not hold two copies, an upload whose first node is paused loses bids: on 1 Mbit/s, 20 bids need 1.2 s. Its bytes cross the uplink before the pause can show.
+Waiting for a heartbeat first would cost every client a round trip, and a busy node's clients its whole delay, which is what [pipelining](pipelined-uploads.md) removed. It was not built.
+The expected failure is `known_issue_paused_first_node_makes_an_upload_of_the_last_second_late`.

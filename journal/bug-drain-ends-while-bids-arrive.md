@@ -12,3 +12,6 @@ A limit of 60 periods was considered. Relaying removes the factor of 20 that mad
 **Cost.** A malicious node can delay the close, and a colluding carrier's choice among the bids that it announced, by 60 s in place of 20 s. Two tests of that bound changed with it. A backlog at fewer than seven origins that needs over 60 s is still cut off.
 
 **Test.** `arriving_batches_prolong_the_drain_up_to_thirty_grace_periods` and `backlog_after_the_deadline_is_shuffled_and_its_origin_sends_only_what_no_other_peer_has`. The simulator limits only inbound links, so its `drain_waits_for_the_backlog_of_one_origin` passes without the fix too.
+
+**Still open.** Up to six origins that deliver slowly cannot be told from malicious ones that do so on purpose. Without a limit, those could keep the set open for as long as their quotas last, against P5.
+So any limit cuts off some honest backlog. It is 30 times the manifest's `grace`. The expected failure is `known_issue_backlog_of_one_origin_outlasts_the_drain`.

@@ -11,3 +11,7 @@ A model found it while testing the carrier's command against node processes, on 
 **Cost.** Up to four connections and 8 kB on a slow uplink. The probe cannot show over 200 kB/s, so a node above about 800 kbit/s is kept.
 
 **Test.** `client_leaves_a_node_that_is_too_slow_for_the_deadline` in the client's model. `client_whose_own_uplink_is_slow_makes_no_copy_near_the_deadline` guards the other side.
+
+**Still open.** A node above that rate can make a large upload late. A probe must take about 20 ms to stand out from jitter, and a new connection carries only 14 kB in its first round trip,
+so a larger query would raise the limit to under 3 Mbit/s. Only uploading to two nodes at once removes it, which needs a window for each node. It was not built.
+The expected failure is `known_issue_client_stays_at_a_slow_node_above_the_rate_of_the_probe`.

@@ -17,6 +17,10 @@ pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
 const DELAY_FACTOR: u32 = 2;
 /// What a busy node may add to the round trip of a poll.
 const POLL_MARGIN: Duration = Duration::from_millis(200);
+/// While only isolated nodes may hold a submission, an interval is at most this fraction of the time left.
+const ISOLATED_DIVISOR: u32 = 4;
+/// The same if they admit items after the known deadline, since an outage extends the claim period.
+const ISOLATED_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(super) struct AskSchedule {
@@ -26,6 +30,8 @@ pub(super) struct AskSchedule {
     proven_delay: Duration,
     /// When the first and the last node were asked.
     ask_times: Option<(Duration, Duration)>,
+    /// Whether an isolated node that admits items has answered, and the submission is not known to be replicated.
+    pub may_be_isolated: bool,
     pub next_ask_at: Duration,
 }
 
@@ -88,6 +94,15 @@ impl AskSchedule {
                 ),
             };
         self.add_proven_delay(context, self.proven_delay, true);
+        // A split can change at any time, and only a question finds the nodes that have reconnected.
+        if self.may_be_isolated {
+            let interval = (context.get_time_left()).map_or(ISOLATED_INTERVAL, |time| {
+                USUAL_DELAY.max(time / ISOLATED_DIVISOR)
+            });
+            self.next_ask_at = self
+                .next_ask_at
+                .min(now + context.health.add_jitter(interval));
+        }
     }
 
     /// Returns the wait of a poll at `node` whose reply brings a new certificate before the next question.

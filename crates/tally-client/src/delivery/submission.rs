@@ -29,6 +29,9 @@ const MAX_PARALLEL_ASKS: usize = 4;
 const POLL_WAIT: Duration = Duration::from_secs(20);
 /// The shortest time between two polls, in case a node answers without waiting.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// That time doubles up to this while polls return early, and further if the node has no quorum for a verdict.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(8);
 /// How long a node that has declined gets no upload. Nodes send the same value as `Retry-After`.
 const DECLINE_DELAY: Duration = Duration::from_secs(1);
 /// With this time and two round trips left, an upload replaces a stalled one without asking first.
@@ -78,6 +81,11 @@ pub(super) struct Delivery {
     is_over_quota: bool,
     budget: Budget,
     next_poll_at: Duration,
+    /// The time from the last poll to the next, and when the wait of the last ends.
+    poll_interval: Duration,
+    poll_ends_at: Duration,
+    /// The limit of `poll_interval` that the last response allows.
+    max_poll_interval: Duration,
     schedule: AskSchedule,
     uploads: Vec<Upload>,
     last_error: Option<String>,
@@ -111,6 +119,9 @@ impl Delivery {
             is_over_quota: false,
             budget: Budget::default(),
             next_poll_at: Duration::ZERO,
+            poll_interval: POLL_INTERVAL,
+            poll_ends_at: Duration::ZERO,
+            max_poll_interval: POLL_INTERVAL,
             schedule: AskSchedule::default(),
             uploads: Vec::new(),
             last_error: None,
@@ -306,8 +317,15 @@ impl Delivery {
 
     fn send_polls(&mut self, context: &mut Context, may_ask: bool) {
         let idle = self.polled.difference(self.get_queried_nodes());
+        // One node without a quorum must not delay the polls at the others.
+        self.next_poll_at = self.next_poll_at.min(context.now + self.max_poll_interval);
         if !idle.is_empty() && context.poll_deadline(self.next_poll_at) {
-            self.next_poll_at = context.now + POLL_INTERVAL;
+            self.poll_interval = match context.now < self.poll_ends_at {
+                true => self.max_poll_interval.min(2 * self.poll_interval),
+                false => POLL_INTERVAL,
+            };
+            self.next_poll_at =
+                context.now + context.limit_wait(self.poll_interval).max(POLL_INTERVAL);
             for node in idle.iter() {
                 let ids = self.tracker.get_unknown_ids();
                 let wait = self.schedule.get_poll_wait(context, node);
@@ -317,6 +335,7 @@ impl Delivery {
                     false => Purpose::Poll,
                 };
                 self.closing.remove(node);
+                self.poll_ends_at = context.now + wait;
                 self.start_query(context, node, purpose, ids, wait);
             }
         }
@@ -474,10 +493,11 @@ impl Delivery {
             },
             Pending::Delivery(self.index),
         );
-        let allowance = context
-            .state
-            .uplink
-            .add_flight(context.now, id, node, &sizes);
+        let allowance =
+            context
+                .state
+                .uplink
+                .add_flight(context.now, context.health, id, node, &sizes);
         let allowance = allowance.max(2 * context.health.upload_delay) + USUAL_DELAY;
         self.add_attempt(context, id, node, Purpose::Upload { allowance, wait });
         id
@@ -600,6 +620,7 @@ impl Delivery {
             .handle_response(context.now, &attempt, &response);
         self.polled.remove(node);
         self.confirming.remove(node);
+        self.max_poll_interval = POLL_INTERVAL;
         self.is_resuming &= !matches!(response, Response::Answers(_));
         let is_declined = matches!(response, Response::Error(_));
         if attempt.is_upload() && !matches!(response, Response::Failed(_)) {
@@ -656,6 +677,13 @@ impl Delivery {
         let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
         self.schedule.add_reached(node);
         let is_isolated = storage.is_some_and(|storage| storage.is_lagging && !storage.has_quorum);
+        if let Some(storage) = storage
+            && (is_isolated || !storage.is_admitting || storage.state == StorageState::Replicated)
+        {
+            self.schedule.may_be_isolated = is_isolated
+                && storage.is_admitting
+                && (!self.is_replicated || self.holder == Some(node));
+        }
         // Without a quorum, the delay shows no overload, and a third node may have one.
         if !is_isolated
             && storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
@@ -727,6 +755,11 @@ impl Delivery {
         storage: Option<Storage>,
     ) {
         let node = attempt.node;
+        self.max_poll_interval = match storage {
+            Some(storage) if !storage.has_quorum => MAX_OUTAGE_POLL_INTERVAL,
+            _ if context.state.is_closing => POLL_INTERVAL,
+            _ => MAX_POLL_INTERVAL,
+        };
         let Some(storage) = storage.filter(|storage| storage.state == StorageState::Missing) else {
             self.polled.insert(node);
             self.holder.get_or_insert(node);

@@ -9,6 +9,7 @@ use tally_protocol::{
     CarrierIndex, Committee, NodeId, NodeSet, Reason, Submission, Timestamp, VerifiedRound,
 };
 
+use super::attempt::Attempt;
 use super::downlink::{Downlink, MAX_UNPROVEN_TIME};
 use super::holder_check::{HolderCheck, check_holders};
 use super::pipeline::Pipeline;
@@ -286,6 +287,8 @@ impl Transfer {
             let is_in_flight = self.state.uplink.has_flight(pipeline.id);
             if !is_in_flight {
                 self.has_pipeline_failed = true;
+                let last = &mut self.deliveries[pipeline.last_index];
+                last.waits_for_window = !last.attempts.iter().any(Attempt::is_upload);
                 self.queued.extend(&pipeline.preceding_indices);
                 self.queued.make_contiguous().sort_unstable();
             }
@@ -296,22 +299,22 @@ impl Transfer {
     /// Pipelines the unsent deliveries, unless the window keeps the uplink full. A proxy that buffers
     /// requests would then lose all of a request that the deadline cuts off.
     fn start_pipelines(&mut self, now: Duration, health: &mut HealthTable) {
-        if self.has_pipeline_failed
-            || !self.pipelines.is_empty()
-            || self.state.uplink.is_saturated(now)
-        {
+        if self.has_pipeline_failed || self.state.uplink.is_saturated(now) {
             return;
         }
         let (indices, state) = (self.list_unsent(), &mut self.state);
         let context = &mut Context { now, health, state };
-        self.pipelines = Pipeline::start_uploads(context, &mut self.deliveries, &indices);
-        for pipeline in &self.pipelines {
+        let request_count = self.pipelines.len();
+        for pipeline in
+            Pipeline::start_uploads(context, &mut self.deliveries, &indices, request_count)
+        {
             let is_outside = |index: &usize| {
                 *index != pipeline.last_index && !pipeline.preceding_indices.contains(index)
             };
             self.queued.retain(is_outside);
             self.active.retain(is_outside);
             self.active.push(pipeline.last_index);
+            self.pipelines.push(pipeline);
         }
     }
 }
@@ -354,6 +357,7 @@ impl Operation for Transfer {
                     let resuming =
                         (self.active.iter()).filter(|index| self.deliveries[**index].is_resuming);
                     context.state.uplink.has_room_after(0)
+                        && (self.pipelines.is_empty() || self.has_pipeline_failed || !is_final)
                         && resuming.count() < MAX_ASKING_COUNT
                         && last.is_none_or(|last| last.has_started)
                 }

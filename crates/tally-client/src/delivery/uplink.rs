@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_protocol::NodeId;
+use tally_protocol::api::HEARTBEAT_INTERVAL;
 
 use crate::health::HealthTable;
 use crate::{RequestId, SUBMISSION_SIZE};
@@ -24,6 +25,14 @@ const MAX_ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(25);
 const MAX_UPLOAD_DELAY: Duration = MAX_ACKNOWLEDGEMENT_INTERVAL.checked_div(2).unwrap();
 /// How many times larger the first flight can make the window, if latency took most of its time.
 const INITIAL_GROWTH_FACTOR: usize = 8;
+/// A heartbeat that is this late shows a busy node or a rise in latency.
+const HEARTBEAT_MARGIN: Duration = Duration::from_millis(60);
+/// The same for the first heartbeat of a new connection, whose round trip may be unknown.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A transfer time that is this many times shorter than its flight is within the jitter.
+const MAX_LATENCY_RATIO: u32 = 16;
+/// If the estimated rate rises by more than this factor, the uplink did not cause the earlier delay.
+const MAX_RATE_INCREASE: f64 = 6.0;
 /// A node is slow if an upload is unacknowledged for this long, besides the round trips of a connection.
 const SLOW_UPLOAD_TIME: Duration = Duration::from_millis(800);
 
@@ -34,6 +43,8 @@ struct Flight {
     size: usize,
     submission_count: u32,
     sent_at: Duration,
+    /// The round trips that the first byte of a reply takes.
+    round_trip_count: u32,
     /// [`Uplink::acknowledged_size`] at `sent_at`.
     acknowledged_size: usize,
 }
@@ -46,11 +57,21 @@ pub(super) struct Uplink {
     /// The moving average of the window, and its maximum.
     mean_window: usize,
     peak_window: usize,
-    /// The longest time from an upload to its acknowledgement.
+    /// The longest time from the upload of one submission to its acknowledgement.
     peak_latency: Duration,
     /// The time to the first heartbeat, when little was queued ahead of its request. Unlike the lowest
     /// round trip, it includes a busy node's delay and a rise in latency.
     reply_time: Duration,
+    /// The lowest round trip to the node of the last upload.
+    pub round_trip: Duration,
+    /// The most bytes per second that were acknowledged during a flight, without `reply_time`. A later
+    /// sample can be lower only because parallel requests are unfinished.
+    pub estimated_rate: Option<f64>,
+    /// Whether `reply_time` took most of the last flight's time.
+    pub is_latency_bound: bool,
+    last_heartbeat_at: Option<Duration>,
+    /// Whether something other than the uplink has delayed a heartbeat or an acknowledgement.
+    has_delayed_reply: bool,
     /// Whether slow acknowledgements keep the window too small for the deadline, so that `reply_time`
     /// is to be measured again.
     pub needs_measurement: bool,
@@ -68,12 +89,17 @@ impl Uplink {
             peak_window: MIN_WINDOW,
             peak_latency: Duration::ZERO,
             reply_time: Duration::ZERO,
+            round_trip: Duration::ZERO,
+            estimated_rate: None,
+            is_latency_bound: true,
+            last_heartbeat_at: None,
+            has_delayed_reply: false,
             needs_measurement: false,
             queued_size: 0,
         }
     }
 
-    fn get_flight_size(&self) -> usize {
+    pub fn get_flight_size(&self) -> usize {
         self.flights.values().map(|flight| flight.size).sum()
     }
 
@@ -94,13 +120,40 @@ impl Uplink {
     /// Returns whether the window is known to keep the uplink full: replies are fast, acknowledgements
     /// wait for the queue that the window allows, and neither is one overdue nor has the window shrunk.
     pub fn is_saturated(&self, now: Duration) -> bool {
-        let duration = WINDOW_DURATION + 2 * self.reply_time;
+        let duration = self.get_window_duration();
         self.reply_time < WINDOW_DURATION / 2
             && self.acknowledged_size > 2 * MIN_WINDOW
             && self.peak_latency > duration * 3 / 4
             && self.window > MIN_WINDOW
             && self.mean_window > self.peak_window * 2 / 3
             && (self.flights.values()).all(|flight| now < flight.sent_at + 2 * duration)
+    }
+
+    /// Returns until when the node of the oldest upload is known to reply without delay, so that its
+    /// acknowledgements show the rate of the uplink.
+    pub fn get_prompt_end(&self, health: &HealthTable) -> Duration {
+        let Some(oldest) = self.flights.values().next() else {
+            return match self.has_delayed_reply || self.reply_time > WINDOW_DURATION / 2 {
+                true => Duration::ZERO,
+                false => Duration::MAX,
+            };
+        };
+        let max_reply_time = health.get_round_trip(oldest.node) + HEARTBEAT_MARGIN;
+        if self.has_delayed_reply || self.reply_time > max_reply_time {
+            return Duration::ZERO;
+        }
+        let heard_at = health.get_record(oldest.node).heard_at.unwrap_or_default();
+        let reply_timeout = match oldest.round_trip_count {
+            1 => self.round_trip,
+            _ if heard_at > oldest.sent_at => Duration::ZERO,
+            _ => CONNECTION_TIMEOUT,
+        };
+        (oldest.sent_at + reply_timeout).max(heard_at + HEARTBEAT_INTERVAL) + HEARTBEAT_MARGIN
+    }
+
+    /// Returns the time of the uplink that the bytes in flight must cover to keep it busy.
+    pub fn get_window_duration(&self) -> Duration {
+        WINDOW_DURATION + 2 * self.reply_time
     }
 
     /// Returns whether a request would queue behind at most the smallest window.
@@ -134,15 +187,18 @@ impl Uplink {
     pub fn add_flight(
         &mut self,
         now: Duration,
+        health: &HealthTable,
         id: RequestId,
         node: NodeId,
         sizes: &[usize],
     ) -> Duration {
+        self.round_trip = health.get_round_trip(node);
         let flight = Flight {
             node,
             size: sizes.iter().sum(),
             submission_count: sizes.len() as u32,
             sent_at: now,
+            round_trip_count: health.count_round_trips(now, node),
             acknowledged_size: self.acknowledged_size,
         };
         self.flights.insert(id, flight);
@@ -156,7 +212,9 @@ impl Uplink {
     }
 
     /// Notes a heartbeat of `node`. An upload that it has not acknowledged still occupies the uplink.
-    pub fn handle_heartbeat(&self, now: Duration, health: &mut HealthTable, node: NodeId) {
+    pub fn handle_heartbeat(&mut self, now: Duration, health: &mut HealthTable, node: NodeId) {
+        self.has_delayed_reply |= (self.last_heartbeat_at.replace(now))
+            .is_some_and(|time| now > time + HEARTBEAT_INTERVAL + HEARTBEAT_MARGIN);
         if let Some(flight) = self.flights.values().find(|flight| flight.node == node) {
             let start = flight.sent_at.max(health.get_record(node).acknowledged_at);
             let elapsed = now.saturating_sub(start + 3 * health.get_round_trip(node));
@@ -165,6 +223,20 @@ impl Uplink {
                 .max(elapsed / flight.submission_count)
                 .min(MAX_UPLOAD_DELAY);
         }
+    }
+
+    /// Notes that `flight` was acknowledged after `elapsed`.
+    fn update_estimated_rate(&mut self, flight: &Flight, elapsed: Duration) {
+        let handshake_time = self.reply_time * (flight.round_trip_count - 1);
+        let elapsed = elapsed.saturating_sub(handshake_time).max(self.reply_time);
+        let transfer_time = (elapsed - self.reply_time).max(elapsed / MAX_LATENCY_RATIO);
+        let rate = (self.acknowledged_size - flight.acknowledged_size) as f64
+            / transfer_time.as_secs_f64();
+        let previous_rate = self.estimated_rate.unwrap_or(rate);
+        self.estimated_rate = Some(rate.max(previous_rate));
+        self.has_delayed_reply |=
+            !self.is_latency_bound && rate > MAX_RATE_INCREASE * previous_rate;
+        self.is_latency_bound = self.reply_time > elapsed * 3 / 4;
     }
 
     /// Notes that a node has every byte of upload `id`, with `time_left` to the deadline.
@@ -185,6 +257,8 @@ impl Uplink {
         let rate =
             (self.acknowledged_size - flight.acknowledged_size) as f64 / elapsed.as_secs_f64();
         self.reply_time = self.reply_time.min(elapsed);
+        self.round_trip = round_trip;
+        self.update_estimated_rate(&flight, elapsed);
         let mut target = rate * (WINDOW_DURATION + 2 * round_trip).as_secs_f64();
         // A traffic shaper lets a first burst pass at once, so the window at most doubles per flight.
         let mut max_window = self.window + flight.size;
@@ -205,7 +279,9 @@ impl Uplink {
         self.needs_measurement = is_behind && self.window < 2 * MIN_WINDOW;
         self.mean_window = (3 * self.mean_window + self.window) / 4;
         self.peak_window = self.peak_window.max(self.mean_window);
-        self.peak_latency = self.peak_latency.max(elapsed);
+        if flight.submission_count == 1 {
+            self.peak_latency = self.peak_latency.max(elapsed);
+        }
         health.upload_delay = (elapsed.saturating_sub(round_trip))
             .min(Duration::from_secs_f64(flight.size as f64 / rate))
             .div_f64(flight.submission_count.into())

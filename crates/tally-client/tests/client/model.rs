@@ -412,7 +412,10 @@ impl Model {
 
     /// Sends one frame of a request. Its end, or a paused node's full socket, stops the rest.
     fn send_part(&mut self, now: Duration, key: RequestKey, request: Request, frame_index: usize) {
-        let frame_count = self.scenario.frame_count;
+        let frame_count = match request.call {
+            Call::Submit { .. } => self.scenario.frame_count,
+            _ => 1,
+        };
         let part_index = frame_index / frame_count;
         let (node, client_index) = (request.node, key.0 % self.clients.len());
         let is_blocked = part_index >= SOCKET_BUFFER_SUBMISSION_COUNT

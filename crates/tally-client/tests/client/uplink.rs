@@ -373,22 +373,77 @@ fn queries_of_a_resumed_transfer_leave_a_slow_uplink_to_the_bids() {
     }
 }
 
-/// The uplink can carry about 220 bids before the close, so both uploads are truncated.
+/// Returns the accepted bids of five carriers whose uplinks can each carry about 220 before the close.
+fn count_truncated_bids(bid_count: usize, proxy: Option<Proxy>, read_delay: Duration) -> usize {
+    let [_, (scenario, _)] = create_scenarios(2_000, bid_count);
+    let scenario = Scenario {
+        frame_count: 4,
+        added_delay: ms(50),
+        proxy,
+        read_delay,
+        ..scenario
+    };
+    set_known_close(scenario, ms(2_900)).run().count_items(None)
+}
+
 #[test]
-#[should_panic(expected = "known issue: parallel submissions are incomplete at the close")]
-fn known_issue_larger_truncated_upload_has_fewer_accepted_bids() {
-    let [control_count, accepted_count] = [300, 3_000].map(|bid_count| {
-        let [_, (scenario, _)] = create_scenarios(2_000, bid_count);
-        let scenario = Scenario {
-            frame_count: 4,
-            added_delay: ms(50),
-            ..scenario
-        };
-        set_known_close(scenario, ms(2_900)).run().count_items(None)
-    });
-    assert!(control_count >= 5 * 150, "{control_count}");
+fn larger_truncated_upload_has_as_many_accepted_bids() {
+    for proxy in [None, Some(Proxy::Buffering)] {
+        let [control_count, accepted_count] =
+            [300, 3_000].map(|bid_count| count_truncated_bids(bid_count, proxy, ms(0)));
+        assert!(control_count >= 5 * 150, "{proxy:?}: {control_count}");
+        assert!(
+            accepted_count * 10 >= control_count * 9,
+            "{proxy:?}: {accepted_count} bids are accepted, and {control_count} in the control"
+        );
+    }
+}
+
+/// The node reads about 150 bids before the close. The first upload and four requests lose at most 10 each.
+#[test]
+fn truncated_upload_to_a_busy_node_loses_one_submission_of_each_request() {
+    let accepted_count = count_truncated_bids(3_000, None, ms(800));
+    assert!(accepted_count >= 5 * 100, "{accepted_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a buffering proxy loses all of a truncated request")]
+fn known_issue_buffering_proxy_loses_a_truncated_upload_to_a_busy_node() {
+    assert!(count_truncated_bids(300, None, ms(800)) >= 5 * 100);
     assert!(
-        accepted_count * 10 >= control_count * 9,
-        "known issue: parallel submissions are incomplete at the close: {accepted_count} bids are accepted, and {control_count} in the control"
+        count_truncated_bids(300, Some(Proxy::Buffering), ms(800)) >= 5 * 50,
+        "known issue: a buffering proxy loses all of a truncated request"
+    );
+}
+
+/// Returns the bids that 40 carriers lose if five nodes have `fault`. Without it they must lose none.
+fn count_lost_bids(fault: Fault, kbit_per_second: u32, bid_count: usize, close: Duration) -> usize {
+    let [control_count, lost_count] = [0, 5].map(|faulty_count| {
+        let [_, (mut scenario, _)] = create_scenarios(kbit_per_second, bid_count);
+        scenario.start_times = vec![ms(0); 40];
+        let run = set_known_close(scenario.with_fault(fault, faulty_count, ms(0)), close).run();
+        40 * bid_count - run.count_items(None)
+    });
+    assert_eq!(control_count, 0);
+    lost_count
+}
+
+#[test]
+#[should_panic(expected = "known issue: the uplink has no time for a second copy")]
+fn known_issue_paused_first_node_makes_an_upload_of_the_last_second_late() {
+    let lost_count = count_lost_bids(Fault::Paused, 1_000, 20, ms(1_000));
+    assert_eq!(
+        lost_count, 0,
+        "known issue: the uplink has no time for a second copy"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the probe cannot show a faster node")]
+fn known_issue_client_stays_at_a_slow_node_above_the_rate_of_the_probe() {
+    let lost_count = count_lost_bids(Fault::SlowPath(1_000), 100_000, 200, ms(4_000));
+    assert_eq!(
+        lost_count, 0,
+        "known issue: the probe cannot show a faster node"
     );
 }

@@ -37,7 +37,7 @@ pub(super) struct Observation {
     /// Whether the node has caught up after its start, and applied every committed block.
     pub is_current: bool,
     pub last_timely_sync: Duration,
-    /// When a batch that this node holds last got its weak certificate.
+    /// When this node last came to hold a further batch with a weak certificate.
     pub last_certification: Duration,
     /// The latest time since which a weak quorum of origins has delivered a timely batch.
     pub last_quorum_delivery: Option<Duration>,

@@ -102,6 +102,19 @@ fn arriving_batches_prolong_the_drain_up_to_thirty_grace_periods() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the drain ends while one origin still delivers")]
+fn known_issue_backlog_of_one_origin_outlasts_the_drain() {
+    let seal_time = find_seal_time(2_000, |elapsed_ms, observation| {
+        observation.is_awaiting_batch = elapsed_ms < 90_000;
+        observation.last_timely_sync = START + Duration::from_millis(elapsed_ms.min(90_000));
+    });
+    assert!(
+        seal_time >= Some(90_000),
+        "known issue: the drain ends while one origin still delivers"
+    );
+}
+
+#[test]
 fn batch_that_a_live_peer_holds_is_awaited_for_up_to_ten_grace_periods() {
     for grace_ms in GRACE_PERIODS_MS {
         let wait_until = |end_ms: u64| {

@@ -175,8 +175,14 @@ impl Fetcher {
         }
     }
 
-    /// Notes that `origin` has not pushed a batch that it has acknowledged.
-    pub fn handle_offer(&mut self, context: &Context, origin: NodeId, offer: &Offer) {
+    /// Notes an offer of `origin`, which holds the batch. Unless it `may_be_pushed`, it is requested at once.
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        origin: NodeId,
+        offer: &Offer,
+        may_be_pushed: bool,
+    ) {
         self.update_batch(offer.id, |batch| {
             if batch.offer.is_some() || !batch.holders.contains(origin) {
                 return;
@@ -187,7 +193,7 @@ impl Fetcher {
                 batch.rank.time =
                     context.now.monotonic + Duration::from_millis(offer.delay_ms.into());
             }
-            if let State::Waiting(_) = batch.state {
+            if matches!(batch.state, State::Waiting(_)) && !may_be_pushed {
                 batch.state = State::Waiting(context.now.monotonic);
             }
         });

@@ -148,7 +148,7 @@ impl Mempool {
         self.last_timely_sync
     }
 
-    /// When a stored batch of submissions last got its weak certificate.
+    /// When a stored batch of submissions last got its weak certificate, or one that had it was synced.
     pub fn last_certification(&self) -> Duration {
         self.last_certification
     }
@@ -298,6 +298,13 @@ impl Mempool {
                 self.last_deliveries.insert(origin, context.now.monotonic);
             }
         }
+        // Certified batches can fill the link while a timely one waits behind them.
+        if id.kind.is_some()
+            && (self.availability.is_ordered(&id)
+                || self.availability.has_weak_certificate(context, &id))
+        {
+            self.last_certification = context.now.monotonic;
+        }
         if !self.availability.is_settled(&id) {
             self.acknowledger.add_synced(id, context.now.monotonic);
         }
@@ -405,7 +412,17 @@ impl Mempool {
         {
             self.expect_batch(context, view, origin, offer.id);
         }
-        self.fetcher.handle_offer(context, origin, offer);
+        // The origin's disk may have stalled, and it can serve the batch from memory.
+        let is_unsynced = self.availability.get_origin(&offer.id) == Some(origin)
+            && !self
+                .availability
+                .get_acknowledgers(&offer.id)
+                .contains(origin);
+        if is_unsynced && !self.store.contains(&offer.id) {
+            self.fetcher.add_holder(context, offer.id, origin);
+        }
+        self.fetcher
+            .handle_offer(context, origin, offer, is_unsynced);
     }
 
     pub fn handle_fetch(

@@ -20,6 +20,8 @@ use crate::{BatchId, Message};
 const RELAY_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many intervals in which no frozen batch was ordered, one relay goes to every peer.
 const MAX_IDLE_INTERVALS: u32 = 4;
+/// The intervals between two relays to a peer double up to this number, since relays can fill its link.
+const MAX_STALL_INTERVALS: u32 = 16;
 /// One relay starts no further certificate after this many batch ids, which take 132 KiB.
 const MAX_RELAYED_IDS: usize = 4_096;
 /// What a short acknowledgement counts for against [`MAX_RELAYED_IDS`], for its signature check.
@@ -31,6 +33,8 @@ pub(crate) struct Relay {
     /// For each peer that was live at the last relay, the unordered frozen batches that it had not
     /// acknowledged. A count can only fall, so every peer that lacks a batch stalls in the end.
     lacking_counts: BTreeMap<NodeId, usize>,
+    /// For each peer, the intervals without progress so far.
+    stall_counts: BTreeMap<NodeId, u32>,
     /// The number of unordered frozen batches, and of the intervals with a live quorum since it fell.
     unordered_count: usize,
     idle_interval_count: u32,
@@ -54,9 +58,15 @@ impl Relay {
         for peer in certificates().flat_map(|entry| live.difference(entry.signers()).iter()) {
             *counts.entry(peer).or_default() += 1;
         }
+        let is_due = |peer: &NodeId| {
+            let count = self.stall_counts.entry(*peer).or_default();
+            *count += 1;
+            count.is_power_of_two() || count.is_multiple_of(MAX_STALL_INTERVALS)
+        };
         let stalled: NodeSet = (counts.iter())
             .filter(|(peer, count)| self.lacking_counts.get(peer) == Some(count))
             .map(|(peer, _)| *peer)
+            .filter(is_due)
             .collect();
         self.lacking_counts = counts;
         let unordered_count = certificates().count();

@@ -148,32 +148,6 @@ fn known_issue_client_stays_with_censors_in_an_overload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: declined polls multiply the clients' traffic")]
-fn known_issue_clients_repeat_queries_that_cannot_wait() {
-    let measure_traffic = |has_tight_limits| {
-        let mut scenario = Scenario {
-            has_tight_limits,
-            ..Scenario::new(1, 7, 5)
-        };
-        (
-            scenario.rounds[0].carrier_count,
-            scenario.rounds[0].has_faulty_carriers,
-        ) = (100, false);
-        let split = Fault::Partition(select_nodes(1..=3));
-        let report = run_to_result(&scenario.with_fault(
-            Open.offset_by(500),
-            FaultEnd::After(60_000),
-            split,
-        ));
-        report.sent_size as f64 / report.payload_size as f64
-    };
-    assert!(
-        measure_traffic(true) <= 2.0 * measure_traffic(false),
-        "known issue: declined polls multiply the clients' traffic"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: clients alone can force a hold")]
 fn known_issue_clients_delay_the_result_of_healthy_nodes() {
     let create_scenario = |seed| {
@@ -274,52 +248,5 @@ fn known_issue_rolling_restart_holds_the_result() {
     assert!(
         !(0..16).any(|seed| is_result_held(create_scenario(seed, [1, 3, 5]))),
         "known issue: outages that do not overlap hold the result"
-    );
-}
-
-/// The bulk partition ends before the expiry. It makes nodes 1 and 2 announce batches instead of pushing them.
-#[test]
-#[should_panic(expected = "known issue: peers do not fetch an announced batch before its sync")]
-fn known_issue_announced_batches_of_a_stalled_disk_are_lost() {
-    let count_lost_bids = |seed, sync_delay_ms| {
-        let (nodes, start) = (select_nodes(1..=2), Close.offset_by(-500));
-        let disks = Fault::SlowDisk(nodes, Directory::Data, sync_delay_ms);
-        let mut scenario = Scenario::new(seed, 7, 5)
-            .with_fault(start, FaultEnd::After(40_000), disks)
-            .with_fault(start, FaultEnd::After(1_000), Fault::BulkPartition(nodes));
-        let plan = &mut scenario.rounds[0];
-        (plan.carrier_count, plan.burst_period_ms) = (60, 500);
-        (plan.has_late_bids, plan.has_faulty_carriers) = (false, false);
-        let report = run_to_result(&scenario);
-        report.admitted_bid_count - report.counted_bid_count
-    };
-    assert_eq!(count_lost_bids(0, 0), 0);
-    assert!(
-        (0..32).all(|seed| count_lost_bids(seed, 80_000) == 0),
-        "known issue: peers do not fetch an announced batch before its sync"
-    );
-}
-
-/// One node is down, and a 3/3 partition of the others ends 7 s after the close.
-#[test]
-#[should_panic(expected = "known issue: control messages starve the batches on slow links")]
-fn known_issue_set_does_not_close_after_a_split_on_slow_links() {
-    let create_scenario = |seed, bytes_per_second| {
-        let mut scenario = limit_links(Scenario::new(seed, 7, 5), bytes_per_second, 300);
-        (scenario.grace_ms, scenario.encoding_probability) = (2_000, 0.0);
-        let plan = &mut scenario.rounds[0];
-        (plan.bidding_period_ms, plan.burst_period_ms) = (40_000, 30_000);
-        plan.outage_hold_ms = 60_000;
-        let outage = [(select_nodes([7]), Checkpoint.offset_by(0))];
-        scenario.with_outage(Open.offset_by(0), outage).with_fault(
-            Open.offset_by(500),
-            FaultEnd::At(Close.offset_by(7_000)),
-            Fault::Partition(select_nodes([1, 3, 4])),
-        )
-    };
-    run_to_result(&create_scenario(0, 200_000));
-    assert!(
-        !(0..16).any(|seed| violates_promise(create_scenario(seed, 60_000), Promise::P5)),
-        "known issue: control messages starve the batches on slow links"
     );
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tally_protocol::{NodeId, Reason, RoundStatus};
+use tally_sim::Milestone::{Checkpoint, Close, Open};
 use tally_sim::{Fault, FaultEnd, Milestone, Report, RoundPlan, Scenario, select_nodes};
 
 use crate::{end_at, get_interval_ms, run_to_end, run_to_result};
@@ -443,4 +444,48 @@ fn refused_upload_at_the_deadline_ends_in_a_small_committee() {
         assert!(report.refusal_counts[&Reason::BadSignature] > 0);
         assert!(report.uploaded_size < 4 * report.payload_size, "{report:?}");
     }
+}
+
+#[test]
+fn clients_back_off_polls_that_cannot_wait() {
+    let measure_traffic = |has_tight_limits| {
+        let mut scenario = Scenario {
+            has_tight_limits,
+            ..Scenario::new(1, 7, 5)
+        };
+        (
+            scenario.rounds[0].carrier_count,
+            scenario.rounds[0].has_faulty_carriers,
+        ) = (100, false);
+        let split = Fault::Partition(select_nodes(1..=3));
+        let report = run_to_result(&scenario.with_fault(
+            Open.offset_by(500),
+            FaultEnd::After(60_000),
+            split,
+        ));
+        report.sent_size as f64 / report.payload_size as f64
+    };
+    assert!(measure_traffic(true) <= 2.0 * measure_traffic(false));
+}
+
+/// One node is down, and a 3/3 partition of the others ends 7 s after the close.
+#[test]
+fn set_closes_after_a_split_on_slow_links() {
+    let create_scenario = |seed, bytes_per_second| {
+        let mut scenario = limit_links(Scenario::new(seed, 7, 5), bytes_per_second, 300);
+        (scenario.grace_ms, scenario.encoding_probability) = (2_000, 0.0);
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.burst_period_ms) = (40_000, 30_000);
+        plan.outage_hold_ms = 60_000;
+        let outage = [(select_nodes([7]), Checkpoint.offset_by(0))];
+        scenario.with_outage(Open.offset_by(0), outage).with_fault(
+            Open.offset_by(500),
+            FaultEnd::At(Close.offset_by(7_000)),
+            Fault::Partition(select_nodes([1, 3, 4])),
+        )
+    };
+    for seed in 0..16 {
+        run_to_result(&create_scenario(seed, 60_000));
+    }
+    run_to_result(&create_scenario(0, 200_000));
 }

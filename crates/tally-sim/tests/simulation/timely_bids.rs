@@ -215,3 +215,74 @@ fn claim_period_does_not_run_while_disks_stop_the_log() {
         "{stall_ms}, {duration_ms}"
     );
 }
+
+/// The bulk partition ends before the expiry. It makes nodes 1 and 2 announce batches instead of pushing them.
+#[test]
+fn announced_batches_of_a_stalled_disk_are_counted() {
+    let count_lost_bids = |seed, sync_delay_ms| {
+        let (nodes, start) = (select_nodes(1..=2), Close.offset_by(-500));
+        let disks = Fault::SlowDisk(nodes, Directory::Data, sync_delay_ms);
+        let mut scenario = Scenario::new(seed, 7, 5)
+            .with_fault(start, FaultEnd::After(40_000), disks)
+            .with_fault(start, FaultEnd::After(1_000), Fault::BulkPartition(nodes));
+        let plan = &mut scenario.rounds[0];
+        (plan.carrier_count, plan.burst_period_ms) = (60, 500);
+        (plan.has_late_bids, plan.has_faulty_carriers) = (false, false);
+        let report = run_to_result(&scenario);
+        report.admitted_bid_count - report.counted_bid_count
+    };
+    assert_eq!(count_lost_bids(0, 0), 0);
+    assert!((0..32).all(|seed| count_lost_bids(seed, 80_000) == 0));
+}
+
+/// All nodes are isolated for 7 s, and then only the first three.
+#[test]
+fn clients_find_the_nodes_that_reconnect_after_all_were_isolated() {
+    let start = Close.offset_by(-26_000);
+    let scenario = add_carriers(Scenario::new(1, 10, 7), 3, 28_000)
+        .with_fault(start, end_at(Result), Fault::Partition(select_nodes(1..=3)))
+        .with_fault(
+            start,
+            FaultEnd::After(7_000),
+            Fault::Partition(select_nodes(4..=6)),
+        )
+        .with_fault(
+            start,
+            FaultEnd::After(7_000),
+            Fault::Partition(select_nodes(7..=8)),
+        );
+    for seed in 0..4 {
+        assert_timely_bids_count(
+            &Scenario {
+                seed,
+                ..scenario.clone()
+            },
+            3_000,
+        );
+    }
+}
+
+/// Every link passes small messages and no batch, from `Close - 300 ms` until `Close + end_ms`.
+#[test]
+#[should_panic(expected = "known issue: the drain times out while no link passes a batch")]
+fn known_issue_links_that_pass_only_small_messages_lose_bids() {
+    let count_lost_bids = |end_ms| {
+        let mut scenario = add_carriers(Scenario::new(1, 7, 5), 3, 300);
+        scenario.rounds[0].carrier_count = 10;
+        for number in 1..=6 {
+            let (end, nodes) = (
+                FaultEnd::At(Close.offset_by(end_ms)),
+                select_nodes([number]),
+            );
+            scenario = scenario.with_fault(Close.offset_by(-300), end, Fault::BulkPartition(nodes));
+        }
+        let report = run_to_result(&scenario);
+        report.admitted_bid_count - report.counted_bid_count
+    };
+    assert_eq!(count_lost_bids(10_000), 0);
+    assert_eq!(
+        count_lost_bids(40_000),
+        0,
+        "known issue: the drain times out while no link passes a batch"
+    );
+}
