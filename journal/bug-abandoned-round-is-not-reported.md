@@ -1,13 +1,24 @@
-# Carriers are not told that a round was abandoned
+# Carriers were not told that a round was abandoned
 
-Found by a model that tested node processes. **It is open.**
+Found by a model that tested node processes.
 
-**Symptom.** All firms install an uncertified committee over an open round. Its carriers' bids still show as accepted, and no command says that the round will never end. `carrier status` exits with 3, and warns that too few nodes answer to tell whether the round was cancelled, although all run.
-The round cannot be exported, so retention never deletes it.
+**Symptom.** All firms installed an uncertified committee over an open round. Its carriers' bids still showed as accepted, and `carrier status` warned that too few nodes answered, although all ran.
+The round could not be exported, so retention never deleted it.
 
-**Cause.** Only the round's own committee can certify its end. To a node or a client, an abandoned round looks like one whose checkpoint is on a node that is down.
+**Cause.** Only the round's own committee can certify its end. To a node or a client, an abandoned round looked like one whose checkpoint is on a node that is down.
 
-**Attempt.** None was built. A node cannot take its own `abandoned_round` for that statement, since the setting also covers a round that ended without it. A fix needs a new signed statement of the successor's nodes.
-The manual says that the exchange must tell the carriers, and how to delete the bids.
+| Evidence | Verdict |
+|---|---|
+| A later committee runs, and no node has an ending | Rejected. A completed round looks the same once its nodes have left or lost their disks. |
+| The node's own `abandoned_round` | Rejected. The setting also covers a round that ended without this node. |
+| A certificate of the successor | Rejected. It would need the evidence below anyway, and a checkpoint that is found later could not revoke it. |
+| **A blocking minority of the round's committee has left it open, and a quorum has no checkpoint** | Chosen. The other nodes are too few to end it. |
 
-**Test.** `known_issue_abandoned_round_is_reported_to_its_carriers`, which is expected to fail.
+**Fix.** Nodes exchange that in [backfill](../docs/spec/storage.md#11-abandoned-rounds), and list the round as cancelled, which clients already believe from a weak quorum. Retention needs no export for it.
+
+The first version missed a round that is abandoned in its claim period: clients took its result as proof that it was not cancelled, and `carrier awards` said "can claim". They now also count `round_ended` replies.
+
+**Limits.** With fewer than 8 of the 21 firms staying, nobody can tell, and clients still say so. The report is not certified, so `--offline` does not show it.
+Six lying nodes and two that missed the end can cause a false report, but only while no peer has the checkpoint.
+
+**Tests.** `abandoned_round_is_reported_to_its_carriers_and_deleted_by_retention`, `round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks` and `round_that_ended_without_a_node_is_not_abandoned_by_its_setting`.

@@ -197,6 +197,9 @@ impl Node {
             &committee,
             &identity,
         )?;
+        if let Some(round) = config.abandoned_round {
+            storage.declare_abandonment(RoundId(round), get_wall_time())?;
+        }
         let storage = Arc::new(storage);
         config.api.max_connections = config.api.max_connections.min(raise_descriptor_limit());
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);

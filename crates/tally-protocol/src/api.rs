@@ -154,8 +154,11 @@ define_json! {
     pub struct EndedRound {
         /// The round.
         pub round: RoundId,
-        /// Whether it was cancelled.
+        /// Whether it was cancelled, voided or abandoned, so that none of its bids counts.
         pub is_cancelled: bool,
+        /// Whether its committee was replaced while it was open. It then has no certified ending.
+        #[serde(default)]
+        pub is_abandoned: bool,
         /// Whether the exchange has posted its awards, as far as this node knows.
         #[serde(default)]
         pub has_awards: bool,

@@ -41,6 +41,7 @@ impl Replica {
         let ended_rounds = checkpoints.iter().map(|checkpoint| EndedRound {
             round: checkpoint.statement.round,
             is_cancelled: checkpoint.statement.conclusion.get_cancellation().is_some(),
+            is_abandoned: false,
             has_awards: false,
         });
         NodeStatus {

@@ -90,17 +90,17 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
         });
     }
     let (summaries, mut awards) = (session.get_summaries()?, CarrierAwards::default());
-    let delay = session
-        .describe_current_phase()
-        .map(|phase| format!("it {phase}"))
-        .or_else(|| {
-            let request = (session.client).fetch_carrier_awards(round, &carrier.key, &mut awards);
-            let error = session.runtime.block_on(request).err()?;
-            Some(match awards.is_awaiting_notice() {
+    let mut delay = (session.describe_current_phase()).map(|phase| format!("it {phase}"));
+    if delay.is_none() {
+        let request = (session.client).fetch_carrier_awards(round, &carrier.key, &mut awards);
+        if let Err(error) = session.runtime.block_on(request) {
+            session.check_not_abandoned(&error)?;
+            delay = Some(match awards.is_awaiting_notice() {
                 true => "the exchange has not posted its notices".to_owned(),
                 false => error.to_string(),
-            })
-        });
+            });
+        }
+    }
     let mut record = None;
     if awards.notice.is_some() {
         let overview = (session.runtime).block_on(session.client.get_result_overview(round));

@@ -229,6 +229,9 @@ impl<'a> Claimant<'a> {
             self.is_complete = true;
             return Ok(());
         };
+        if let Some(cause) = ExitStatus::find_cause(&error) {
+            self.session.check_not_abandoned(cause)?;
+        }
         if !self
             .carrier
             .book

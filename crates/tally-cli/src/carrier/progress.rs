@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::anyhow;
-use tally_client::{Client, DocumentError, RoundStatus, decode_ending};
-use tally_protocol::api::Phase;
+use tally_client::{Client, ClientError, DocumentError, RoundStatus, decode_ending};
+use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
     Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId,
 };
@@ -56,6 +56,16 @@ fn check_ending(
     Ok(!matches!(ending, RoundEnding::Completed { .. }))
 }
 
+/// Returns whether a weak quorum has answered `round_ended`. For an ending, and for any document of a round
+/// with a result, that means that the round was abandoned.
+fn is_abandonment(committee: &Committee, error: &ClientError) -> bool {
+    let ClientError::Unavailable { errors, .. } = error else {
+        return false;
+    };
+    let refusals = (errors.iter()).filter(|error| error.code() == Some(ErrorCode::RoundEnded));
+    refusals.count() >= committee.weak_quorum()
+}
+
 /// Returns `None` if too few nodes answer.
 pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
     let status = client.get_current_round().await.ok();
@@ -70,8 +80,15 @@ pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
                     document: Some(bytes.to_vec()),
                 })
             };
-            if let Ok(ending) = client.get_document(round, "ending", None, decode).await {
-                return Some(ending);
+            match client.get_document(round, "ending", None, decode).await {
+                Ok(ending) => return Some(ending),
+                Err(error) if is_abandonment(client.committee(), &error) => {
+                    return Some(Ending {
+                        is_cancelled: true,
+                        document: None,
+                    });
+                }
+                Err(_) => {}
             }
             // Only a round that was not cancelled has a certified result.
             match has_result(client, round).await {
@@ -141,6 +158,17 @@ impl Session {
             }
             Some(ending.is_cancelled)
         })
+    }
+
+    /// Fails if `error`, of a request that followed the result, shows that the round was abandoned.
+    pub fn check_not_abandoned(&self, error: &ClientError) -> anyhow::Result<()> {
+        if is_abandonment(self.client.committee(), error) {
+            return Err(ExitStatus::Failed.attach(anyhow!(
+                "round {} was cancelled: its committee abandoned it after the result, so it has no awards",
+                self.round.id()
+            )));
+        }
+        Ok(())
     }
 
     /// Returns the certified result of every lane, or an error that says why there is none.

@@ -18,7 +18,7 @@ const NODES: [usize; 4] = [1, 2, 3, 4];
 
 impl Workspace {
     /// Returns the status and the body of the reply of `node` alone. An empty `body` makes it a GET.
-    fn send_api_request(&self, node: usize, path: &str, body: &str) -> (u16, Vec<u8>) {
+    pub fn send_api_request(&self, node: usize, path: &str, body: &str) -> (u16, Vec<u8>) {
         let mut stream = TcpStream::connect(self.load_config(node).api_listen).unwrap();
         let (method, length) = (if body.is_empty() { "GET" } else { "POST" }, body.len());
         let head = format!("Host: node\r\nConnection: close\r\nContent-Length: {length}");
@@ -52,7 +52,7 @@ impl Workspace {
             .collect()
     }
 
-    fn get_node_status(&self, node: usize) -> Value {
+    pub fn get_node_status(&self, node: usize) -> Value {
         serde_json::from_slice(&self.send_api_request(node, "/v1/status", "").1).unwrap()
     }
 

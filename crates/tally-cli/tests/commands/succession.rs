@@ -599,44 +599,106 @@ fn archive_of_another_network_is_no_export() {
     );
 }
 
-#[test]
-#[should_panic(expected = "known issue: a carrier is not told that its round was abandoned")]
-fn known_issue_abandoned_round_is_reported_to_its_carriers() {
-    let mut workspace = cancel_first_round();
+impl Workspace {
+    /// Assembles the uncertified committee of `firms`, which starts after `round`, and sets
+    /// `abandoned_round` on `declaring_nodes`.
+    fn prepare_abandonment(&self, round: u64, firms: &[usize], declaring_nodes: &[usize]) {
+        let options = format!("--first-round {} --previous committee.toml", round + 1);
+        self.assemble_firms(firms, "exchange.key", &options);
+        for name in declaring_nodes
+            .iter()
+            .map(|node| format!("node-{node}.toml"))
+        {
+            let config = format!("abandoned_round = {round}\n{}", self.read_text(&name));
+            self.write_file(&name, config);
+        }
+    }
+
+    /// Returns the entry of `round` in the `ended_rounds` of `node`, or `null`.
+    fn get_ended_round(&self, node: usize, round: u64) -> Value {
+        let status = self.get_node_status(node);
+        let mut entries = status["ended_rounds"].as_array().unwrap().iter();
+        entries
+            .find(|ended| ended["round"] == round)
+            .cloned()
+            .unwrap_or_default()
+    }
+}
+
+fn submit_bid_in_second_round() -> Workspace {
+    let workspace = cancel_first_round();
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
     workspace.write_file("A.csv", "lane_id,price\nONE,1100\n");
     workspace.run_command("carrier submit A.csv --directory A", 0);
-    workspace.assemble_firms(
-        &[1, 2, 3, 4],
-        "exchange.key",
-        "--first-round 3 --previous committee.toml",
-    );
-    for name in (1..=4).map(|node| format!("node-{node}.toml")) {
-        workspace.write_file(
-            &name,
-            format!("abandoned_round = 2\n{}", workspace.read_text(&name)),
-        );
-    }
+    workspace
+}
+
+#[test]
+fn abandoned_round_is_reported_to_its_carriers_and_deleted_by_retention() {
+    let mut workspace = submit_bid_in_second_round();
+    workspace.prepare_abandonment(2, &[1, 2, 3, 4], &[1, 2, 3, 4]);
+    let mut config = workspace.load_config(1);
+    config.retention.period_days = 0;
+    workspace.write_file("node-1.toml", config.to_toml().unwrap());
     workspace.restart_nodes(&[1, 2, 3, 4]);
-    let output = workspace
-        .create_command("carrier status --round 2 --directory A")
-        .output()
-        .unwrap();
-    let exit_code = output.status.code();
-    let is_accepted = String::from_utf8_lossy(&output.stdout).contains("1 accepted");
-    let has_warning = String::from_utf8_lossy(&output.stderr)
-        .contains("too few nodes answer to tell whether round 2 (1 lane) was cancelled");
-    assert!(
-        match exit_code {
-            Some(1) => true,
-            Some(0) => is_accepted,
-            Some(3) => is_accepted && has_warning,
-            _ => false,
-        },
-        "expected exit code 1, or an accepted bid with 0, or with 3 and the warning: {output:?}"
-    );
-    assert!(
-        exit_code == Some(1),
-        "known issue: a carrier is not told that its round was abandoned: {output:?}"
-    );
+    (1..=4).for_each(|node| workspace.wait_for_readiness(node));
+    for line in [
+        "carrier status --round 2 --directory A",
+        "carrier status --directory A",
+    ] {
+        workspace.assert_output(line, 1, "none of its bids counts");
+    }
+    workspace.assert_output("round result --round 2", 1, "has no result");
+    let export = "node export --round 2 --archive 2.archive --config node-2.toml";
+    workspace.assert_output(export, 1, "was abandoned");
+    let status = workspace.wait_for_json("status", |_| true);
+    assert_eq!(status["nodes"][1]["status"]["missing_archives"], json!([]));
+    let has_bids = |node| {
+        workspace
+            .get_path(&format!("data-{node}/round-2/batches-0"))
+            .exists()
+    };
+    wait_until(|| (!has_bids(1)).then_some(()));
+    assert!(has_bids(2));
+}
+
+#[test]
+fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
+    let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
+    let result = workspace.run_json("round result --round 1 --wait 5m", 0);
+    (1..=4).for_each(|node| workspace.stop_node(node));
+    workspace.copy_file("committee.toml", "old.toml");
+    workspace.prepare_abandonment(1, &[1, 2, 3, 4], &[1, 2, 3, 4]);
+    (1..=4).for_each(|node| workspace.restart_node(node));
+    (1..=4).for_each(|node| workspace.wait_for_readiness(node));
+    for node in 1..=4 {
+        fs::remove_file(workspace.get_path(&format!("keys-{node}/abandoned-1"))).unwrap();
+        workspace.replace_data_disks([node]);
+    }
+    assert_eq!(workspace.get_ended_round(1, 1)["is_abandoned"], true);
+    assert_eq!(workspace.run_json("round result --round 1", 0), result);
+    for file in ["committee.toml", "old.toml"] {
+        for command in ["status", "awards", "claim"] {
+            let line = format!("carrier {command} --round 1 --directory A --committee {file}");
+            workspace.assert_output(&line, 1, "was cancelled");
+        }
+    }
+    workspace.run_command("exchange award --round 1", 1);
+}
+
+#[test]
+fn round_that_ended_without_a_node_is_not_abandoned_by_its_setting() {
+    let mut workspace = submit_bid_in_second_round();
+    workspace.stop_node(1);
+    workspace.run_command("exchange cancel --round 2 --reason test", 0);
+    wait_until(|| workspace.get_ended_round(2, 2).is_object().then_some(()));
+    // The nodes that have the checkpoint leave.
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1]);
+    workspace.restart_node(1);
+    (5..=7).for_each(|_| workspace.start_next_node());
+    workspace.wait_for_readiness(1);
+    assert_eq!(workspace.get_ended_round(1, 2), Value::Null);
+    assert_eq!(workspace.get_node_status(1)["missing_archives"], json!([2]));
 }

@@ -163,6 +163,7 @@ impl Api {
     }
 
     async fn get_full_archive(self: &Arc<Self>, round: RoundId) -> HttpResult<Arc<Archive>> {
+        self.check_not_abandoned(round)?;
         let (api, cache) = (self.clone(), &self.get_caches(round).archives);
         let load = async move {
             let archive = if api.has_ended(round) {

@@ -77,6 +77,7 @@ impl Api {
     }
 
     async fn get_awards(self: &Arc<Self>, id: RoundId) -> HttpResult<Arc<RoundAwards>> {
+        self.check_not_abandoned(id)?;
         let unavailable = move || create_unavailable_error("standings", id);
         let (api, checkpoint) = (
             self.clone(),

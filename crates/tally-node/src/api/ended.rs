@@ -43,6 +43,7 @@ impl Api {
         self: &Arc<Self>,
         round: RoundId,
     ) -> HttpResult<Arc<PublishedEnding>> {
+        self.check_not_abandoned(round)?;
         let (api, reader) = (self.clone(), self.clone());
         let read = move || {
             let ending = reader.storage.find_ending(round)?;
@@ -65,6 +66,7 @@ impl Api {
         let Some(chain) = chain.filter(|chain| chain.get_earliest_round() <= round_id) else {
             return Ok(None);
         };
+        self.check_not_abandoned(round_id)?;
         if self.storage.get_checkpoint(round_id).is_none() {
             return Err(create_unavailable_error("checkpoint", round_id));
         } else if self.check_not_cancelled(round_id).is_err() {

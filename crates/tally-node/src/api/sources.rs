@@ -144,7 +144,10 @@ impl Api {
         let api = self.clone();
         let load = async move {
             let result = if api.has_ended(id) {
-                api.check_not_cancelled(id)?;
+                // A round can be abandoned after its result was published.
+                if !api.storage.is_abandoned(id) {
+                    api.check_not_cancelled(id)?;
+                }
                 api.read_plan(id).await?.and_then(|plan| plan.result)
             } else {
                 api.ask_replica(id, Replica::get_result).await?
@@ -155,7 +158,16 @@ impl Api {
         self.get_caches(id).results.get_or_load(id, load).await
     }
 
+    pub(super) fn check_not_abandoned(&self, round: RoundId) -> HttpResult<()> {
+        if self.storage.is_abandoned(round) {
+            let message = format!("round {round} was abandoned by its committee");
+            return Err(HttpError::new(ErrorCode::RoundEnded, message));
+        }
+        Ok(())
+    }
+
     pub(super) fn check_not_cancelled(&self, round: RoundId) -> HttpResult<()> {
+        self.check_not_abandoned(round)?;
         let checkpoint = self.storage.get_checkpoint(round);
         match checkpoint.map(|checkpoint| checkpoint.statement.conclusion) {
             Some(conclusion) if conclusion.get_cancellation().is_some() => Err(HttpError::new(

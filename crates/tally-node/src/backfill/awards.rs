@@ -32,16 +32,27 @@ impl Inventory {
         self.awards.lock().received.insert(round);
     }
 
-    /// Returns the latest ended rounds, including restored ones, without reading the disk.
+    /// Returns the latest ended rounds, including restored and abandoned ones, without reading the disk.
     pub fn list_ended_rounds(&self) -> Vec<EndedRound> {
         let checkpoints = self.storage.list_checkpoints(MAX_ENDED_ROUNDS);
         let states = self.awards.lock();
         let describe_round = |checkpoint: Checkpoint| EndedRound {
             round: checkpoint.round,
             is_cancelled: checkpoint.conclusion.get_cancellation().is_some(),
+            is_abandoned: false,
             has_awards: states.received.contains(&checkpoint.round),
         };
-        checkpoints.into_iter().map(describe_round).collect()
+        let mut rounds = Vec::from_iter(checkpoints.into_iter().map(describe_round));
+        for round in self.storage.list_abandoned_rounds() {
+            rounds.push(EndedRound {
+                round,
+                is_cancelled: true,
+                is_abandoned: true,
+                has_awards: false,
+            });
+        }
+        rounds.sort_by_key(|ended| ended.round);
+        rounds
     }
 
     /// Returns the rounds whose awards were published, and are not on this node.
@@ -59,10 +70,11 @@ impl Inventory {
         Vec::from_iter(BTreeSet::from_iter(rounds.copied()))
     }
 
-    /// Returns whether `round` is neither cancelled nor awarded, as far as this node knows.
+    /// Returns whether `round` is not cancelled, abandoned or awarded, as far as this node knows.
     fn can_lack_awards(&self, round: RoundId) -> bool {
         let checkpoint = self.storage.get_checkpoint(round);
         checkpoint.is_none_or(|end| end.statement.conclusion.get_cancellation().is_none())
+            && !self.storage.is_abandoned(round)
             && !self.storage.has_awards(round)
     }
 

@@ -90,6 +90,17 @@ impl Client {
         let (inventory, mut responders) = (&self.inventory, None);
         for round in inventory.list_rounds().take_while(|_| !self.is_stopping()) {
             let mut reports = None;
+            if inventory.storage.can_be_abandoned(round) {
+                let responders = *responders.get_or_insert_with(|| self.find_responders(round));
+                let reports = reports.insert(self.collect_reports(round, responders));
+                match self.backfill_abandonment(round, reports) {
+                    Ok(false) => {}
+                    Ok(true) => _ = inventory.update_state(round),
+                    Err(error) => {
+                        tracing::warn!(%round, error = format!("{error:#}"), "cannot store a round's end")
+                    }
+                }
+            }
             for part in [Part::Archive, Part::Outcomes, Part::Documents] {
                 // A peer with a longer retention period may return.
                 let is_needed = |state: &RoundState| {

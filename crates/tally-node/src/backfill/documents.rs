@@ -40,6 +40,23 @@ impl Client {
         });
     }
 
+    pub fn verify_manifest_and_result(
+        &self,
+        id: RoundId,
+        plan: &ArchivePlan,
+    ) -> Result<VerifiedRound> {
+        let certified = plan.round.clone().context("the plan lacks the manifest")?;
+        let round = VerifiedRound::new(&self.inventory.storage.get_chain(), certified)?;
+        ensure!(
+            round.id() == id && !round.manifest().carriers.listed().is_empty(),
+            "the plan lacks the roster of round {id}"
+        );
+        if let Some(result) = &plan.result {
+            result.verify(&round)?;
+        }
+        Ok(round)
+    }
+
     /// Stores the certified documents as a plan without records.
     fn restore_documents(
         &self,
@@ -52,15 +69,7 @@ impl Client {
         let (plan, checkpoint) = self.fetch_plan(id, peer, Query::Documents)?;
         let plan = select_documents(plan);
         if requires_manifest || plan != ArchivePlan::default() {
-            let certified = plan.round.clone().context("the plan lacks the manifest")?;
-            let round = VerifiedRound::new(&storage.get_chain(), certified)?;
-            ensure!(
-                round.id() == id && !round.manifest().carriers.listed().is_empty(),
-                "the plan lacks the roster of round {id}"
-            );
-            if let Some(result) = &plan.result {
-                result.verify(&round)?;
-            }
+            let round = self.verify_manifest_and_result(id, &plan)?;
             ensure!(
                 plan.claims.is_empty() || plan.result.is_some() && round.has_public_claims(),
                 "the plan has claims that its checkpoint does not certify"

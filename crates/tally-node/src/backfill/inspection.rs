@@ -9,7 +9,7 @@ use tally_replica::OutcomeMerger;
 
 use super::Inventory;
 use super::attempts::Part;
-use super::protocol::{ArchiveState, RoundSummary};
+use super::protocol::{AbandonedDocuments, ArchiveState, RoundSummary};
 use crate::clock::get_wall_time;
 
 /// It bounds the work that requests for a missing part can cause.
@@ -24,6 +24,9 @@ pub(super) struct RoundState {
     has_damaged_batch: bool,
     /// Release 0.1.0 stored no outcomes, so a version 1 round need not have any.
     pub requires_outcomes: bool,
+    /// An abandoned round has no archive, receipts or checkpoint to restore.
+    is_abandoned: bool,
+    pub abandoned_documents: AbandonedDocuments,
     inspected_at: Instant,
 }
 
@@ -31,6 +34,7 @@ impl RoundState {
     /// Returns whether the node should have `part`, and does not.
     pub fn is_missing(&self, part: Part) -> bool {
         match part {
+            _ if self.is_abandoned => false,
             Part::Archive => self.archive == ArchiveState::Missing || self.has_damaged_batch,
             Part::Outcomes => {
                 self.requires_outcomes && (self.summary.outcomes).is_some_and(|own| !own.is_intact)
@@ -92,8 +96,14 @@ impl Inventory {
 
     /// Inspects the rounds in which a read has failed, and returns whether a state has changed.
     pub(super) fn inspect_suspect_rounds(&self) -> bool {
-        let get_content =
-            |state: RoundState| (state.archive, state.summary, state.has_damaged_batch);
+        let get_content = |state: RoundState| {
+            (
+                state.archive,
+                state.summary,
+                state.has_damaged_batch,
+                state.abandoned_documents,
+            )
+        };
         let (mut has_changed, damaged) = (false, self.storage.list_damaged_rounds());
         for &round in damaged.iter().chain(&self.storage.list_suspect_rounds()) {
             let is_due = |state: &RoundState| match damaged.contains(&round) {
@@ -135,6 +145,8 @@ impl Inventory {
             summary: RoundSummary::default(),
             has_damaged_batch: false,
             requires_outcomes: false,
+            is_abandoned: self.storage.is_abandoned(round),
+            abandoned_documents: AbandonedDocuments::None,
             inspected_at: Instant::now(),
         };
         match self.fill_state(round, &mut state) {
@@ -167,6 +179,11 @@ impl Inventory {
         let Some(stored) = storage.open_ended_round(round)? else {
             if let Some((plan, _)) = storage.read_documents(round)? {
                 (summary.has_documents, summary.has_manifest) = (true, plan.round.is_some());
+            }
+            if storage.get_abandonment(round).is_some()
+                && let Some(plan) = storage.read_archive_plan(round)?
+            {
+                state.abandoned_documents = (&plan).into();
             }
             summary.has_ending = storage.read_ending(round)?.is_some();
             return Ok(());

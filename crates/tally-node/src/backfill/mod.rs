@@ -4,6 +4,7 @@
 //! a part of one if a read finds a damaged batch. It fetches only the batches that it does not have,
 //! and serves the archive only after a full audit.
 
+mod abandonment;
 mod attempts;
 mod awards;
 mod chain;

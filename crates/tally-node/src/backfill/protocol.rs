@@ -4,10 +4,12 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{
-    CarrierIndex, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding, RoundId, SelectionState,
-    Signature, Timestamp,
+    CarrierIndex, Certificate, Checkpoint, Digest, ExchangeSigned, NodeId, Notice, PublishedEnding,
+    RoundId, SelectionState, Signature, Timestamp,
 };
 use tally_replica::{BatchId, CertifiedOutcomes, OutcomeSummary};
+
+use crate::storage::Abandonment;
 
 /// A reply takes no further batch or notice once it has this many bytes.
 pub(super) const REPLY_SIZE: usize = 4 << 20;
@@ -47,6 +49,9 @@ pub(super) enum Query {
     OutcomeSignatures(Vec<u64>),
     /// The exchange's selection of re-listed lanes.
     Selection,
+    Abandonment,
+    /// Like [`Self::Documents`], for an abandoned round and so without a checkpoint.
+    AbandonedDocuments(u32),
 }
 
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
@@ -69,6 +74,27 @@ pub(super) enum Reply {
     /// The sender's number in the round's committee, and one entry per requested height.
     OutcomeSignatures(NodeId, Vec<Option<Signature>>),
     Selection(Box<SelectionState>),
+    Abandonment(Box<AbandonmentReport>),
+}
+
+/// What a node knows about the end of an earlier committee's round.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct AbandonmentReport {
+    pub checkpoint: Option<Certificate<Checkpoint>>,
+    pub state: Option<Abandonment>,
+    /// What the node has if `state` is present.
+    pub documents: AbandonedDocuments,
+}
+
+/// The certified documents that a node has of a round without a checkpoint.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub(super) enum AbandonedDocuments {
+    #[default]
+    None,
+    Manifest,
+    ManifestAndResult,
 }
 
 /// What a node has of an ended round, besides its [`ArchiveState`].

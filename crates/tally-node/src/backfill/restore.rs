@@ -110,6 +110,24 @@ impl Client {
         peer: NodeId,
         create_query: fn(u32) -> Query,
     ) -> Result<(ArchivePlan, Certificate<Checkpoint>)> {
+        let bytes = self.fetch_encoded_plan(round, peer, create_query)?;
+        let (plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
+            borsh::from_slice(&bytes).context("the plan is malformed")?;
+        checkpoint.verify(&self.inventory.storage.get_chain())?;
+        ensure!(
+            checkpoint.statement.round == round && plan.has_documents(&checkpoint.statement),
+            "the plan does not match the checkpoint of round {round}"
+        );
+        Ok((plan, checkpoint))
+    }
+
+    /// Returns the concatenated replies to the queries that `create_query` makes from each offset.
+    pub fn fetch_encoded_plan(
+        &self,
+        round: RoundId,
+        peer: NodeId,
+        create_query: fn(u32) -> Query,
+    ) -> Result<Vec<u8>> {
         let (mut bytes, mut max_size) = (Vec::new(), MAX_PLAN_SIZE);
         while bytes.len() < max_size {
             let Reply::Plan(part) =
@@ -119,15 +137,7 @@ impl Client {
             };
             bytes.extend_from_slice(&part);
             if part.len() < REPLY_SIZE {
-                let (plan, checkpoint): (ArchivePlan, Certificate<Checkpoint>) =
-                    borsh::from_slice(&bytes).context("the plan is malformed")?;
-                checkpoint.verify(&self.inventory.storage.get_chain())?;
-                ensure!(
-                    checkpoint.statement.round == round
-                        && plan.has_documents(&checkpoint.statement),
-                    "the plan does not match the checkpoint of round {round}"
-                );
-                return Ok((plan, checkpoint));
+                return Ok(bytes);
             } else if max_size == MAX_PLAN_SIZE && bytes.len() >= max_size {
                 max_size = get_max_plan_size(&self.inventory.storage.get_chain(), &bytes)?;
             }

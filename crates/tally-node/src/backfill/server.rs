@@ -12,9 +12,11 @@ use tally_protocol::{
 };
 use tally_replica::{Batch, BatchSource, Message, StoredOutcomes};
 
+use super::abandonment::select_abandoned_documents;
 use super::documents::select_documents;
 use super::protocol::{
-    ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Request, RoundSummary,
+    AbandonmentReport, ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Request,
+    RoundSummary,
 };
 use super::{Inventory, SendMessage};
 use crate::storage::{AwardStore, EndedRound, Storage};
@@ -72,6 +74,7 @@ pub(super) struct Server {
     rounds: Vec<OpenRound>,
     /// The encoded documents, the ending and the store of the round that was requested last.
     documents: Option<(RoundId, Vec<u8>)>,
+    abandoned_documents: Option<(RoundId, Vec<u8>)>,
     ending: Option<(RoundId, PublishedEnding)>,
     awards: Option<Arc<AwardStore>>,
 }
@@ -106,6 +109,16 @@ impl Server {
                 Some(Reply::Awarded(awarded.collect()))
             }
             Query::Documents(offset) => self.read_documents(storage, round, offset),
+            Query::Abandonment => Some(Reply::Abandonment(Box::new(AbandonmentReport {
+                checkpoint: storage.get_checkpoint(round),
+                state: storage.get_abandonment(round),
+                documents: (inventory.get_round_state(round))
+                    .map(|state| state.abandoned_documents)
+                    .unwrap_or_default(),
+            }))),
+            Query::AbandonedDocuments(offset) => {
+                self.read_abandoned_documents(storage, round, offset)
+            }
             Query::Notices(start) => self.read_notices(storage, round, start),
             Query::Openings => storage.read_openings(round).ok()?.map(Reply::Openings),
             _ => self.read_archive_part(inventory, request),
@@ -119,6 +132,20 @@ impl Server {
             self.documents = Some((round, encode(&(select_documents(plan), checkpoint))));
         }
         slice_plan(&self.documents.as_ref()?.1, offset)
+    }
+
+    fn read_abandoned_documents(
+        &mut self,
+        storage: &Storage,
+        round: RoundId,
+        offset: u32,
+    ) -> Option<Reply> {
+        storage.get_abandonment(round)?;
+        if (self.abandoned_documents.as_ref()).is_none_or(|(cached, _)| *cached != round) {
+            let plan = storage.read_archive_plan(round).ok()??;
+            self.abandoned_documents = Some((round, encode(&select_abandoned_documents(plan))));
+        }
+        slice_plan(&self.abandoned_documents.as_ref()?.1, offset)
     }
 
     fn read_ending(&mut self, storage: &Storage, round: RoundId) -> Option<Reply> {

@@ -85,10 +85,14 @@ impl Storage {
         checkpoint: Certificate<Checkpoint>,
         end_time: Timestamp,
     ) -> Result<()> {
-        let round = checkpoint.statement.round;
-        create_directory(&self.data_rounds.get_path(round.0))?;
-        (self.codec).replace_single_record(&self.get_plan_path(round), &encode_versioned(plan))?;
+        self.store_plan(checkpoint.statement.round, plan)?;
         self.end_round(checkpoint, end_time)
+    }
+
+    /// Durably stores the verified `plan` of `round`, which must not be the current one.
+    pub fn store_plan(&self, round: RoundId, plan: &ArchivePlan) -> Result<()> {
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        (self.codec).replace_single_record(&self.get_plan_path(round), &encode_versioned(plan))
     }
 
     /// Returns `None` if a part of the round's archive is missing.

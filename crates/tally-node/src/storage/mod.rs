@@ -1,5 +1,6 @@
 //! The key directory and the data directory, as specified in `docs/spec/storage.md`.
 
+mod abandonment;
 mod appender;
 mod award_checks;
 mod awards;
@@ -36,6 +37,8 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Certificate, Checkpoint, Committee, RoundId, SigningKey, Timestamp};
 use tally_replica::{ArchivePlan, StoredState, get_current_round};
 
+pub(crate) use self::abandonment::Abandonment;
+use self::abandonment::{Abandonments, read_abandonments};
 pub(crate) use self::awards::{AwardStore, PostError};
 pub(crate) use self::batches::BatchIndex;
 use self::batches::BatchWriter;
@@ -96,6 +99,7 @@ pub(crate) struct Storage {
     data_rounds: Series,
     checkpoint_log: Mutex<Log>,
     endings: RwLock<Vec<Ending>>,
+    abandonments: RwLock<Abandonments>,
     /// Locked while a round's `ending` file is written.
     ending_lock: Mutex<()>,
     retention_lock: Mutex<()>,
@@ -147,6 +151,7 @@ impl Storage {
             data_rounds,
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
+            abandonments: RwLock::new(read_abandonments(key_directory, codec)?),
             ending_lock: Mutex::default(),
             retention_lock: Mutex::default(),
             is_confirmed: AtomicBool::new(false),
@@ -277,7 +282,7 @@ impl Storage {
             log.sync()?;
             self.endings.write().insert(index, ending);
         }
-        Ok(())
+        self.delete_abandonment(round)
     }
 
     /// Returns the last `max_count` checkpoints' statements, oldest first.

@@ -38,6 +38,9 @@ pub struct StoredRound {
     pub batch_bytes: u64,
     /// Whether the operator has exported and audited its archive.
     pub is_exported: bool,
+    /// Whether its committee has abandoned it. It then has no archive, and retention needs no export.
+    #[serde(default)]
+    pub is_abandoned: bool,
     /// The round's `Checkpoint` in base64, if this node has it.
     #[serde(default)]
     pub checkpoint: Option<String>,
@@ -50,8 +53,10 @@ impl Storage {
 
     /// Returns when this node learned that `round`, or a later one, had ended.
     pub fn get_end_time(&self, round: RoundId) -> Option<Timestamp> {
-        let endings = self.endings.read();
-        Some(endings.iter().find(|ending| ending.round() >= round)?.time)
+        self.get_abandonment_time(round).or_else(|| {
+            let endings = self.endings.read();
+            Some(endings.iter().find(|ending| ending.round() >= round)?.time)
+        })
     }
 
     pub fn has_batches(&self, round: RoundId) -> Result<bool> {
@@ -92,7 +97,7 @@ impl Storage {
         let mut rounds = Vec::new();
         for round in self.data_rounds.list_numbers()?.into_iter().map(RoundId) {
             let Some(end_time) = self.get_end_time(round) else {
-                break;
+                continue;
             };
             let mut batch_bytes = 0;
             for path in self.list_segments(round)? {
@@ -105,6 +110,7 @@ impl Storage {
                 end_time,
                 batch_bytes,
                 is_exported,
+                is_abandoned: self.is_abandoned(round),
                 checkpoint: (self.get_checkpoint(round)).map(|end| encode_base64(&end.statement)),
             });
         }
@@ -120,13 +126,14 @@ impl Storage {
         )
     }
 
-    /// Deletes the batches and blocks of the exported rounds that ended more than `period` before
-    /// `now`. The plan, the ending and the awards stay, so the round's documents are still served.
+    /// Deletes the batches and blocks of the exported or abandoned rounds that ended more than `period`
+    /// before `now`. The plan, the ending and the awards stay, so the round's documents are still served.
     /// It returns whether anything was deleted.
     pub fn delete_expired_rounds(&self, period: Duration, now: Timestamp) -> Result<bool> {
         let (mut has_deleted, mut first_error) = (false, None);
         for stored in self.list_ended_rounds()? {
-            if !stored.is_exported || stored.batch_bytes == 0 || now < stored.end_time + period {
+            let is_deletable = stored.is_exported || stored.is_abandoned;
+            if !is_deletable || stored.batch_bytes == 0 || now < stored.end_time + period {
                 continue;
             }
             match self.delete_bids(stored.round) {

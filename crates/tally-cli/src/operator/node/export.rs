@@ -21,7 +21,7 @@ use crate::output::Output;
 #[command(after_help = "Example:
   tally node export --round 7 --archive /mnt/archives/round-7-full.archive --config node.toml
 
-Exit codes: 0 exported, 1 the audit failed, 3 the round has not ended or no node has its archive.")]
+Exit codes: 0 exported, 1 the audit failed or the round was abandoned, 3 the round has not ended or no node has its archive.")]
 pub struct Arguments {
     /// The round.
     #[arg(long)]
@@ -70,6 +70,11 @@ pub async fn run(
         return Err(
             ExitStatus::Unavailable.attach(anyhow!("round {round} has not ended on this node"))
         );
+    }
+    if (status.node.ended_rounds.iter()).any(|ended| ended.round == round && ended.is_abandoned) {
+        return Err(ExitStatus::Failed.attach(anyhow!(
+            "round {round} was abandoned, so it has no archive; retention deletes its bids without an export"
+        )));
     }
 
     let expected = ExpectedArchive {

@@ -167,7 +167,7 @@ fn check_running_node(status: &AdminStatus, setup: &NodeSetup) -> Vec<Check> {
     let unexported = disk
         .stored_rounds
         .iter()
-        .filter(|round| !round.is_exported && round.batch_bytes > 0);
+        .filter(|round| !round.is_exported && !round.is_abandoned && round.batch_bytes > 0);
     let unexported: Vec<_> = unexported.map(|round| round.round.to_string()).collect();
     let retention = format!(
         "ended rounds use {}; not exported: {}",

@@ -352,6 +352,7 @@ fn polled_node_cannot_forge_a_deadline_a_cancellation_the_time_or_a_message() {
             status.delay_reason = Some("Send your prices by mail.".to_owned());
             status.ended_rounds = vec![
                 EndedRound {
+                    is_abandoned: false,
                     has_awards: false,
                     round: ROUND,
                     is_cancelled: true

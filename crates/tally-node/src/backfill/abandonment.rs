@@ -1,0 +1,147 @@
+//! Decides whether an earlier committee's round without a checkpoint was abandoned, and restores its documents.
+
+use anyhow::{Context, Result, ensure};
+use tally_protocol::{Committee, NodeId, RoundId};
+use tally_replica::ArchivePlan;
+
+use super::client::{Client, STATE_TIMEOUT};
+use super::protocol::{AbandonedDocuments, Query, Reply};
+use super::reports::Reports;
+use crate::clock::get_wall_time;
+use crate::storage::Abandonment;
+
+impl From<&ArchivePlan> for AbandonedDocuments {
+    fn from(plan: &ArchivePlan) -> Self {
+        match (&plan.round, &plan.result) {
+            (None, _) => Self::None,
+            (Some(_), None) => Self::Manifest,
+            (Some(_), Some(_)) => Self::ManifestAndResult,
+        }
+    }
+}
+
+/// Returns the parts of `plan` that can be verified without a checkpoint.
+pub(super) fn select_abandoned_documents(plan: ArchivePlan) -> ArchivePlan {
+    ArchivePlan {
+        round: plan.round,
+        result: plan.result,
+        ..ArchivePlan::default()
+    }
+}
+
+/// Returns whether `states`, at most one per node of `running`, show that a round of `earlier` has no
+/// checkpoint: the nodes that have not left it are no quorum, or an honest node has established that.
+fn is_abandonment_confirmed(
+    running: &Committee,
+    earlier: &Committee,
+    states: &[(NodeId, Abandonment)],
+) -> bool {
+    let members = (states.iter()).filter_map(|(node, _)| running.get_member(*node));
+    let declarers = members.filter(|member| earlier.find_node(&member.public_key).is_some());
+    let confirmers = (states.iter()).filter(|(_, state)| *state == Abandonment::Confirmed);
+    declarers.count() >= earlier.blocking_minority() || confirmers.count() >= running.weak_quorum()
+}
+
+impl Client {
+    /// Stores the checkpoint of an earlier committee's `round` if a peer has one, or else its abandonment if
+    /// enough nodes report that. Returns whether it has stored anything.
+    pub fn backfill_abandonment(&self, round: RoundId, reports: &Reports) -> Result<bool> {
+        let (storage, running) = (&self.inventory.storage, &self.inventory.committee);
+        let (chain, peers) = (storage.get_chain(), reports.select_by_summary(|_| true));
+        let mut states = Vec::from_iter(Some(self.node).zip(storage.get_abandonment(round)));
+        let mut offers = Vec::new();
+        for (peer, reply) in self.ask_peers(peers, round, Query::Abandonment, STATE_TIMEOUT) {
+            let Reply::Abandonment(report) = reply else {
+                continue;
+            };
+            if let Some(checkpoint) = report.checkpoint
+                && checkpoint.statement.round == round
+                && checkpoint.verify(&chain).is_ok()
+            {
+                return storage
+                    .end_round(checkpoint, reports.end_time)
+                    .map(|()| true);
+            }
+            states.extend(Some(peer).zip(report.state));
+            offers.push((peer, report.documents));
+        }
+        let is_new = !storage.is_abandoned(round);
+        if is_new {
+            if !self.is_quorum(offers.len())
+                || !is_abandonment_confirmed(running, chain.get_round_committee(round), &states)
+            {
+                return Ok(false);
+            }
+            storage.store_abandonment(round, Abandonment::Confirmed, get_wall_time())?;
+            tracing::warn!(%round, "the previous committee has abandoned a round, so none of its bids counts");
+        }
+        let stored = (self.inventory.get_round_state(round)).map(|state| state.abandoned_documents);
+        let restore_documents = |expected| {
+            let sources = offers.iter().filter(|(_, offered)| *offered >= expected);
+            Some(expected) > stored
+                && self.try_sources(
+                    round,
+                    "documents",
+                    sources.map(|(peer, _)| *peer).collect(),
+                    |peer| self.restore_abandoned_documents(round, peer, expected),
+                )
+        };
+        Ok(restore_documents(AbandonedDocuments::ManifestAndResult)
+            || restore_documents(AbandonedDocuments::Manifest)
+            || is_new)
+    }
+
+    fn restore_abandoned_documents(
+        &self,
+        round: RoundId,
+        peer: NodeId,
+        expected: AbandonedDocuments,
+    ) -> Result<()> {
+        let bytes = self.fetch_encoded_plan(round, peer, Query::AbandonedDocuments)?;
+        let plan =
+            select_abandoned_documents(borsh::from_slice(&bytes).context("the plan is malformed")?);
+        let actual = AbandonedDocuments::from(&plan);
+        ensure!(
+            actual >= expected,
+            "the peer offered {expected:?}, but sent {actual:?}"
+        );
+        self.verify_manifest_and_result(round, &plan)?;
+        // After a failed inspection, the disk may have more than the inventory says.
+        match self.inventory.storage.read_archive_plan(round)? {
+            Some(stored) if AbandonedDocuments::from(&stored) >= actual => Ok(()),
+            _ => self.inventory.storage.store_plan(round, &plan),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_committee;
+
+    /// Nodes 1 to 13 stay, and nodes 14 to 21 of the running committee are new firms.
+    #[test]
+    fn confirmation_needs_a_blocking_minority_of_the_round_or_a_weak_quorum_of_confirmers() {
+        let raise_threshold = |committee: Committee| {
+            let mut file = committee.file().clone();
+            file.threshold = 14;
+            Committee::new(file).unwrap()
+        };
+        let earlier = raise_threshold(create_committee(&Vec::from_iter(1..=21), 1));
+        let running = raise_threshold(create_committee(
+            &Vec::from_iter((1..=13).chain(22..=29)),
+            2,
+        ));
+        for (nodes, state, expected) in [
+            (1..=7, Abandonment::Declared, false),
+            (1..=8, Abandonment::Declared, true),
+            (7..=21, Abandonment::Declared, false),
+            (16..=21, Abandonment::Confirmed, false),
+            (15..=21, Abandonment::Confirmed, true),
+        ] {
+            let states = Vec::from_iter(nodes.map(|node| (NodeId(node), state)));
+            let actual = is_abandonment_confirmed(&running, &earlier, &states);
+            assert_eq!(actual, expected, "{states:?}");
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The rounds that a committee left open when it was replaced (`docs/spec/storage.md`, "Abandoned rounds").
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{RoundId, Timestamp};
+
+use super::Storage;
+use super::files::{PathContext, Series, allow_missing, check_existence};
+use super::record::RecordCodec;
+
+const FILE_PREFIX: &str = "abandoned";
+
+/// What a node knows about an earlier committee's round of which it has no checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Abandonment {
+    /// This node has left the round while it was open. It may have ended on other nodes.
+    Declared,
+    /// So many nodes have left it that it cannot have ended.
+    Confirmed,
+}
+
+/// By round, the state and the wall time at which this node first stored one.
+pub(super) type Abandonments = BTreeMap<RoundId, (Abandonment, Timestamp)>;
+
+pub(super) fn read_abandonments(key_directory: &Path, codec: RecordCodec) -> Result<Abandonments> {
+    let (files, mut entries) = (Series::new(key_directory, FILE_PREFIX), BTreeMap::new());
+    for number in files.list_numbers()? {
+        let path = files.get_path(number);
+        if let Some(bytes) = codec.read_single_record(&path)? {
+            let entry = decode_versioned(&bytes)
+                .with_context(|| format!("cannot decode {}", path.display()))?;
+            entries.insert(RoundId(number), entry);
+        }
+    }
+    Ok(entries)
+}
+
+impl Storage {
+    fn get_abandonment_path(&self, round: RoundId) -> PathBuf {
+        Series::new(&self.key_rounds.directory, FILE_PREFIX).get_path(round.0)
+    }
+
+    /// Applies the setting `abandoned_round`. It has no effect unless `round` is an earlier committee's, and
+    /// this node has files of it but no checkpoint. Call it before [`Self::open_round`] erases its keys.
+    pub fn declare_abandonment(&self, round: RoundId, now: Timestamp) -> Result<()> {
+        let is_open = self.can_be_abandoned(round)
+            && (check_existence(&self.data_rounds.get_path(round.0))?
+                || check_existence(&self.key_rounds.get_path(round.0))?);
+        match is_open {
+            true => self.store_abandonment(round, Abandonment::Declared, now),
+            false => Ok(()),
+        }
+    }
+
+    /// Durably raises the state of `round` to at least `state`. Calls must not overlap.
+    pub fn store_abandonment(
+        &self,
+        round: RoundId,
+        state: Abandonment,
+        now: Timestamp,
+    ) -> Result<()> {
+        let entry = match self.abandonments.read().get(&round) {
+            Some((stored, _)) if *stored >= state => return Ok(()),
+            Some((_, time)) => (state, *time),
+            None => (state, now),
+        };
+        let path = self.get_abandonment_path(round);
+        (self.codec).replace_single_record(&path, &encode_versioned(&entry))?;
+        self.abandonments.write().insert(round, entry);
+        Ok(())
+    }
+
+    /// Deletes the state of `round`, which its checkpoint has overruled.
+    pub(super) fn delete_abandonment(&self, round: RoundId) -> Result<()> {
+        if self.abandonments.write().remove(&round).is_some() {
+            let path = self.get_abandonment_path(round);
+            allow_missing(fs::remove_file(&path)).with_path("delete", &path)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether `round` is an earlier committee's, and has no checkpoint on this node.
+    pub fn can_be_abandoned(&self, round: RoundId) -> bool {
+        round < self.committee.file().first_round && self.get_checkpoint(round).is_none()
+    }
+
+    pub fn get_abandonment(&self, round: RoundId) -> Option<Abandonment> {
+        let (state, _) = *self.abandonments.read().get(&round)?;
+        self.can_be_abandoned(round).then_some(state)
+    }
+
+    pub fn is_abandoned(&self, round: RoundId) -> bool {
+        self.get_abandonment(round) == Some(Abandonment::Confirmed)
+    }
+
+    /// Returns the start of the retention period of `round`, if it is abandoned.
+    pub(super) fn get_abandonment_time(&self, round: RoundId) -> Option<Timestamp> {
+        let (_, time) = *self.abandonments.read().get(&round)?;
+        self.is_abandoned(round).then_some(time)
+    }
+
+    pub fn list_abandoned_rounds(&self) -> Vec<RoundId> {
+        let mut rounds = Vec::from_iter(self.abandonments.read().keys().copied());
+        rounds.retain(|round| self.is_abandoned(*round));
+        rounds
+    }
+}
