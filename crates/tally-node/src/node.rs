@@ -29,6 +29,7 @@ use crate::transport::{PeerThread, PeerTls, Transport};
 use crate::workers::Workers;
 
 const RETENTION_INTERVAL: Duration = Duration::from_secs(10);
+const SUCCESSION_KEY_INTERVAL: Duration = Duration::from_secs(2);
 const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The file descriptors that API connections leave for peers, handshakes and storage.
 const RESERVED_DESCRIPTORS: u64 = 2048;
@@ -227,6 +228,7 @@ impl Node {
         );
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         start_api_tasks(&config, node, &api, api_tls.as_ref())?;
+        tokio::spawn(monitor_succession_key(api.clone()));
         tokio::spawn(enforce_retention(api, retention_period));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
@@ -402,5 +404,20 @@ async fn enforce_retention(api: Arc<Api>, period: Duration) {
             }
         }
         tokio::time::sleep(RETENTION_INTERVAL).await;
+    }
+}
+
+/// Notices a succession key that is restored or lost while the node runs.
+async fn monitor_succession_key(api: Arc<Api>) {
+    loop {
+        tokio::time::sleep(SUCCESSION_KEY_INTERVAL).await;
+        let api = api.clone();
+        let result = run_blocking(move || api.storage.check_succession_key(&api.identity));
+        if let Err(error) = result.await {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "cannot read the succession keys"
+            );
+        }
     }
 }

@@ -9,6 +9,7 @@ use crate::storage::Storage;
 #[derive(Default)]
 pub(crate) struct SuccessionProgress {
     has_signed: bool,
+    is_awaiting_key: bool,
     signature_count: usize,
 }
 
@@ -23,14 +24,17 @@ impl SuccessionProgress {
         let Some(succession) = replica.get_succession() else {
             return Ok(());
         };
-        if !std::mem::replace(&mut self.has_signed, true) {
+        if !(self.has_signed || self.is_awaiting_key && storage.is_succession_key_missing()) {
             let (node, digest) = (replica.node(), *succession.candidate.digest());
             if succession.signatures.iter().any(|entry| entry.0 == node) {
-                return Ok(());
-            }
-            match storage.find_succession_key(node, &config.identity)? {
-                Some(key) => replica.add_successor_signature(key.sign(&digest)),
-                None => tracing::warn!("cannot sign the successor without the succession key"),
+                self.has_signed = true;
+            } else if let Some(key) = storage.find_succession_key(node, &config.identity)? {
+                replica.add_successor_signature(key.sign(&digest));
+                self.has_signed = true;
+            } else {
+                tracing::warn!("cannot sign the successor without the succession key");
+                storage.check_succession_key(&config.identity)?;
+                self.is_awaiting_key = true;
             }
             return Ok(());
         }

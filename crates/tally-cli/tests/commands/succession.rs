@@ -557,6 +557,33 @@ fn successor_that_cannot_be_signed_or_cannot_serve_earlier_rounds_is_not_approve
 }
 
 #[test]
+fn succession_key_that_is_restored_after_the_start_signs_the_successor() {
+    let mut workspace = cancel_first_round();
+    let (_, approve) = workspace.prepare_successor(&[1, 2, 3], "exchange.key", 2);
+    let move_keys = |workspace: &Workspace, source: &str, target: &str| {
+        for directory in ["keys-1", "keys-2"].map(|name| workspace.get_path(name)) {
+            fs::rename(directory.join(source), directory.join(target)).unwrap();
+        }
+    };
+    let wait_for_key_states = |workspace: &Workspace, is_missing: bool| {
+        for node in [1, 2] {
+            wait_until(|| {
+                (workspace.get_node_status(node)["lacks_succession_key"] == is_missing)
+                    .then_some(())
+            });
+        }
+    };
+    move_keys(&workspace, "succession-0", "backup");
+    workspace.restart_nodes(&[1, 2]);
+    wait_for_key_states(&workspace, true);
+    move_keys(&workspace, "backup", "succession-0");
+    wait_for_key_states(&workspace, false);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    // A node erases its key once it has stored the certified successor.
+    wait_until(|| (!workspace.get_path("keys-3/succession-0").exists()).then_some(()));
+}
+
+#[test]
 fn firm_is_replaced_before_the_first_round() {
     let mut workspace = Workspace::new();
     workspace.start_committee(|_, _| ());

@@ -66,7 +66,7 @@ impl Api {
             .ended_rounds
             .retain(|ended| ended.round < status.round);
         status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled);
-        status.lacks_succession_key = self.storage.lacks_succession_key;
+        status.lacks_succession_key = self.storage.lacks_succession_key();
         status.alarms.extend(self.metrics.alarms.list_active());
         let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
         let snapshot = Snapshot {

@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_protocol::{Committee, NodeId, RoundId, SigningKey};
 
+use super::Storage;
 use super::files::{PathContext, allow_missing, replace_file};
-use super::{Storage, SuccessionKeys};
 
 const FILE_NAME: &str = "committees.toml";
 const CHECKSUM_PREFIX: &str = "\n# BLAKE3: ";
@@ -97,14 +97,31 @@ impl Storage {
     ) -> Result<Option<SigningKey>> {
         match self.committee.get_succession_key(node) {
             Some(public_key) if public_key != identity.public_key() => {
-                self.get_succession_keys().find_key(&public_key)
+                self.succession_keys.find_key(&public_key)
             }
             _ => Ok(Some(identity.clone())),
         }
     }
 
-    fn get_succession_keys(&self) -> SuccessionKeys {
-        SuccessionKeys::new(&self.key_rounds.directory)
+    /// Looks for the succession key of the node with `identity`, for [`Self::lacks_succession_key`].
+    pub fn check_succession_key(&self, identity: &SigningKey) -> Result<()> {
+        if let Some(node) = self.committee.find_node(&identity.public_key()) {
+            let is_missing = self.find_succession_key(node, identity)?.is_none();
+            self.is_succession_key_missing
+                .store(is_missing, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Returns the result of the last [`Self::check_succession_key`].
+    pub fn is_succession_key_missing(&self) -> bool {
+        self.is_succession_key_missing.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether this node could sign no successor at the last check, and has not stored a
+    /// certified one.
+    pub fn lacks_succession_key(&self) -> bool {
+        self.is_succession_key_missing() && self.chain.read().0.id() == self.committee.id()
     }
 
     /// Notes that a quorum runs this committee, and erases the succession keys of earlier ones. Without a
@@ -114,7 +131,7 @@ impl Storage {
             return Ok(());
         }
         let chain = self.chain.upgradable_read();
-        self.get_succession_keys().erase_retired_keys(&chain.0)
+        self.succession_keys.erase_retired_keys(&chain.0)
     }
 
     /// Durably replaces the chain with what `update` makes of it, and then erases the succession
@@ -131,7 +148,7 @@ impl Storage {
             &[&text, format_checksum(&text).as_bytes()],
         )?;
         if updated.succession().is_some() || self.is_confirmed.load(Ordering::Relaxed) {
-            self.get_succession_keys().erase_retired_keys(&updated)?;
+            self.succession_keys.erase_retired_keys(&updated)?;
         }
         chain.with_upgraded(|chain| *chain = (updated, text));
         Ok(())

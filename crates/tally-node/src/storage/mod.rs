@@ -88,8 +88,8 @@ pub(crate) struct OpenRound {
 /// Both directories of one node, locked against other processes.
 pub(crate) struct Storage {
     committee: Committee,
-    /// Whether this node can sign no successor, and has not stored a certified one.
-    pub lacks_succession_key: bool,
+    succession_keys: SuccessionKeys,
+    is_succession_key_missing: AtomicBool,
     /// The known committees, and their stored text.
     chain: RwLock<(Committee, Bytes)>,
     /// Locked while a file of standings is written or opened.
@@ -141,8 +141,9 @@ impl Storage {
             .collect::<Result<_, _>>()
             .context("cannot read a stored checkpoint")?;
         endings.sort_by_key(Ending::round);
-        let mut storage = Self {
-            lacks_succession_key: false,
+        let storage = Self {
+            succession_keys: SuccessionKeys::new(key_directory),
+            is_succession_key_missing: AtomicBool::new(false),
             committee: committee.clone(),
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
@@ -162,10 +163,7 @@ impl Storage {
         };
         storage.reconcile_endings()?;
         storage.update_chain(Committee::clone)?;
-        if let Some(node) = committee.find_node(&identity.public_key()) {
-            storage.lacks_succession_key = storage.get_chain().id() == committee.id()
-                && storage.find_succession_key(node, identity)?.is_none();
-        }
+        storage.check_succession_key(identity)?;
         Ok(storage)
     }
 

@@ -1,27 +1,36 @@
 //! The keys with which a node signs its committee's successor.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tally_protocol::key_file::{create_key_file, read_key_file};
 use tally_protocol::{Committee, PublicKey, SigningKey};
 
 use super::files::{Series, erase_file, sync_directory};
 
 /// The files `succession-K` of a key directory. A firm has two while its committee is replaced.
-pub struct SuccessionKeys(Series);
+pub struct SuccessionKeys {
+    files: Series,
+    /// The unusable files that have been logged.
+    ignored_paths: Mutex<BTreeSet<PathBuf>>,
+}
 
 impl SuccessionKeys {
     /// Names the keys of `key_directory`.
     pub fn new(key_directory: &Path) -> Self {
-        Self(Series::new(key_directory, "succession"))
+        Self {
+            files: Series::new(key_directory, "succession"),
+            ignored_paths: Mutex::default(),
+        }
     }
 
     /// Returns the keys, oldest first. An interrupted erasure leaves a file that is no key.
     fn read_keys(&self) -> Result<impl DoubleEndedIterator<Item = (PathBuf, SigningKey)>> {
         let mut keys = Vec::new();
-        for path in self.0.list_paths()? {
+        for path in self.files.list_paths()? {
             match read_key_file(&path) {
                 Ok(key) => keys.push((path, key)),
                 Err(error)
@@ -30,7 +39,9 @@ impl SuccessionKeys {
                         ErrorKind::InvalidData | ErrorKind::PermissionDenied
                     ) =>
                 {
-                    tracing::warn!(%error, "ignored a succession key")
+                    if self.ignored_paths.lock().insert(path) {
+                        tracing::warn!(%error, "ignored a succession key")
+                    }
                 }
                 Err(error) => return Err(error.into()),
             }
@@ -40,9 +51,9 @@ impl SuccessionKeys {
 
     /// Durably stores `key` as the latest one.
     pub fn add_key(&self, key: &SigningKey) -> Result<()> {
-        let last = self.0.list_numbers()?.pop();
+        let last = self.files.list_numbers()?.pop();
         let path = self
-            .0
+            .files
             .get_path(last.map_or(0, |last| last.saturating_add(1)));
         Ok(create_key_file(&path, key)?)
     }
@@ -58,16 +69,18 @@ impl SuccessionKeys {
         Ok(keys.find(|key| key.public_key() == *public_key))
     }
 
-    /// Erases the keys that only earlier committees of `chain` have.
+    /// Erases the latest key that a committee of `chain` has and all older ones, except the key of the
+    /// latest committee. A committee that was replaced before its first round is not in `chain`.
     pub(crate) fn erase_retired_keys(&self, chain: &Committee) -> Result<()> {
-        for (path, key) in self.read_keys()? {
-            let has_key = |committee: &Committee| {
-                let mut nodes = committee.nodes().iter();
-                nodes.any(|node| committee.get_succession_key(node) == Some(key.public_key()))
-            };
-            if !has_key(chain) && chain.list_chain().any(has_key) {
+        let has_key = |committee: &Committee, key: &SigningKey| {
+            let mut nodes = committee.nodes().iter();
+            nodes.any(|node| committee.get_succession_key(node) == Some(key.public_key()))
+        };
+        let is_used = |key: &SigningKey| chain.list_chain().any(|link| has_key(link, key));
+        for (path, key) in self.read_keys()?.rev().skip_while(|(_, key)| !is_used(key)) {
+            if !has_key(chain, &key) {
                 erase_file(&path)?;
-                sync_directory(&self.0.directory)?;
+                sync_directory(&self.files.directory)?;
                 tracing::info!(path = %path.display(), "erased a succession key");
             }
         }

@@ -626,39 +626,26 @@ fn create_committee_with_succession_key(secret: &SigningKey) -> Committee {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a replaced committee keeps its succession key")]
-fn known_issue_committee_that_is_replaced_before_its_first_round_keeps_its_key() {
-    let (disk, secret) = (Disk::new(), create_key(9));
-    let first = create_committee_with_succession_key(&secret);
+fn committee_that_is_replaced_before_its_first_round_loses_its_succession_key() {
+    let (disk, secrets) = (Disk::new(), [9, 10, 11].map(create_key));
+    let first = create_committee_with_succession_key(&secrets[0]);
     drop(disk.open_as(1, &first).unwrap());
     let keys = SuccessionKeys::new(&disk.get_path("keys"));
-    keys.add_key(&secret).unwrap();
-    let second = create_committee(&[1, 2, 4], 1).continue_chain(&first);
-    disk.open_as(1, &second)
-        .unwrap()
-        .confirm_committee()
-        .unwrap();
-    assert!(
-        keys.find_key(&secret.public_key()).unwrap().is_none(),
-        "known issue: a replaced committee keeps its succession key"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a restored succession key counts as lost")]
-fn known_issue_succession_key_that_is_restored_after_the_start_counts_as_lost() {
-    let (disk, secret) = (Disk::new(), create_key(9));
-    let storage = disk
-        .open_as(1, &create_committee_with_succession_key(&secret))
-        .unwrap();
-    assert!(storage.lacks_succession_key);
-    SuccessionKeys::new(&disk.get_path("keys"))
-        .add_key(&secret)
-        .unwrap();
-    assert!(
-        !storage.lacks_succession_key,
-        "known issue: a restored succession key counts as lost"
-    );
+    secrets.iter().for_each(|key| keys.add_key(key).unwrap());
+    let find_keys = || {
+        secrets
+            .each_ref()
+            .map(|key| keys.find_key(&key.public_key()).unwrap().is_some())
+    };
+    let mut file = create_committee_with_succession_key(&secrets[1])
+        .file()
+        .clone();
+    file.members[2].public_key = create_key(4).public_key();
+    let second = Committee::new(file).unwrap().continue_chain(&first);
+    let storage = disk.open_as(1, &second).unwrap();
+    assert_eq!(find_keys(), [true; 3]);
+    storage.confirm_committee().unwrap();
+    assert_eq!(find_keys(), [false, true, true]);
 }
 
 #[test]
@@ -687,7 +674,7 @@ fn start_with_an_uncertified_successor_can_be_undone_until_a_quorum_runs_it() {
         storage
     };
     drop(start_node(&second));
-    assert!(!start_node(&first).lacks_succession_key);
+    assert!(!start_node(&first).lacks_succession_key());
     assert!(disk.get_path(SEGMENT).exists());
     start_node(&second).confirm_committee().unwrap();
     assert!(!disk.get_path("keys/succession-0").exists());
