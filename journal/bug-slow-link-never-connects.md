@@ -1,10 +1,12 @@
-# A node with a round trip time of 8 s never connects
+# A node with a round trip time of 8 s never connected
 
-**Open.** A model found it by testing node processes, in 3 of 3 runs. At 4 s the node connected.
+A model found it by testing node processes, in 3 of 3 runs. At 4 s the node connected.
 
-**Cause.** The name lookup and the handshakes of TCP and TLS share a timeout of 15 s, which never grows. Such a node is as good as stopped.
+**Cause.** The name lookup and the handshakes of TCP and TLS shared a timeout of 15 s.
 
-**Fix to try.** Start the timeout after the lookup, and double it after each timeout. The acceptor's timeout would have to grow too, which lets outsiders hold its
-connections for longer, and [attempts](bug-dial-attempts-multiply.md) would have to start less often. It was not attempted.
+**Fix.** One attempt of a link at a time has 45 s. Giving that to [all attempts](bug-dial-attempts-multiply.md) would triple the sockets in a split; this adds one per link.
+The acceptor waits for only one round trip, so its 15 s stay, and outsiders can hold its connections no longer than before. That limits the round trip to 15 s.
 
-**Expected failure:** `known_issue_handshake_of_sixteen_seconds_never_completes` in `tally-node`.
+Such a node still cannot backfill, since it waits only 2 s for its peers' reports.
+
+**Test:** `handshake_of_sixteen_seconds_completes` in `tally-node`.

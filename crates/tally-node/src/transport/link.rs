@@ -10,7 +10,7 @@ use rustls::pki_types::ServerName;
 use tally_protocol::NodeId;
 use tally_protocol::api::{Alarm, AlarmKind};
 use tokio::sync::{Notify, Semaphore, mpsc};
-use tokio::task::JoinSet;
+use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsConnector;
 
@@ -29,6 +29,9 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The longest time between the starts of two attempts. They overlap, so that one that was lost in
 /// a partition does not delay the reconnection by [`HANDSHAKE_TIMEOUT`].
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The timeout of one attempt at a time, which leaves [`HANDSHAKE_TIMEOUT`] each for the name lookup, TCP
+/// and TLS. If all attempts had it, a partition would hold three times as many sockets.
+const LONG_DIAL_TIMEOUT: Duration = HANDSHAKE_TIMEOUT.saturating_mul(3);
 /// The most that one system call writes. Each call ends in a partial segment, so rustls's default of
 /// 64 KiB sends more packets.
 const TLS_BUFFER_SIZE: usize = 512 << 10;
@@ -167,6 +170,7 @@ impl Link {
     /// Dials until a handshake succeeds. Each new attempt drops the frames queued before it.
     async fn connect(self: &Arc<Self>) -> Stream {
         let mut attempts = JoinSet::new();
+        let mut long_attempt = None;
         let mut retry_delay = MIN_RETRY_DELAY;
         let mut last_error = String::new();
         let mut next_attempt = Instant::now();
@@ -178,7 +182,12 @@ impl Link {
                         .dropped_messages
                         .inc_by(self.queue.clear() as u64);
                 }
-                attempts.spawn(timeout(HANDSHAKE_TIMEOUT, self.clone().dial()));
+                let attempt = self.clone().dial();
+                if long_attempt.as_ref().is_none_or(AbortHandle::is_finished) {
+                    long_attempt = Some(attempts.spawn(timeout(LONG_DIAL_TIMEOUT, attempt)));
+                } else {
+                    attempts.spawn(timeout(HANDSHAKE_TIMEOUT, attempt));
+                }
                 next_attempt = Instant::now() + MAX_RETRY_DELAY;
             }
             tokio::select! {

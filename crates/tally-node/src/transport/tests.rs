@@ -339,8 +339,7 @@ async fn failed_attempt_is_not_replaced_early_while_another_is_pending() {
 
 /// A proxy stands for the two round trips of 8 s that the handshakes of TCP and TLS would take.
 #[tokio::test]
-#[should_panic(expected = "known issue: the handshake timeout never grows")]
-async fn known_issue_handshake_of_sixteen_seconds_never_completes() {
+async fn handshake_of_sixteen_seconds_completes() {
     let (receiver, proxy) = (
         Endpoint::start(2, bind_loopback().await, &[]),
         bind_loopback().await,
@@ -361,10 +360,7 @@ async fn known_issue_handshake_of_sixteen_seconds_never_completes() {
         }
     });
     let connection = timeout(Duration::from_secs(40), sender.wait_for_connections(2)).await;
-    assert!(
-        connection.is_ok(),
-        "known issue: the handshake timeout never grows"
-    );
+    assert!(connection.is_ok(), "no attempt outlasted the handshake");
 }
 
 async fn exchange_messages(first: &Endpoint, second: &Endpoint) {
