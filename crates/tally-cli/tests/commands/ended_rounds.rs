@@ -160,6 +160,28 @@ fn old_rounds_survive_the_replacement_of_every_data_disk() {
 }
 
 #[test]
+fn replaced_disk_calls_a_bid_late_although_only_one_peer_keeps_the_round() {
+    let mut workspace = run_first_round();
+    for node in [3, 4] {
+        let mut config = workspace.load_config(node);
+        config.retention.period_days = 0;
+        workspace.write_file(&format!("node-{node}.toml"), config.to_toml().unwrap());
+        workspace.wait_for_readiness(node);
+    }
+    workspace.run_as_operators("node export --round 1 --archive 1.archive", &[3, 4], 0);
+    workspace.restart_nodes(&[3, 4]);
+    for node in [3, 4] {
+        let path = workspace.get_path(&format!("data-{node}/round-1/batches-0"));
+        wait_until(|| (!path.exists()).then_some(()));
+    }
+    for node in [1, 2] {
+        workspace.replace_data_disks([node]);
+        let verdicts = workspace.query_verdicts(node, 1, &json!(["0".repeat(64)]));
+        assert_eq!(verdicts, json!(["late"]));
+    }
+}
+
+#[test]
 fn download_never_replaces_an_export_that_has_more() {
     let workspace = run_first_round();
     workspace.run_as_operators("node export --round 1 --archive round-1.archive", &[1], 0);

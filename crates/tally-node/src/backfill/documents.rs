@@ -24,6 +24,7 @@ impl Client {
             manifest_holders.union(holders).union(ending_holders),
         );
         self.attempt_part(round, Part::Documents, offers, || {
+            self.restore_block_count(round, reports)?;
             let try_sources = |sources, requires_manifest| {
                 self.try_sources(round, "documents", sources, |peer| {
                     self.restore_documents(round, peer, requires_manifest, reports.end_time)

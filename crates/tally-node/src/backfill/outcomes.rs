@@ -1,6 +1,7 @@
 //! Restores the receipts of a round whose archive this node has: from its peers' certified blocks,
 //! from its own log, and by collecting new signatures.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use tally_protocol::{Certificate, NodeId, NodeSet, RoundId};
 use tally_replica::{CacheWrite, OutcomeMerger};
 
 use super::attempts::Part;
-use super::client::{Client, TRANSFER_TIMEOUT};
+use super::client::{Client, STATE_TIMEOUT, TRANSFER_TIMEOUT};
 use super::inspection::RoundState;
 use super::protocol::{ArchiveState, MAX_REQUESTED_SIGNATURES, Query, Reply};
 use super::reports::Reports;
@@ -62,8 +63,36 @@ impl Client {
                 repair.collect_signatures(signers)?;
             }
             stored.files.cache.sync()?;
-            Ok(repair.has_written)
+            Ok(self.restore_block_count(round, reports)? || repair.has_written)
         });
+    }
+
+    /// Stores the block count that a weak quorum reports, unless this node has one. Returns whether it
+    /// has stored one.
+    pub fn restore_block_count(&self, round: RoundId, reports: &Reports) -> Result<bool> {
+        let (storage, weak_quorum) = (
+            &self.inventory.storage,
+            self.inventory.committee.weak_quorum(),
+        );
+        if storage.read_block_count(round)?.is_some() {
+            return Ok(false);
+        }
+        let (peers, mut reporters) = (
+            reports.select_by_summary(|_| true),
+            BTreeMap::<u32, usize>::new(),
+        );
+        for (_, reply) in self.ask_peers(peers, round, Query::BlockCount, STATE_TIMEOUT) {
+            if let Reply::BlockCount(Some(block_count)) = reply {
+                *reporters.entry(block_count).or_default() += 1;
+            }
+        }
+        match reporters
+            .into_iter()
+            .find(|(_, peer_count)| *peer_count >= weak_quorum)
+        {
+            Some((block_count, _)) => storage.store_block_count(round, block_count).map(|()| true),
+            None => Ok(false),
+        }
     }
 }
 

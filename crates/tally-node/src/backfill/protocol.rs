@@ -52,6 +52,8 @@ pub(super) enum Query {
     Abandonment,
     /// Like [`Self::Documents`], for an abandoned round and so without a checkpoint.
     AbandonedDocuments(u32),
+    /// The final number of blocks with outcomes.
+    BlockCount,
 }
 
 /// The variant of the [`Query`]. An empty list ends the plan or the outcomes.
@@ -75,6 +77,7 @@ pub(super) enum Reply {
     OutcomeSignatures(NodeId, Vec<Option<Signature>>),
     Selection(Box<SelectionState>),
     Abandonment(Box<AbandonmentReport>),
+    BlockCount(Option<u32>),
 }
 
 /// What a node knows about the end of an earlier committee's round.

@@ -119,6 +119,7 @@ impl Server {
             Query::AbandonedDocuments(offset) => {
                 self.read_abandoned_documents(storage, round, offset)
             }
+            Query::BlockCount => Some(Reply::BlockCount(storage.read_block_count(round).ok()?)),
             Query::Notices(start) => self.read_notices(storage, round, start),
             Query::Openings => storage.read_openings(round).ok()?.map(Reply::Openings),
             _ => self.read_archive_part(inventory, request),

@@ -22,11 +22,10 @@ use super::record::{HEADER_SIZE, Header, RecordCodec};
 
 const OUTCOMES_FILE_NAME: &str = "outcomes";
 const CERTIFICATES_FILE_NAME: &str = "certificates";
-const BLOCK_COUNT_FILE_NAME: &str = "block-count";
+pub(super) const BLOCK_COUNT_FILE_NAME: &str = "block-count";
 pub(super) const SNAPSHOT_FILE_NAME: &str = "snapshot";
-/// The files that retention deletes.
-pub(super) const FILE_NAMES: [&str; 4] = [
-    BLOCK_COUNT_FILE_NAME,
+/// The files that retention deletes. The block count stays, for the peers that keep the round for longer.
+pub(super) const FILE_NAMES: [&str; 3] = [
     OUTCOMES_FILE_NAME,
     CERTIFICATES_FILE_NAME,
     SNAPSHOT_FILE_NAME,

@@ -8,6 +8,7 @@ use tally_protocol::{Certificate, Checkpoint, PublishedEnding, RoundId};
 use tally_replica::{ArchivePlan, BatchSource};
 
 use super::Storage;
+use super::cache::BLOCK_COUNT_FILE_NAME;
 use super::files::create_directory;
 
 impl Storage {
@@ -24,6 +25,30 @@ impl Storage {
             .read_archive_plan(round)?
             .zip(self.get_checkpoint(round));
         Ok(stored.filter(|(plan, checkpoint)| plan.has_documents(&checkpoint.statement)))
+    }
+
+    fn get_block_count_path(&self, round: RoundId) -> PathBuf {
+        self.data_rounds
+            .get_path(round.0)
+            .join(BLOCK_COUNT_FILE_NAME)
+    }
+
+    /// Returns the final number of blocks with outcomes in `round`, if this node knows it.
+    pub fn read_block_count(&self, round: RoundId) -> Result<Option<u32>> {
+        let bytes = self
+            .codec
+            .read_single_record(&self.get_block_count_path(round))?;
+        let block_count = bytes.map(|bytes| decode_versioned(&bytes)).transpose();
+        block_count.context("cannot read a round's block count")
+    }
+
+    /// Durably stores the `block_count` of the ended `round`.
+    pub fn store_block_count(&self, round: RoundId, block_count: u32) -> Result<()> {
+        create_directory(&self.data_rounds.get_path(round.0))?;
+        (self.codec).replace_single_record(
+            &self.get_block_count_path(round),
+            &encode_versioned(&block_count),
+        )
     }
 
     /// Returns the ending that [`Self::store_ending`] has stored.
