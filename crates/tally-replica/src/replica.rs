@@ -554,7 +554,10 @@ impl Replica {
         secrets.enter_attempt(context, ledger.key_generation.attempt);
         let has_result = self.checkpointer.get_result(context).is_some()
             || decryption.endorsements.certificate().is_some();
-        if ledger.is_cancelled() || has_result {
+        // Records count only once they are synced, so a stalled disk hides the result and a cancellation.
+        let is_reported_over = context.is_stalled(crate::Directory::Data)
+            && self.status_certifier.is_decryption_over(context);
+        if ledger.is_cancelled() || has_result || is_reported_over {
             secrets.erase(context);
             self.repair.cancel_attempt();
         }
@@ -622,6 +625,9 @@ impl Replica {
         if let Some(certificate) = end {
             tracing::info!(round = %certificate.statement.round, "the round has ended");
             self.serve_clients(Ingress::respond_to_all);
+            // The host erases the round's keys only after a sync of the data directory.
+            self.secrets.erase(&mut self.context);
+            self.repair.cancel_attempt();
             self.context.push_action(Action::EndRound(certificate));
             self.has_ended = true;
         }

@@ -42,6 +42,14 @@ impl StatusCertifier {
         }
     }
 
+    /// Returns whether a weak quorum reports that the round has a result or is cancelled.
+    pub fn is_decryption_over(&self, context: &Context) -> bool {
+        let reports = self.peers.values().filter(|signed| {
+            signed.statement.round == context.round && signed.statement.phase > Phase::Decrypting
+        });
+        reports.count() >= context.committee().weak_quorum()
+    }
+
     /// Signs this node's `status` if it is new, and certifies it once enough peers have the same.
     pub fn update_status(&mut self, context: &Context, status: RoundStatus) {
         self.own.take_if(|own| own.statement != status);
@@ -84,6 +92,24 @@ impl StatusCertifier {
 mod tests {
     use super::*;
     use crate::harness::Harness;
+
+    #[test]
+    fn decryption_is_over_only_by_the_reports_of_a_weak_quorum() {
+        let (node, _) = Harness::start_voting();
+        let (context, own) = (&node.replica.context, node.replica.get_round_status());
+        let mut certifier = StatusCertifier::default();
+        for (phase, peers, expected) in [
+            (Phase::Decrypting, 2..=21, false),
+            (Phase::Claiming, 2..=7, false),
+            (Phase::Concluding, 8..=8, true),
+        ] {
+            for peer in peers {
+                let signed = Arc::new(node.sign(peer, RoundStatus { phase, ..own }));
+                certifier.handle_status(context, NodeId(peer), &signed);
+            }
+            assert_eq!(certifier.is_decryption_over(context), expected, "{phase:?}");
+        }
+    }
 
     #[test]
     fn node_without_the_result_relays_that_a_weak_quorum_has_it() {

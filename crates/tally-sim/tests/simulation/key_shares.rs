@@ -1,5 +1,7 @@
 //! No loss of nodes or key shares blocks the committee for ever.
 
+use tally_history::ERASURE_TIMEOUT;
+use tally_replica::Directory;
 use tally_sim::{
     Damage, Fault, FaultEnd, MaliciousBehaviour, Milestone, Report, RoundPlan, Scenario,
     select_nodes,
@@ -149,4 +151,21 @@ fn repair_ends_although_a_needed_helper_is_slow() {
         );
     scenario.rounds[0].bidding_period_ms = 30_000;
     assert!(run_to_result(&scenario).repair_request_count > 1);
+}
+
+#[test]
+fn node_with_a_stalled_data_disk_erases_its_key_share() {
+    for sync_delay_ms in [0, 60_000] {
+        let disk = Fault::SlowDisk(select_nodes([4]), Directory::Data, sync_delay_ms);
+        let scenario = Scenario::new(1, 4, 3).with_fault(
+            Milestone::Close.offset_by(-1_000),
+            FaultEnd::After(40_000),
+            disk,
+        );
+        let delay = run_to_result(&scenario).max_erasure_delay;
+        assert!(
+            delay < ERASURE_TIMEOUT,
+            "{delay:?} with syncs of {sync_delay_ms} ms"
+        );
+    }
 }

@@ -1,11 +1,9 @@
-//! Open bugs of the close, of uploads and of erasure. Each test states the expected behaviour, and fails. Where a
+//! Open bugs of the close and of uploads. Each test states the expected behaviour, and fails. Where a
 //! test has a control run without the trigger, that run must pass.
 
 use std::time::Duration;
 
-use tally_history::ERASURE_TIMEOUT;
 use tally_protocol::NodeId;
-use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Proposal, Shares};
 use tally_sim::{
     Damage, Fault, FaultEnd, MaliciousBehaviour, Promise, Report, Scenario, select_nodes,
@@ -205,25 +203,6 @@ fn known_issue_closed_round_waits_for_one_stopped_holder() {
         run_scenario(&scenario).stall_count,
         0,
         "known issue: a quorum of live nodes can neither finish nor void the round"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a stalled data disk delays the erasure")]
-fn known_issue_node_with_a_stalled_data_disk_keeps_its_key_share() {
-    let measure_erasure_delay = |sync_delay_ms| {
-        let disk = Fault::SlowDisk(select_nodes([4]), Directory::Data, sync_delay_ms);
-        let scenario = Scenario::new(1, 4, 3).with_fault(
-            Close.offset_by(-1_000),
-            FaultEnd::After(40_000),
-            disk,
-        );
-        run_to_result(&scenario).max_erasure_delay
-    };
-    assert!(measure_erasure_delay(0) < ERASURE_TIMEOUT);
-    assert!(
-        measure_erasure_delay(60_000) < ERASURE_TIMEOUT,
-        "known issue: a stalled data disk delays the erasure"
     );
 }
 
