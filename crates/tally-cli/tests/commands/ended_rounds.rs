@@ -182,6 +182,32 @@ fn replaced_disk_calls_a_bid_late_although_only_one_peer_keeps_the_round() {
 }
 
 #[test]
+fn expired_round_is_not_missing_for_a_successor_with_one_remaining_firm() {
+    let mut workspace = Workspace::new();
+    workspace.start_committee(|_, config| config.retention.period_days = 0);
+    workspace.run_command("exchange cancel --round 1 --reason test", 0);
+    workspace.wait_for_round_everywhere(2);
+    workspace.wait_for_readiness(1);
+    workspace.run_as_operators("node export --round 1 --archive 1.archive", &[1], 0);
+    wait_until(|| (!workspace.get_path("data-1/round-1/batches-0").exists()).then_some(()));
+    NODES.into_iter().for_each(|node| workspace.stop_node(node));
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    workspace.assemble_firms(
+        &[1, 5, 6, 7],
+        "exchange.key",
+        "--first-round 2 --previous committee.toml",
+    );
+    workspace.restart_node(1);
+    (5..=7).for_each(|_| workspace.start_next_node());
+    for node in 5..=7 {
+        workspace.wait_for_readiness(node);
+        wait_until(|| {
+            (workspace.get_node_status(node)["missing_archives"] == json!([])).then_some(())
+        });
+    }
+}
+
+#[test]
 fn download_never_replaces_an_export_that_has_more() {
     let workspace = run_first_round();
     workspace.run_as_operators("node export --round 1 --archive round-1.archive", &[1], 0);

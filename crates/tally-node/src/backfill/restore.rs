@@ -63,9 +63,13 @@ impl Client {
             report.archive == ArchiveState::Expired
                 || is_past_period && report.summary.is_some_and(|summary| summary.is_exported)
         });
-        let has_expired = !matches!(state.archive, ArchiveState::Complete { .. })
-            && exporters.len() >= self.inventory.committee.weak_quorum()
-            && (is_past_period || sources.is_empty() && reports.by_peer.len() == self.peers.len());
+        let has_no_source = sources.is_empty() && reports.by_peer.len() == self.peers.len();
+        let is_exported = match exporters.len() >= self.inventory.committee.weak_quorum() {
+            true => is_past_period || has_no_source,
+            // Fewer than a weak quorum of the round's firms may have stayed.
+            false => has_no_source && self.has_all_remaining_members(round, exporters),
+        };
+        let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
         self.attempt_part(round, Part::Archive, (reports, sources), || {
             if has_expired && state.archive == ArchiveState::Missing {
                 return self.inventory.storage.mark_expired(round).map(|()| true);
@@ -81,6 +85,17 @@ impl Client {
             let try_group = |group| self.try_sources(round, "archive", group, restore_archive);
             Ok(!has_expired && groups.into_iter().any(try_group))
         });
+    }
+
+    /// Returns whether `nodes` has every peer that was in the committee of `round`, and there is one.
+    fn has_all_remaining_members(&self, round: RoundId, nodes: NodeSet) -> bool {
+        let chain = self.inventory.storage.get_chain();
+        let members = chain.get_round_committee(round).file().members.iter();
+        let remaining: NodeSet = members
+            .filter_map(|member| self.inventory.committee.find_node(&member.public_key))
+            .filter(|node| *node != self.node)
+            .collect();
+        !remaining.is_empty() && remaining.difference(nodes).is_empty()
     }
 
     /// Restores the archive that `peer` lays out, with whatever that lacks from the other `sources`.
