@@ -284,3 +284,32 @@ fn damage_that_a_read_finds_is_repaired_from_peers() {
         wait_until(|| (read_answers(&workspace) == expected).then_some(()));
     }
 }
+
+/// The audit verifies every bid again, which takes minutes in a full round.
+#[test]
+#[should_panic(expected = "known issue: a node audits the bids that it has verified")]
+fn known_issue_node_that_missed_only_the_claims_audits_the_whole_archive() {
+    let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
+    let wait_for_archive = |workspace: &Workspace| {
+        wait_until(|| {
+            (workspace.send_api_request(1, "/v1/rounds/1/archive", "").0 == 200).then_some(())
+        })
+    };
+    wait_for_archive(&workspace);
+    workspace.stop_node(1);
+    for node in 2..=4 {
+        wait_until(|| (workspace.get_node_status(node)["round"] == 2).then_some(()));
+    }
+    let log = fs::File::create(workspace.get_path("node-1.log")).unwrap();
+    let mut command = workspace.create_command("node --config node-1.toml --log info");
+    workspace.nodes[0] = command.stderr(log).spawn().unwrap();
+    workspace.wait_for_round_everywhere(2);
+    wait_for_archive(&workspace);
+    workspace.wait_for_readiness(1);
+    assert!(
+        !workspace
+            .read_text("node-1.log")
+            .contains("auditing a peer's archive"),
+        "known issue: a node audits the bids that it has verified"
+    );
+}

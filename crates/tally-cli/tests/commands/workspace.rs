@@ -13,7 +13,7 @@ use tempfile::TempDir;
 
 pub struct Workspace {
     directory: TempDir,
-    nodes: Vec<Child>,
+    pub nodes: Vec<Child>,
     ports: Vec<ReservedPort>,
 }
 

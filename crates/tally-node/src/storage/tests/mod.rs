@@ -615,6 +615,25 @@ fn torn_block_of_a_later_write_destroys_no_synced_record() {
     }
 }
 
+/// After a crash, a file system without ordered data can expose a deleted file's blocks in a new one.
+#[test]
+#[should_panic(expected = "known issue: a deleted log's record passes in another log")]
+fn known_issue_block_of_a_deleted_log_passes_as_intact() {
+    let disk = Disk::new();
+    write_group(&mut disk.open_round().key_store, [Write::Votes("a".into())]);
+    let blocks = fs::read(disk.get_path("keys/round-1/votes-0")).unwrap();
+    (disk
+        .open_storage()
+        .end_round(create_checkpoint(1), Timestamp(0)))
+    .unwrap();
+    assert!(disk.open_round().state.votes.is_empty());
+    fs::write(disk.get_path("keys/round-2/votes-0"), blocks).unwrap();
+    assert!(
+        disk.open_round().state.votes.is_empty(),
+        "known issue: a deleted log's record passes in another log"
+    );
+}
+
 /// Returns a committee of round 1 whose first node has the succession key `secret`.
 fn create_committee_with_succession_key(secret: &SigningKey) -> Committee {
     let mut file = create_committee(&[1, 2, 3], 1).file().clone();
