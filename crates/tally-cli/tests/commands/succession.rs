@@ -584,6 +584,21 @@ fn succession_key_that_is_restored_after_the_start_signs_the_successor() {
 }
 
 #[test]
+fn successor_is_not_reported_as_approved_before_the_log_has_that() {
+    let mut workspace = cancel_first_round();
+    let (_, approve) = workspace.prepare_successor(&[1, 2, 3], "exchange.key", 2);
+    workspace.wait_for_readiness(3);
+    [1, 2]
+        .into_iter()
+        .for_each(|node| workspace.stop_node(node));
+    workspace.assert_output(
+        &format!("{approve} --config node-3.toml"),
+        3,
+        "not in the log yet",
+    );
+}
+
+#[test]
 fn firm_is_replaced_before_the_first_round() {
     let mut workspace = Workspace::new();
     workspace.start_committee(|_, _| ());

@@ -195,6 +195,20 @@ pub async fn approve_proposal(
     let client = AdminClient::new(setup)?;
     let round = client.get_status().await?.node.round;
     client.send_command(Command::Approve(digest)).await?;
+    wait_for_approval(&client, round, digest).await?;
+    output.print_result(
+        &serde_json::json!({ "node": setup.node, "approved": digest }),
+        || format!("Node {} approves {digest}.", setup.node),
+    );
+    Ok(ExitStatus::Success)
+}
+
+/// Waits until the log of `round` has the node's approval of the proposal or successor `digest`.
+pub(super) async fn wait_for_approval(
+    client: &AdminClient<'_>,
+    round: tally_protocol::RoundId,
+    digest: Digest,
+) -> anyhow::Result<()> {
     let deadline = Instant::now() + APPROVAL_TIMEOUT;
     loop {
         let status = client.get_status().await?.node;
@@ -202,7 +216,7 @@ pub async fn approve_proposal(
         match proposals.find(|proposal| proposal.digest == digest) {
             // An adopted cancellation ends the round, and takes its proposals with it.
             None if status.round > round => break,
-            Some(proposal) if proposal.is_adopted || proposal.approvals.contains(&setup.node) => {
+            Some(proposal) if proposal.is_adopted || proposal.approvals.contains(&status.node) => {
                 break;
             }
             Some(proposal) if proposal.is_expired => {
@@ -218,9 +232,5 @@ pub async fn approve_proposal(
             }
         }
     }
-    output.print_result(
-        &serde_json::json!({ "node": setup.node, "approved": digest }),
-        || format!("Node {} approves {digest}.", setup.node),
-    );
-    Ok(ExitStatus::Success)
+    Ok(())
 }

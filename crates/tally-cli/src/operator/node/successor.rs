@@ -9,6 +9,7 @@ use tally_protocol::api::decode_base64;
 use tally_protocol::{Candidate, Certificate, Committee, Endorsement, Member, Signed};
 
 use super::admin_client::AdminClient;
+use super::proposals::wait_for_approval;
 use crate::exit::ExitStatus;
 use crate::files::{read_committee, read_file};
 use crate::operator::checks::NodeReports;
@@ -21,7 +22,7 @@ use crate::output::Output;
   tally node approve-successor next.toml endorsements/* --expect FINGERPRINT --config node.toml
 
 Exit codes: 0 approved, 1 the fingerprint differs, the round is already open, too few nodes can sign,
-or no node stays.")]
+or no node stays, 3 the approval is not in the log yet.")]
 pub struct Arguments {
     /// The successor's committee file.
     #[arg(value_name = "FILE")]
@@ -85,8 +86,11 @@ pub async fn run(
     if let Some(message) = obstacle {
         return Err(ExitStatus::Failed.attach(anyhow!(message)));
     }
-    let command = Command::ApproveSuccessor(candidate);
-    AdminClient::new(setup)?.send_command(command).await?;
+    let (client, digest) = (AdminClient::new(setup)?, *candidate.digest());
+    client
+        .send_command(Command::ApproveSuccessor(candidate))
+        .await?;
+    wait_for_approval(&client, successor.file().first_round, digest).await?;
     let changes = (successor.without_chain()).list_trust_changes(&setup.committee);
     let value = serde_json::json!({ "node": setup.node, "approved": statement.0, "trust_changes": changes });
     output.print_result(&value, || {
