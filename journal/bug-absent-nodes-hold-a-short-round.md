@@ -1,9 +1,10 @@
-# Absent nodes cause a hold in a round of under two minutes
+# Absent nodes caused a hold in a round of under two minutes
 
-**Open.** A model found it by testing 21 node processes, five of them paused, in 2 of 2 runs. The default policy declines such short rounds.
+A model found it by testing 21 node processes, five of them paused, in 2 of 2 runs. The default policy declines such short rounds.
 
-**Cause.** [Time without keys is downtime](bug-outage-without-a-hold.md) after 15 s, but key generation with an absent node waits for two timeouts of 15 s.
+**Cause.** [Time without keys was downtime](bug-outage-without-a-hold.md) after 15 s, but key generation with an absent node waits for two or three timeouts of 15 s.
 
-**Fix to try.** Count the time without keys only while the node lacks a quorum. A longer allowance would hide real outages of that length.
+**Fix.** The allowance grows with the time in which the node has a quorum, by up to three timeouts, but not into the last 10 s before the close. A longer fixed allowance would hide real
+outages of that length. Excusing all time with a quorum would hide a key generation that stalls for days.
 
-**Expected failure:** `known_issue_key_generation_with_an_absent_node_exceeds_its_allowance` in `tally-replica`. It compares the two limits, since the simulator has shorter timeouts.
+**Test.** `key_generation_with_a_quorum_holds_the_result_only_if_it_outlasts_its_timeouts` in the simulator.

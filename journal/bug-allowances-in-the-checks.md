@@ -8,8 +8,8 @@ losses, and others were wider than their reasons. One slow link left P7 with 0 c
 | Allowance | Now |
 |---|---|
 | A malicious node's batches counted as link delay | Removed. The [flood](bug-malicious-node-floods-links.md) is an open bug. |
-| A node could forget an extension for any time | Any node must know an extension after 4 s of connection to a peer that knows it. [One case](bug-restored-node-misses-an-extension.md) is an open bug. |
-| A clock kept any lead that it had ever had | Removed. The [lead in a split](bug-corrected-clock-keeps-its-lead.md) is an open bug. |
+| A node could forget an extension for any time | Any node must know an extension after 4 s of connection to a peer that knows it. [One case](bug-restored-node-misses-an-extension.md) was a bug. |
+| A clock kept any lead that it had ever had | Removed. The [lead in a split](bug-corrected-clock-keeps-its-lead.md) was a bug. |
 | The longest queue of any link added to a wrong clock's error | Only the shortest queue between the node and a peer, since either of them started |
 | One node's queue of uploads delayed every link | It delays only that node's links |
 | The slowest link extended "around the close" for every group | Only for groups that include its node |

@@ -1,12 +1,16 @@
-# A clock that is corrected during a split keeps its lead
+# A clock that was corrected during a split kept its lead
 
-**Open.** Seed 37014861 of the simulator found it: a bid sent 174 ms before the close was refused as `late`. The checker [excused it](bug-allowances-in-the-checks.md) for a while.
+Seed 37014861 of the simulator found it: a bid sent 174 ms before the close was refused as `late`. The checker [excused it](bug-allowances-in-the-checks.md) for a while.
+Of seven node processes, three that had been 1.8 s fast admitted nothing 0.9 s before the close.
 
-**Cause.** A node's time never falls below its [floor](time-floor-and-hold.md), and only a quorum's clocks lower the floor. Without a quorum, the node cannot
-tell the correction of a fast clock from a wrong step back. So it stops admitting early by its former lead. A client that reaches another node in time is not affected.
+**Cause.** A node's time never falls below its [floor](time-floor-and-hold.md), and only a quorum's clocks lower the floor. The floor followed the node's own clock as far as
+7 readings had reached it, so it kept a lead that 7 clocks had shared.
 
-**Fix to try.** Lower the floor to a time that 7 fresh readings have not passed. That weakens the defence against clocks that step back in turn, which
-made late bids count, and a counted late bid is the worse failure. A smaller step is to remember the ids that only the floor declined, and to refuse
-them as `not_recorded_before_close`. Neither was attempted.
+**Fix.** The floor follows the seventh lowest reading, which is still not below every correct clock. It rises only as far as the readings of the last 5 s allow too, since the last quorum that a node
+hears as a split begins is mostly its own side. Lowering the floor without a quorum was not taken: it would let clocks that step back in turn make late bids count.
 
-**Expected failure:** `known_issue_clock_that_is_corrected_in_a_split_declines_timely_bids` in `tally-sim`.
+**Cost.** If a cut-off node's clock steps back, its time returns to the seventh slowest clock's, instead of staying with its own.
+
+**What remains.** A lead that all but 6 of the clocks in a node's quorum have shared is the committee's time. No node can tell its correction from a wrong step back without a quorum.
+
+**Tests.** `clock_that_is_corrected_in_a_split_declines_no_timely_bid` in the simulator, and `fast_clock_that_is_corrected_without_a_quorum_keeps_no_lead`.

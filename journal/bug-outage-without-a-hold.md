@@ -8,6 +8,6 @@ A model found it while testing 21 node processes, on `08fd9ab`.
 
 **Fix.** A disconnection is dated back to the peers' last heartbeats, and the deadline passes only with heartbeats that arrive after it. Time without keys is downtime, except for 15 s after the node has seen the manifest adopted. Without that exception, key generation alone would hold every round that is shorter than two minutes, which only test policies allow.
 
-**Cost.** An outage that starts within a heartbeat interval after the close can cause a hold too. With five paused nodes, key generation takes 30 s, so a test round of under two minutes is held.
+**Cost.** An outage that starts within a heartbeat interval after the close can cause a hold too. The fixed 15 s [held short rounds with absent nodes](bug-absent-nodes-hold-a-short-round.md).
 
 **Test.** `outage_that_starts_within_a_liveness_timeout_of_the_close_holds_the_result` and `outage_that_starts_in_key_generation_holds_the_result` in the simulator.

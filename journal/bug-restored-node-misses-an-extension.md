@@ -1,11 +1,11 @@
-# A restored node declines bids during an extension
+# A restored node declined bids during an extension
 
-**Open.** Seed 41036437 of the simulator found it: 32 bids were lost. The checker [excused it](bug-allowances-in-the-checks.md) without a time limit.
+Seed 41036437 of the simulator found it: 32 bids were lost. The checker [excused it](bug-allowances-in-the-checks.md) without a time limit.
 
-**Cause.** A node whose data directory is from before an extension learns the new close from 7 peers' heartbeats, or from its log once it has verified the dealings
-again. If it reaches fewer informed peers and its workers are slow, it declines bids after the first close. A client that reaches another node is not affected.
+**Cause.** A node whose data directory was from before an extension learned the new close from 7 peers' heartbeats, or from its log once it had verified the dealings
+again. If it reached fewer informed peers and its workers were slow, it declined bids after the first close.
 
-**Fix to try.** Take the extension from one peer. A heartbeat cannot prove it, and believing one peer would let a malicious node make honest nodes admit late bids.
-So the peer must send a certificate of the new close, which is a new message between nodes. It was not attempted.
+**Fix.** One peer's committed blocks already prove the extension. While a node catches up, it looks past the dealings for an ordered extension that a quorum's approvals follow, and admits
+bids until that close. Believing one heartbeat, or approvals that are not ordered, would let malicious nodes make it admit late bids. If the set was closed before the last approval, nothing that it admits counts.
 
-**Expected failure:** `known_issue_restored_nodes_decline_bids_during_an_extension` in `tally-sim`.
+**Test.** `restored_nodes_find_an_extension_in_the_log_of_one_peer` in the simulator, which can stall a node's workers.

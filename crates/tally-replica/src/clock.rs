@@ -13,6 +13,8 @@ use crate::{Heartbeat, MonotonicTime, Now};
 
 /// Two monotonic clocks are taken to drift apart by at most one part in this many.
 const DRIFT_DIVISOR: u32 = 10_000;
+/// The samples of the peers that one partition cuts off all expire within this time of each other.
+const EXPIRY_SPREAD: Duration = Duration::from_secs(5);
 
 /// The clock of a peer, as one heartbeat shows it. Durations are this node's monotonic times.
 struct Sample {
@@ -80,15 +82,25 @@ impl Floor {
         self.origin.wall + now.monotonic.saturating_sub(self.origin.monotonic)
     }
 
-    /// Follows the corrected time while `readings` are of a quorum, but never rises past the wall
-    /// clock. That may have been wrong at the start, so until then a weak quorum can move the floor.
-    fn update(&mut self, committee: &Committee, now: Now, readings: Vec<Timestamp>) {
+    /// While `readings` are of a quorum, follows the `weak_quorum`-th lowest, which is not below every
+    /// correct clock. A higher one would keep the lead of fast clocks that are later corrected without a
+    /// quorum. The wall clock may have been wrong at the start, so until then a weak quorum can move the
+    /// floor. It never rises past `limit`. `readings` are sorted.
+    fn update(
+        &mut self,
+        committee: &Committee,
+        now: Now,
+        readings: Vec<Timestamp>,
+        limit: Timestamp,
+    ) {
         let (time, has_quorum) = (self.get_time(now), readings.len() >= committee.threshold());
         self.is_corroborated |= has_quorum;
         if has_quorum || !self.is_corroborated {
-            let reference = if has_quorum { now.wall } else { time };
-            let corrected = clamp_to_rank(reference, readings, committee.weak_quorum());
-            let wall = corrected.min(time.max(now.wall));
+            let target = match has_quorum {
+                true => readings[committee.weak_quorum() - 1],
+                false => clamp_to_rank(time, readings, committee.weak_quorum()),
+            };
+            let wall = target.min(time.max(limit));
             // Each new origin loses a fraction of a millisecond.
             if wall != time {
                 self.origin = Now { wall, ..now };
@@ -161,11 +173,28 @@ impl Clock {
             self.samples.insert(peer, sample);
             let mut readings = self.list_readings(now, Sample::get_earliest_reading);
             readings.sort_unstable();
-            if let Some(&wall) = readings.get(committee.weak_quorum() - 1) {
+            if let Some(&upper) = readings.get(committee.weak_quorum() - 1) {
+                // Among few readings `upper` can be a fast clock's, but a correct clock has reached `lower`.
+                let lower = readings[readings.len() - committee.weak_quorum()];
+                let previous = self.get_ceiling(committee, now);
+                let wall = previous.map_or(upper, |previous| upper.min(previous.max(lower)));
                 self.ceiling = Some(Now { wall, ..now });
             }
-            self.floor.update(committee, now, readings);
+            let limit = self.get_floor_limit(committee, now);
+            self.floor.update(committee, now, readings, limit);
         }
+    }
+
+    /// Returns the time up to which the floor may rise. Samples that have just expired count too, since the
+    /// last quorum that a node hears as a partition begins can have mostly fast clocks.
+    fn get_floor_limit(&self, committee: &Committee, now: Now) -> Timestamp {
+        let mut readings: Vec<_> = (self.samples.values())
+            .filter(|sample| now.monotonic < sample.fresh_until + EXPIRY_SPREAD)
+            .map(|sample| sample.get_earliest_reading(now))
+            .chain([now.wall])
+            .collect();
+        readings.sort_unstable();
+        (readings.get(committee.weak_quorum() - 1)).map_or(now.wall, |time| now.wall.min(*time))
     }
 
     /// Returns a reading of each peer with a fresh heartbeat, and this node's wall clock.
@@ -374,6 +403,28 @@ mod tests {
         let (mut fixture, peers) = (Fixture::new(0), [(13, 400, 0), (7, 0, 0)]);
         assert_eq!(fixture.deliver_heartbeats(1_500, &peers).0, 400);
         assert_eq!(fixture.deliver_heartbeats(0, &peers).0, 0);
+    }
+
+    #[test]
+    fn fast_clock_that_is_corrected_without_a_quorum_keeps_no_lead() {
+        let mut fixture = Fixture::new(900);
+        let peers = [(13, 900, 0), (7, 0, 0)];
+        assert_eq!(fixture.deliver_heartbeats(900, &peers).0, 900);
+        assert_eq!(fixture.deliver_heartbeats(0, &[(7, 0, 0)]).0, 0);
+    }
+
+    #[test]
+    fn only_seven_fast_clocks_raise_the_ceiling() {
+        let mut fixture = Fixture::new(0);
+        fixture.deliver_heartbeats(0, &[(20, 0, 0)]);
+        for (fast_count, expected_error_ms) in [(2, 0), (6, 0), (7, HOUR_MS)] {
+            fixture.deliver_heartbeats(0, &[(fast_count, HOUR_MS, 0), (5, 0, 0)]);
+            let now = create_now(fixture.elapsed_ms, expected_error_ms);
+            assert_eq!(
+                fixture.clock.get_ceiling(&fixture.committee, now),
+                Some(now.wall)
+            );
+        }
     }
 
     #[test]

@@ -490,7 +490,7 @@ impl Replica {
     fn add_record(&mut self, batch: &Batch) {
         if let Some(record) = batch.record() {
             self.outbox.add_record(&self.context, batch.id(), record);
-            self.ledger.add_record(batch.id(), record);
+            self.ledger.add_record(&self.context, batch.id(), record);
             (self.approval.delayed).add_record(&self.context, &self.close, record);
             self.decryption
                 .add_record(&self.context, batch.id(), record);

@@ -11,6 +11,7 @@
 //! are in. Other parts learn what is admitted and what is timely from a [`CloseView`].
 
 mod drain_clock;
+mod opening;
 mod outage;
 mod state;
 mod timing;
@@ -23,6 +24,7 @@ use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp, VerifiedRound};
 
 use self::drain_clock::DrainClock;
+use self::opening::Opening;
 pub(crate) use self::outage::Hold;
 use self::outage::OutageMonitor;
 use self::state::{Observation, State};
@@ -39,8 +41,6 @@ use crate::{BatchId, Deadline, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
-/// From this long after the adoption of a manifest, the time without the round's keys is downtime.
-const KEY_GENERATION_ALLOWANCE: Duration = Duration::from_secs(15);
 
 /// The parts of the replica that the close depends on.
 pub(crate) struct Environment<'a> {
@@ -96,8 +96,7 @@ pub(crate) struct Close {
     is_synchronized: bool,
     /// The latest time at which that held.
     synchronized_at: Timestamp,
-    /// The same while the log had no manifest, and so a lower bound on the time of its adoption.
-    unadopted_at: Timestamp,
+    opening: Opening,
     claim_deadline: Option<Timestamp>,
 }
 
@@ -182,13 +181,19 @@ impl Close {
         if self.is_synchronized {
             self.synchronized_at = context.get_time();
             if ledger.terms.is_none() {
-                self.unadopted_at = self.synchronized_at;
+                self.opening = Opening::new(self.synchronized_at);
             }
         }
 
-        let Some(set) = &mut self.set else { return };
+        let Some(set) = &mut self.set else {
+            return self.opening.update_allowance(context, has_quorum);
+        };
         let silent_peers = context.peers().difference(peers.live());
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
+        let environment = &Environment {
+            is_serving: environment.is_serving && set.get_view(context).is_clock_confirmed,
+            ..*environment
+        };
         let elapsed = (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
         set.has_quorum = has_quorum;
         let elapsed = if set.is_drain_suspended {
@@ -210,7 +215,8 @@ impl Close {
     }
 
     /// Returns the ledger's deadline or, while the ledger is on its way there, the latest one that an
-    /// earlier run stored or a weak quorum reports. So a restarted node admits items without waiting for its log to be replayed.
+    /// earlier run stored, a weak quorum reports or the log has further on. So a restarted node
+    /// admits items without waiting for its log to be replayed.
     fn find_deadline(&self, environment: &Environment) -> Option<Deadline> {
         let Environment {
             ledger,
@@ -223,8 +229,10 @@ impl Close {
         let earlier = round.filter(|_| !is_ready).map(|round| {
             let weak_quorum = round.committee().weak_quorum();
             let reported = environment.peers.find_reported_deadline(weak_quorum);
-            stored.max(reported).unwrap_or(Deadline {
-                kind: ItemKind::Bid,
+            let kind = ItemKind::Bid;
+            let extended = (ledger.extensions.close_time).map(|time| Deadline { kind, time });
+            stored.max(reported).max(extended).unwrap_or(Deadline {
+                kind,
                 time: round.manifest().close_time,
             })
         });
@@ -235,7 +243,7 @@ impl Close {
     fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {
         let is_first = self.set.is_none() && self.synchronized_at < deadline.time;
         let start = match is_first {
-            true => (self.synchronized_at).min(self.unadopted_at + KEY_GENERATION_ALLOWANCE),
+            true => (self.synchronized_at).min(self.opening.get_allowance_end(deadline.time)),
             false => self.synchronized_at,
         };
         let mut uptime = Uptime::new(deadline, start);

@@ -411,6 +411,30 @@ fn taking_bids_needs_peers_that_are_both_fresh_and_reachable() {
     assert_eq!(measure_uptime(7, 1).get_report().had_outage, None);
 }
 
+/// Six of the eight clocks are correct, which is too few to confirm this node's.
+#[test]
+fn node_that_declines_bids_for_an_unconfirmed_clock_has_an_outage() {
+    for (fast_count, expected) in [(1, false), (2, true)] {
+        let mut node = start_ready_node(4_000);
+        let uptime = Uptime::new(DEADLINE, node.now.wall);
+        node.replica.close.set.as_mut().unwrap().monitor.uptime = uptime;
+        for _ in 0..50 {
+            advance_clocks(&mut node, 100);
+            for index in 0..7 {
+                let lead = Duration::from_secs(if index < fast_count { 3_600 } else { 0 });
+                let heartbeat = Heartbeat {
+                    echo: Some(node.replica.context.clock.get_monotonic_time(node.now)),
+                    time: node.now.wall + lead,
+                    is_receiver_live: true,
+                    ..Heartbeat::default()
+                };
+                node.receive(2 + index, Message::Heartbeat(heartbeat));
+            }
+        }
+        assert_eq!(get_uptime(&node).get_report().had_outage, Some(expected));
+    }
+}
+
 #[test]
 fn claim_deadline_that_has_passed_stays_after_a_restart() {
     let period = Duration::from_secs(20);
@@ -462,15 +486,4 @@ fn steadily_slow_disk_is_not_reported_as_stalled() {
         assert_eq!(node.replica.context.has_stalled_directory(), expected);
         node.report_synced();
     }
-}
-
-/// With an absent node, key generation waits for its dealing and then for its confirmation.
-#[test]
-#[should_panic(expected = "known issue: waiting for an absent node counts as downtime")]
-fn known_issue_key_generation_with_an_absent_node_exceeds_its_allowance() {
-    let timeout = Duration::from_millis(crate::Limits::default().key_generation_timeout_ms);
-    assert!(
-        super::KEY_GENERATION_ALLOWANCE >= 2 * timeout,
-        "known issue: waiting for an absent node counts as downtime"
-    );
 }

@@ -5,6 +5,7 @@
 //! bid, so a verification backlog does not delay the close.
 
 mod endorsements;
+mod extensions;
 mod hold;
 mod key_generation;
 mod proposals;
@@ -26,6 +27,7 @@ use tally_protocol::{
 };
 
 pub(crate) use self::endorsements::Endorsements;
+use self::extensions::OrderedExtensions;
 use self::hold::HoldBallot;
 pub(crate) use self::hold::HoldDecision;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
@@ -96,6 +98,7 @@ pub(crate) struct Ledger {
     pub stage: Stage,
     pub proposals: Proposals,
     pub terms: Option<Terms>,
+    pub extensions: OrderedExtensions,
     pub key_generation: KeyGeneration,
     pub voiding: Voiding,
     pub successors: Successors,
@@ -233,7 +236,8 @@ impl Ledger {
     }
 
     /// Takes the content of a record batch that is authentic and synced.
-    pub fn add_record(&mut self, id: BatchId, record: &Arc<Signed<Record>>) {
+    pub fn add_record(&mut self, context: &Context, id: BatchId, record: &Arc<Signed<Record>>) {
+        self.extensions.add_record(context, &id, record);
         let is_ignored = matches!(
             record.statement.body,
             RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. }
@@ -250,6 +254,10 @@ impl Ledger {
         self.queue.push_back(Entry::Items(block));
         for id in records {
             mempool.require(context, id);
+            self.extensions.add_id(id);
+            if let Some(Some(record)) = self.records.get(&id) {
+                self.extensions.add_record(context, &id, record);
+            }
             self.queue.push_back(Entry::Record(id));
         }
     }

@@ -4,7 +4,7 @@ use tally_protocol::NodeId;
 use tally_sim::Milestone::{Close, Open, Shares};
 use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
 
-use crate::{create_full_committee, end_at, run_to_result};
+use crate::{create_full_committee, end_at, run_scenario, run_to_result};
 
 /// Sets the clocks of each group of nodes back by a minute, between two times relative to the close.
 fn step_clocks_back(scenario: Scenario, steps: &[(&[u8], i64, i64)]) -> Scenario {
@@ -128,5 +128,33 @@ fn nodes_that_start_with_slow_clocks_in_a_split_admit_no_late_bid() {
             .with_fault(start, FaultEnd::After(6_600), Fault::Partition(nodes));
         let report = run_to_result(&step_clocks_back(scenario, &[(&[1, 2], -4_500, 5_000)]));
         assert_eq!(report.counted_late_bid_count, 0);
+    }
+}
+
+#[test]
+fn clock_that_is_corrected_in_a_split_declines_no_timely_bid() {
+    let create_scenario = |seed, correction_ms| {
+        let correction = FaultEnd::At(Close.offset_by(correction_ms));
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_fault(
+                Open.offset_by(0),
+                correction,
+                Fault::ClockStep(select_nodes(3..=4), 900),
+            )
+            .with_fault(
+                Close.offset_by(-9_000),
+                FaultEnd::After(18_000),
+                Fault::Partition(select_nodes(3..=4)),
+            );
+        (
+            scenario.rounds[0].bidding_period_ms,
+            scenario.rounds[0].carrier_count,
+        ) = (15_000, 20);
+        scenario
+    };
+    for (seed_count, correction_ms) in [(4, -11_000), (32, -4_000)] {
+        for seed in 0..seed_count {
+            run_scenario(&create_scenario(seed, correction_ms));
+        }
     }
 }

@@ -3,7 +3,7 @@
 use tally_sim::Milestone::{Close, Open, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
-use crate::{end_at, run_to_result};
+use crate::{end_at, run_scenario, run_to_result};
 
 /// From seed 1037990. Node 6 returns between the first close and the extended one, with a backup from
 /// before the extension and workers that need 9 s for its log.
@@ -59,5 +59,36 @@ fn bids_count_when_the_only_peer_of_their_entry_node_does_not_know_the_round_yet
                 Fault::SlowWorkers(all, 1_500),
             );
         assert!(run_to_result(&scenario).guaranteed_bid_count > 0);
+    }
+}
+
+/// Nodes 5 and 6 cannot replay their logs, and node 4 alone is no weak quorum.
+#[test]
+fn restored_nodes_find_an_extension_in_the_log_of_one_peer() {
+    let create_scenario = |seed, data| {
+        let (nodes, start, key) = (select_nodes(5..=6), Close.offset_by(-1_000), Damage::Intact);
+        let mut scenario = Scenario::new(seed, 6, 4)
+            .with_fault(
+                start,
+                FaultEnd::After(100),
+                Fault::Crash { nodes, data, key },
+            )
+            .with_fault(start, FaultEnd::After(20_000), Fault::JobBacklog(nodes))
+            .with_fault(
+                start,
+                FaultEnd::After(20_000),
+                Fault::Partition(select_nodes(4..=6)),
+            );
+        scenario.rounds[0].extension_ms = Some((-4_000, 10_000));
+        scenario
+    };
+    for seed in 0..8 {
+        run_scenario(&create_scenario(seed, Damage::Intact));
+    }
+    for seed in 0..1_024 {
+        run_scenario(&create_scenario(
+            seed,
+            Damage::Backup(Close.offset_by(-5_000)),
+        ));
     }
 }

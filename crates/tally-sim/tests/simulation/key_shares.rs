@@ -58,6 +58,36 @@ fn round_with_thirteen_key_shares_is_voided_and_the_next_one_completes() {
     assert_eq!(report.defaulters, []);
 }
 
+/// Nodes 5 and 6 have no share and node 1 is gone with its own, so a void lacks one statement. Node 2 then
+/// deletes its share, as the operators' guide says.
+#[test]
+fn round_whose_holder_is_gone_is_voided_once_another_holder_deletes_its_share() {
+    let restart = Milestone::Open.offset_by(500);
+    let delete_share = Fault::Crash {
+        nodes: select_nodes([2]),
+        data: Damage::Intact,
+        key: Damage::Empty,
+    };
+    let mut scenario = Scenario::new(1, 6, 4)
+        .with_outage(
+            Milestone::Proposal.offset_by(0),
+            [(select_nodes(5..=6), restart)],
+        )
+        .with_outage(
+            restart,
+            [(select_nodes([1]), Milestone::Checkpoint.offset_by(0))],
+        )
+        .with_fault(
+            Milestone::Close.offset_by(4_000),
+            FaultEnd::After(100),
+            delete_share,
+        );
+    let plan = &mut scenario.rounds[0];
+    (plan.bidding_period_ms, plan.voiding_ms) = (15_000, Some(10_000));
+    let report = run_scenario(&scenario);
+    assert_eq!((report.stall_count, report.cancellation_count), (0, 1));
+}
+
 /// So many nodes miss key generation that 13 honest nodes hold key shares, and the malicious holders
 /// refuse their repairs. The exchange proposes both kinds of void, and every operator approves.
 fn create_thirteen_honest_holders(malicious_count: u8, behaviour: MaliciousBehaviour) -> Scenario {

@@ -4,13 +4,11 @@
 use std::time::Duration;
 
 use tally_protocol::NodeId;
-use tally_sim::Milestone::{Checkpoint, Close, Open, Proposal, Shares};
-use tally_sim::{
-    Damage, Fault, FaultEnd, MaliciousBehaviour, Promise, Report, Scenario, select_nodes,
-};
+use tally_sim::Milestone::{Close, Open, Shares};
+use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Promise, Report, Scenario, select_nodes};
 
 use crate::overload::{create_crowd, extend_run, limit_links};
-use crate::{end_at, run_scenario, run_to_result};
+use crate::{end_at, run_to_result};
 
 /// Returns whether `scenario` loses a bid inside the proviso of P7.
 fn violates_p7(scenario: Scenario) -> bool {
@@ -58,66 +56,6 @@ fn known_issue_malicious_node_floods_the_links() {
     assert!(
         !(0..48).map(create_flood).any(violates_p7),
         "known issue: batches beyond a peer's credit displace timely bids"
-    );
-}
-
-/// Nodes 5 and 6 cannot replay their logs, and node 4 alone is no weak quorum.
-#[test]
-#[should_panic(expected = "known issue: a restored node does not take an extension from one peer")]
-fn known_issue_restored_nodes_decline_bids_during_an_extension() {
-    let create_scenario = |seed, data| {
-        let (nodes, start, key) = (select_nodes(5..=6), Close.offset_by(-1_000), Damage::Intact);
-        let mut scenario = Scenario::new(seed, 6, 4)
-            .with_fault(
-                start,
-                FaultEnd::After(100),
-                Fault::Crash { nodes, data, key },
-            )
-            .with_fault(start, FaultEnd::After(20_000), Fault::JobBacklog(nodes))
-            .with_fault(
-                start,
-                FaultEnd::After(20_000),
-                Fault::Partition(select_nodes(4..=6)),
-            );
-        scenario.rounds[0].extension_ms = Some((-4_000, 10_000));
-        scenario
-    };
-    assert!(!(0..8).any(|seed| violates_p7(create_scenario(seed, Damage::Intact))));
-    assert!(
-        !(0..1_024).any(|seed| violates_p7(create_scenario(
-            seed,
-            Damage::Backup(Close.offset_by(-5_000))
-        ))),
-        "known issue: a restored node does not take an extension from one peer"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: a corrected clock keeps its lead without a quorum")]
-fn known_issue_clock_that_is_corrected_in_a_split_declines_timely_bids() {
-    let create_scenario = |seed, correction_ms| {
-        let correction = FaultEnd::At(Close.offset_by(correction_ms));
-        let mut scenario = Scenario::new(seed, 4, 3)
-            .with_fault(
-                Open.offset_by(0),
-                correction,
-                Fault::ClockStep(select_nodes(3..=4), 900),
-            )
-            .with_fault(
-                Close.offset_by(-9_000),
-                FaultEnd::After(18_000),
-                Fault::Partition(select_nodes(3..=4)),
-            );
-        (
-            scenario.rounds[0].bidding_period_ms,
-            scenario.rounds[0].carrier_count,
-        ) = (15_000, 20);
-        scenario
-    };
-    assert!(!(0..4).any(|seed| violates_p7(create_scenario(seed, -11_000))));
-    assert!(
-        !(0..32).any(|seed| violates_p7(create_scenario(seed, -4_000))),
-        "known issue: a corrected clock keeps its lead without a quorum"
     );
 }
 
@@ -177,33 +115,6 @@ fn known_issue_nodes_give_different_reasons_for_an_invalid_bid() {
             "known issue: an invalid bid is also refused as late"
         );
     }
-}
-
-/// Nodes 5 and 6 miss key generation, and node 1 stops before they are repaired. Three holders cannot
-/// decrypt, and two nodes without shares cannot void the round.
-#[test]
-#[should_panic(
-    expected = "known issue: a quorum of live nodes can neither finish nor void the round"
-)]
-fn known_issue_closed_round_waits_for_one_stopped_holder() {
-    let mut scenario = Scenario::new(1, 6, 4)
-        .with_outage(
-            Proposal.offset_by(0),
-            [(select_nodes(5..=6), Open.offset_by(500))],
-        )
-        .with_outage(
-            Open.offset_by(500),
-            [(select_nodes([1]), Checkpoint.offset_by(0))],
-        );
-    (
-        scenario.rounds[0].bidding_period_ms,
-        scenario.rounds[0].voiding_ms,
-    ) = (15_000, Some(10_000));
-    assert_eq!(
-        run_scenario(&scenario).stall_count,
-        0,
-        "known issue: a quorum of live nodes can neither finish nor void the round"
-    );
 }
 
 /// At most two of seven nodes are down at a time. The control restarts the same two nodes three times.

@@ -176,6 +176,27 @@ fn outage_that_starts_in_key_generation_holds_the_result() {
     }
 }
 
+/// Stalled workers prolong key generation beyond the simulator's three short timeouts, so that it is an
+/// outage unless their time is allowed for.
+#[test]
+fn key_generation_with_a_quorum_holds_the_result_only_if_it_outlasts_its_timeouts() {
+    for (stall_ms, bidding_period_ms, expected_ms) in [
+        (27_000, 60_000, 0),
+        (35_000, 60_000, HOLD_MS - 200),
+        (19_000, 23_000, HOLD_MS - 200),
+    ] {
+        let mut scenario = Scenario::new(24, 4, 3);
+        let plan = &mut scenario.rounds[0];
+        (plan.outage_hold_ms, plan.bidding_period_ms) = (HOLD_MS, bidding_period_ms);
+        let (end, fault) = (
+            FaultEnd::After(stall_ms),
+            Fault::JobBacklog(scenario.nodes()),
+        );
+        let scenario = scenario.with_fault(Milestone::Dealing.offset_by(0), end, fault);
+        assert_sealed_after(&run_to_result(&scenario), Close, expected_ms);
+    }
+}
+
 #[test]
 fn batches_that_arrive_during_a_split_do_not_hide_the_outage() {
     let mut scenario = Scenario::new(16, 6, 4);
