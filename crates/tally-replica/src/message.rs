@@ -119,6 +119,17 @@ pub struct UptimeReport {
     pub quorum_uptime_ms: u64,
 }
 
+/// A node's downtime so far, for a close of bidding that is still ahead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DowntimeReport {
+    /// The close.
+    pub close_time: Timestamp,
+    /// The time up to which the node has measured.
+    pub measured_at: Timestamp,
+    /// The downtime until then.
+    pub downtime_ms: u64,
+}
+
 /// A message between replicas of one round.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -190,6 +201,8 @@ pub enum Message {
     ChunkReport(ChunkReport),
     /// The sender's share set for the check of the reported plaintexts.
     CheckShares(Vec<u8>),
+    /// See [`DowntimeReport`]. It is sent only in rounds of version 4 or later.
+    Downtime(DowntimeReport),
 }
 
 // A batch's bytes follow the Borsh encoding of its envelope, so that they are never copied.

@@ -357,6 +357,7 @@ impl Replica {
             }
             Message::ChunkReport(report) => self.decryption.add_report(context, peer, report),
             Message::CheckShares(shares) => self.decryption.reports.add_check_shares(peer, shares),
+            Message::Downtime(report) => self.close.add_downtime_report(context, peer, report),
             Message::Checkpoint(_) | Message::BackfillRequest(_) | Message::BackfillReply(_) => {}
         }
     }

@@ -37,7 +37,7 @@ use crate::ledger::{HoldDecision, Ledger, Stage};
 use crate::mempool::{Mempool, Relay};
 use crate::peers::Peers;
 use crate::timer::Timer;
-use crate::{BatchId, Deadline, UptimeReport};
+use crate::{BatchId, Deadline, DowntimeReport, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
@@ -150,6 +150,17 @@ impl Close {
 
     pub fn get_report(&self) -> Option<UptimeReport> {
         self.set.as_ref().map(|set| set.monitor.uptime.get_report())
+    }
+
+    pub fn add_downtime_report(
+        &mut self,
+        context: &Context,
+        peer: tally_protocol::NodeId,
+        report: DowntimeReport,
+    ) {
+        if let Some(set) = &mut self.set {
+            set.monitor.add_downtime_report(context, peer, report);
+        }
     }
 
     /// Opens the set of the current deadline, unless it is open.

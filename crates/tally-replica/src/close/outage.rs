@@ -1,10 +1,12 @@
 //! What outages do to a deadline: they hold the seal of the bids (replication.md, section 5.3), and
 //! suspend the claim period (section 5.4).
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{ItemKind, RecordBody, Timestamp};
+use tally_protocol::{Format, ItemKind, NodeId, RecordBody, Timestamp};
 
 use super::Environment;
 use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION, OUTAGE_WINDOW, Uptime};
@@ -12,7 +14,7 @@ use crate::clock::{find_nth_highest, get_interval, subtract_duration};
 use crate::context::Context;
 use crate::ledger::{HoldDecision, Ledger};
 use crate::peers::Peers;
-use crate::{Directory, UptimeReport, Write};
+use crate::{Directory, DowntimeReport, Message, UptimeReport, Write};
 
 /// The heartbeat intervals that two nodes may need to confirm that they hear each other.
 const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
@@ -23,6 +25,8 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same within [`FINAL_WINDOW`], where a lost second would be half an outage.
 const FINAL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WRITES_PER_PERIOD: u32 = 1_000;
+/// The interval between two [`DowntimeReport`]s. A node that takes one over counts its age as downtime.
+const DOWNTIME_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The claim deadline follows the measurements in steps of at least this size.
 const DEADLINE_RESOLUTION_MS: u64 = 100;
 
@@ -55,6 +59,8 @@ pub(super) struct OutageMonitor {
     last_contact: Option<Duration>,
     /// The monotonic time and the content of the last write.
     last_write: Option<(Duration, Uptime)>,
+    downtime_reports: BTreeMap<NodeId, DowntimeReport>,
+    next_downtime_report: Duration,
 }
 
 impl OutageMonitor {
@@ -71,6 +77,8 @@ impl OutageMonitor {
             last_available: None,
             last_contact: None,
             last_write: None,
+            downtime_reports: BTreeMap::new(),
+            next_downtime_report: Duration::ZERO,
         }
     }
 
@@ -89,6 +97,7 @@ impl OutageMonitor {
         context: &mut Context,
         Environment {
             ledger,
+            round,
             peers,
             is_serving,
             ..
@@ -123,6 +132,10 @@ impl OutageMonitor {
         let is_measuring = match deadline.kind {
             ItemKind::Bid => {
                 self.update_availability(context, peers, *is_serving, elapsed);
+                // A node of an earlier release closes a connection that brings an unknown message.
+                if round.is_some_and(|round| round.manifest().format >= Format::V4) {
+                    self.send_downtime_report(context, peers);
+                }
                 // The ledger of a restarted node may still be at an earlier deadline.
                 if ledger.deadline() == Some(deadline) {
                     self.update_hold(context, ledger, peers, has_sealed);
@@ -189,6 +202,44 @@ impl OutageMonitor {
             };
             let tolerance = context.limits().heartbeat_interval() * interval_count;
             self.uptime.mark_available(time, gap, tolerance);
+        }
+    }
+
+    /// Reports to each live peer if this node has downtime, or that peer has reported some.
+    fn send_downtime_report(&mut self, context: &mut Context, peers: &Peers) {
+        let now = context.now.monotonic;
+        let Some(report) =
+            (self.uptime.get_downtime_report()).filter(|_| now >= self.next_downtime_report)
+        else {
+            return;
+        };
+        self.next_downtime_report = now + DOWNTIME_REPORT_INTERVAL;
+        let has_downtime = |report: &DowntimeReport| {
+            Duration::from_millis(report.downtime_ms) > MAX_SHORT_INTERRUPTION
+        };
+        for peer in peers.live().iter() {
+            if has_downtime(&report) || self.downtime_reports.get(&peer).is_some_and(has_downtime) {
+                context.send(peer, Message::Downtime(report));
+            }
+        }
+    }
+
+    /// Lowers this node's downtime to what a weak quorum, and so an honest node, has not exceeded. Clients
+    /// could use those nodes, so outages add up to a hold only if they overlap.
+    pub fn add_downtime_report(&mut self, context: &Context, peer: NodeId, report: DowntimeReport) {
+        let own = self.uptime.get_downtime_report();
+        let Some(own) = own.filter(|own| own.close_time == report.close_time) else {
+            return;
+        };
+        self.downtime_reports.insert(peer, report);
+        // A peer may have been down ever since its report.
+        let get_upper_bound = |report: &DowntimeReport| {
+            let age_ms = own.measured_at.0.saturating_sub(report.measured_at.0);
+            Reverse(report.downtime_ms.saturating_add(age_ms))
+        };
+        let bounds = self.downtime_reports.values().map(get_upper_bound);
+        if let Some(Reverse(bound)) = find_nth_highest(bounds, context.committee().weak_quorum()) {
+            self.uptime.limit_downtime(bound);
         }
     }
 

@@ -4,10 +4,10 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_protocol::Timestamp;
+use tally_protocol::{ItemKind, Timestamp};
 
 use crate::clock::{get_interval, subtract_duration};
-use crate::{Deadline, UptimeReport};
+use crate::{Deadline, DowntimeReport, UptimeReport};
 
 /// Downtime counts from this long before the close of bidding.
 pub(super) const OUTAGE_WINDOW: Duration = Duration::from_secs(120);
@@ -85,6 +85,21 @@ impl Uptime {
     /// Takes back the last `duration` of availability.
     pub fn revoke_availability(&mut self, duration: Duration) {
         self.available_at = subtract_duration(self.available_at, duration);
+    }
+
+    /// Returns the downtime so far, within [`OUTAGE_WINDOW`] and before [`FINAL_WINDOW`].
+    pub fn get_downtime_report(&self) -> Option<DowntimeReport> {
+        let time_left = get_interval(self.available_at, self.deadline.time);
+        (self.deadline.kind == ItemKind::Bid && (FINAL_WINDOW..OUTAGE_WINDOW).contains(&time_left))
+            .then_some(DowntimeReport {
+                close_time: self.deadline.time,
+                measured_at: self.available_at,
+                downtime_ms: self.downtime_ms,
+            })
+    }
+
+    pub fn limit_downtime(&mut self, max_downtime_ms: u64) {
+        self.downtime_ms = self.downtime_ms.min(max_downtime_ms);
     }
 
     pub fn has_outage(&self) -> bool {

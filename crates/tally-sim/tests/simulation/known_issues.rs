@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_protocol::NodeId;
 use tally_sim::Milestone::{Close, Open, Shares};
-use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Promise, Report, Scenario, select_nodes};
+use tally_sim::{Fault, MaliciousBehaviour, Promise, Report, Scenario};
 
 use crate::overload::{create_crowd, extend_run, limit_links};
 use crate::{end_at, run_to_result};
@@ -115,28 +115,4 @@ fn known_issue_nodes_give_different_reasons_for_an_invalid_bid() {
             "known issue: an invalid bid is also refused as late"
         );
     }
-}
-
-/// At most two of seven nodes are down at a time. The control restarts the same two nodes three times.
-#[test]
-#[should_panic(expected = "known issue: outages that do not overlap hold the result")]
-fn known_issue_rolling_restart_holds_the_result() {
-    let create_scenario = |seed, first_nodes: [u8; 3]| {
-        let mut scenario = Scenario::new(seed, 7, 5);
-        let plan = &mut scenario.rounds[0];
-        (plan.bidding_period_ms, plan.outage_hold_ms) = (80_000, 20_000);
-        for (first_node, offset_ms) in first_nodes.into_iter().zip([-70_000, -50_000, -32_000]) {
-            scenario = scenario.with_fault(
-                Close.offset_by(offset_ms),
-                FaultEnd::After(12_000),
-                Fault::crash(select_nodes([first_node, first_node + 1])),
-            );
-        }
-        scenario
-    };
-    assert!(!is_result_held(create_scenario(0, [1, 1, 1])));
-    assert!(
-        !(0..16).any(|seed| is_result_held(create_scenario(seed, [1, 3, 5]))),
-        "known issue: outages that do not overlap hold the result"
-    );
 }

@@ -381,3 +381,27 @@ fn hold_that_is_decided_after_the_first_seals_lasts_and_ends() {
     let outcomes = Vec::from_iter((0..10).map(is_held));
     assert!(outcomes.contains(&true), "{outcomes:?}");
 }
+
+/// Three groups of seven nodes are down for 12 s each: the same two, two in turn, or five at once.
+#[test]
+fn restarts_hold_the_result_only_if_they_overlap() {
+    let is_held = |seed, groups: [(u8, u8); 3]| {
+        let mut scenario = Scenario::new(seed, 7, 5);
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.outage_hold_ms) = (80_000, 20_000);
+        for ((first, last), offset_ms) in groups.into_iter().zip([-70_000, -50_000, -32_000]) {
+            scenario = scenario.with_fault(
+                Close.offset_by(offset_ms),
+                FaultEnd::After(12_000),
+                Fault::crash(select_nodes(first..=last)),
+            );
+        }
+        let statuses = run_to_result(&scenario).statuses;
+        statuses.iter().any(|accepted| accepted.status.is_held)
+    };
+    assert!(!is_held(0, [(1, 2); 3]));
+    for seed in 0..16 {
+        assert!(!is_held(seed, [(1, 2), (3, 4), (5, 6)]), "seed {seed}");
+    }
+    assert!(is_held(0, [(1, 5), (3, 4), (6, 7)]));
+}
