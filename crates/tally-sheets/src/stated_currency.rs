@@ -89,10 +89,14 @@ impl StatedCurrencies {
         let term_grids =
             (table.other_grids.iter()).filter(|grid| !list_cells(grid).any(Cell::is_amount));
         let texts = term_grids.flat_map(list_cells).filter_map(Cell::as_text);
+        // Such a text may be about something else. It can refuse a price, but must not set a lane's currency.
+        let is_price_sheet = amount_columns
+            .iter()
+            .any(|column| column.name == crate::prices::PRICE.name);
         for text in
             (table.box_texts.iter().map(String::as_str).chain(texts)).take(MAX_OUTSIDE_TEXT_COUNT)
         {
-            if has_word(text, AMOUNT_WORDS) && has_word(text, "in") || has_word(text, "currency") {
+            if is_price_sheet && (has_word(text, AMOUNT_WORDS) || has_word(text, "currency")) {
                 stated.add_text(text, false, None);
             }
         }

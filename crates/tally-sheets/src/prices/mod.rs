@@ -8,7 +8,7 @@ mod finder;
 mod notes;
 mod route;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use tally_protocol::{Lane, LaneIndex, Manifest, Price, RoundId};
 
@@ -227,6 +227,7 @@ pub fn read_offers(
         notes: &notes,
         echo_checker: &echo_checker,
     };
+    let mut priced_lanes = HashSet::new();
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
         if errors.is_full() {
@@ -263,6 +264,7 @@ pub fn read_offers(
             alternatives.add_cell(lane, header, cell);
         }
         if has_price {
+            priced_lanes.insert(lane);
             let mut read_offer = || {
                 echo_checker.check_row(row, terms)?;
                 let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));
@@ -277,7 +279,7 @@ pub fn read_offers(
     alternatives.finish()?;
     note_reader.check_ignored_cells(&notes, &offers, &mut errors);
     note_reader.check_shifted_prices(&echo_checker, &mut errors);
-    errors.record(note_reader.check_other_worksheets(|lane| row_numbers.contains_key(&lane)));
+    errors.record(note_reader.check_other_worksheets(|lane| priced_lanes.contains(&lane)));
     errors.into_result(offers)
 }
 
@@ -368,6 +370,7 @@ impl PriceReader<'_> {
         }
         let remarks = self.echo_checker.list_own_cells(row);
         let currency = row.get_currency([(PRICE, amount.currency)], CURRENCY, remarks)?;
+        let is_stated_elsewhere = currency.is_none();
         let currency =
             self.notes
                 .currencies
@@ -376,7 +379,12 @@ impl PriceReader<'_> {
             currency.map_err(|cause| row.create_error(PRICE, format!("price {cause}")))?
         {
             row.check_restated_currency(&currency, self.echo_checker.list_own_cells(row))?;
-            self.check_currency(row, terms, currency)?;
+            self.check_currency(row, terms, currency).map_err(|mut error| {
+                if is_stated_elsewhere {
+                    error.message += "; a title, a note, a text box of any worksheet or another worksheet names that currency";
+                }
+                error
+            })?;
         }
         if let Ok(expected) = terms.currency.parse() {
             row.check_restated_currency(&expected, self.echo_checker.list_own_cells(row))?;

@@ -443,3 +443,18 @@ fn exclusion_can_name_only_a_period_or_start_with_its_source() {
         Ok(2)
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: a note that contradicts its row's price is ignored")]
+fn known_issue_note_with_further_words_is_refused() {
+    let rows = [
+        "1850,just a decoy",
+        "1850,skip if no reefer",
+        "$1.850,per mile",
+    ];
+    assert!(
+        rows.iter()
+            .all(|row| count_bids(format!("lane,price,notes\nCHI-DAL,{row}")).is_err()),
+        "known issue: a note that contradicts its row's price is ignored"
+    );
+}

@@ -250,3 +250,37 @@ fn other_worksheet_or_text_box_cannot_hide_a_price_or_a_currency() -> TestResult
     assert_error_contains(count_bids(bytes), "price is in CAD");
     Ok(())
 }
+
+#[test]
+fn text_box_never_sets_the_currency_of_a_lane() -> TestResult {
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    let text_box = rust_xlsxwriter::Shape::textbox().set_text("All prices are in CAD");
+    let sheet = workbook.add_worksheet();
+    sheet.write_row(0, 0, LANE_HEADER.split(','))?.write_row(
+        1,
+        0,
+        ["L1", "x", "y", "$1500", "5", "1"],
+    )?;
+    workbook
+        .add_worksheet()
+        .set_hidden(true)
+        .insert_shape(0, 0, &text_box)?;
+    let sheet = tally_sheets::read_lanes(&workbook.save_to_buffer()?, 256, &Default::default())?;
+    assert_eq!(sheet.lanes[0].currency, "$");
+    Ok(())
+}
+
+#[test]
+fn other_worksheet_is_checked_for_unpriced_lanes_and_short_statements() -> TestResult {
+    for (row, expected) in [
+        (["DEN-SEA", "2000"], "row 1 of worksheet"),
+        (["All rates CAD", ""], "another worksheet names"),
+    ] {
+        let mut workbook = rust_xlsxwriter::Workbook::new();
+        let table = [["lane", "price"], ["CHI-DAL", "1850"], ["DEN-SEA", ""]];
+        workbook.add_worksheet().write_row_matrix(0, 0, table)?;
+        workbook.add_worksheet().write_row(0, 0, row)?;
+        assert_error_contains(count_bids(workbook.save_to_buffer()?), expected);
+    }
+    Ok(())
+}
