@@ -9,8 +9,8 @@ use serde_json::json;
 use tally_client::{Awards, Client, Publication, SelectionRegister};
 use tally_protocol::rows::{list_awards, list_unfilled_lanes};
 use tally_protocol::{
-    Declarations, LaneAward, LaneSummary, Manifest, NodeSet, PublishedDeclarations, RoundId,
-    SigningKey, VerifiedRound,
+    Committee, Declarations, LaneAward, LaneSummary, Manifest, NodeSet, PublishedDeclarations,
+    RoundId, SigningKey, VerifiedRound,
 };
 use tally_sheets::{Format, WriteError, write_awards, write_lanes, write_table};
 
@@ -208,6 +208,22 @@ async fn fetch_documents(
     }
 }
 
+/// Fails if a certified successor keeps fewer nodes than a quorum, since it might then never get the awards.
+async fn check_staying_nodes(client: &Client) -> anyhow::Result<()> {
+    let committee = client.committee();
+    let is_leaving = |served: &Committee| {
+        (committee.adopt_successors(served))
+            .is_ok_and(|latest| committee.select_members_of(&latest).len() < committee.threshold())
+    };
+    match client.get_chains().await?.iter().any(is_leaving) {
+        true => Err(ExitStatus::Unavailable.attach(anyhow!(
+            "fewer than {} nodes stay in the committee's certified successor; run the same command again once that has started",
+            committee.threshold()
+        ))),
+        false => Ok(()),
+    }
+}
+
 /// Returns the nodes that have stored `publication`, and fails unless they are a quorum.
 async fn post_notices(
     client: &Client,
@@ -283,7 +299,14 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         if !arguments.dry_run {
             tokio::spawn(client.clone().prepare_nodes_for_awards(id));
         }
-        let (round, summaries, published) = fetch_documents(&client, id, &key).await?;
+        let check_nodes = async {
+            match arguments.dry_run {
+                true => Ok(()),
+                false => check_staying_nodes(&client).await,
+            }
+        };
+        let ((round, summaries, published), ()) =
+            tokio::try_join!(fetch_documents(&client, id, &key), check_nodes)?;
         let (manifest, progress) = (
             round.manifest(),
             output.start_progress("Deriving the awards"),

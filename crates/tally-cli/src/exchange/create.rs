@@ -22,7 +22,7 @@ use super::roster::RosterArgument;
 use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::{Output, format_fields, format_lane_table};
-use crate::round::describe_phase;
+use crate::round::{describe_phase, is_cancelled};
 use crate::sheets::{InputErrors, print_warnings};
 use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 
@@ -271,7 +271,13 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     block_on(async {
         let (proposer, start_time) = (Proposer::new(&arguments.proposal)?, Instant::now());
         let client = &proposer.client;
-        let status = client.get_current_round().await?;
+        let mut status = client.get_current_round().await?;
+        // `cancel` returns before the nodes have left the round.
+        while status.phase == Phase::Cancelled && start_time.elapsed() < arguments.proposal.timeout
+        {
+            tokio::time::sleep(STATUS_POLL_INTERVAL).await;
+            status = client.get_current_round().await.unwrap_or(status);
+        }
         let round = status.round;
         manifest.award_key =
             derive_award_secret(client.committee(), &proposer.key, round).get_public_keys();
@@ -287,7 +293,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             )
             .await;
         // Proposing again is how an interrupted command resumes, so the phase only explains a refusal.
-        let report = match result {
+        let mut report = match result {
             Err(error) if status.phase != Phase::AwaitingManifest => {
                 let message = format!(
                     "round {round} {}; the next can be created when it ends",
@@ -319,10 +325,21 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
                     "round {round} is approved, but has no keys yet; `tally round status` says why"
                 )
             };
-            let verified = client
-                .wait_for_round(round, timeout.max(Duration::from_secs(1)))
-                .await
-                .with_context(context)?;
+            let wait_for_cancellation = async {
+                while !is_cancelled(client, round).await {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                }
+            };
+            tokio::select! {
+                result = client.wait_for_round(round, timeout.max(Duration::from_secs(1))) => {
+                    let verified = result.with_context(context)?;
+                    let confirmations = verified.certified().keys.statement.confirmations;
+                    value["confirmation_count"] = json!(confirmations.len());
+                }
+                () = wait_for_cancellation => {
+                    (report.decision, report.close_time) = (Decision::Superseded, None);
+                }
+            }
             // Carriers go by the statuses, which can lag behind the first node that has the keys.
             while start_time.elapsed() < arguments.proposal.timeout
                 && client
@@ -332,8 +349,6 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             {
                 tokio::time::sleep(STATUS_POLL_INTERVAL).await;
             }
-            value["confirmation_count"] =
-                json!(verified.certified().keys.statement.confirmations.len());
         }
         value["proposal"] = json!(report);
         output.print_result(&value, || {

@@ -344,7 +344,11 @@ fn decide_proposal(
     let spare_count = committee.node_count() - committee.threshold();
     let is_adopted = |status: &NodeStatus| is_proposal(status, &|proposal| proposal.is_adopted);
     let is_undone = |status: &NodeStatus| match motion {
-        Motion::Extend { close_time } if status.close_time > Some(*close_time) => true,
+        Motion::Extend { close_time } | Motion::Release { close_time }
+            if status.close_time > Some(*close_time) =>
+        {
+            true
+        }
         _ => !is_cancellation && status.phase == Phase::Cancelled,
     };
     if has_weak_quorum(&|status| is_adopted(status) && is_undone(status)) {

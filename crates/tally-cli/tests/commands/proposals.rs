@@ -161,3 +161,25 @@ fn approval_that_a_restart_would_lose_is_not_confirmed() {
     );
     workspace.assert_output(&line, 3, "not in the log yet");
 }
+
+#[test]
+fn creation_of_a_round_that_is_cancelled_in_key_generation_is_superseded() {
+    let mut workspace = prepare_exchange();
+    workspace.start_committee(|_, config| {
+        config.policy.max_period_days = 40_000;
+        config.limits.key_generation_timeout_ms = 600_000;
+    });
+    workspace.stop_node(4);
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| workspace.run_json(CREATE, 1));
+        workspace.wait_for_status(|status| status["phase"] == "key_generation");
+        workspace.run_command("exchange cancel --round 1 --reason Grid", 0);
+        let next = scope.spawn(|| workspace.run_json(CREATE, 1));
+        workspace
+            .wait_for_status(|status| status["round"] == 2 && status["phase"] == "key_generation");
+        workspace.run_command("exchange cancel --round 2 --reason Grid", 0);
+        for (round, command) in [(1, waiting), (2, next)] {
+            assert_eq!(command.join().unwrap()["proposal"]["round"], round);
+        }
+    });
+}

@@ -102,3 +102,42 @@ fn concurrent_runs_commit_one_selection() {
         }
     });
 }
+
+#[test]
+fn selection_of_a_predecessors_round_needs_the_node_that_stays() {
+    let mut workspace = claim_without_the_floor_bidder("");
+    workspace.wait_for_round_everywhere(2);
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    let (_, approve) = workspace.prepare_successor(&[4, 5, 6, 7], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    for node in 1..=4 {
+        let path = workspace.get_path(&format!("keys-{node}/succession-0"));
+        crate::operators::wait_until(|| (!path.exists()).then_some(()));
+    }
+    let line = "exchange award --round 1";
+    workspace.assert_output(line, 3, "once that has started");
+
+    workspace.run_command("committee update", 0);
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    (5..=7).for_each(|_| workspace.start_next_node());
+    workspace.restart_nodes(&[4, 5, 6, 7]);
+    workspace.wait_for_json(line, |report| report["nodes"] == json!([1, 2, 3, 4]));
+    workspace.stop_node(4);
+    Runtime::new().unwrap().block_on(async {
+        let (client, round) = connect_client(&workspace).await;
+        let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
+        let published = client.get_declarations(&round, &key).await.unwrap();
+        let register = SelectionRegister {
+            client: &client,
+            round: &round,
+            checkpoint: &published.checkpoint.statement,
+            exchange_key: &key,
+        };
+        assert!(matches!(
+            register.read_lanes().await,
+            Err(ClientError::Unavailable { .. })
+        ));
+    });
+    // Published awards need no such quorum.
+    workspace.assert_output(line, 0, "on 3 nodes");
+}

@@ -23,6 +23,11 @@ use crate::{
 /// A node checks every key of a roster before it answers a proposal.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(60);
 const PROPOSAL_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A proposal with more bytes is uploaded to one node at a time.
+const MAX_HEDGED_SIZE: usize = 64 << 10;
+/// The bytes per second that the first delay and the timeout allow for.
+const EXPECTED_UPLOAD_RATE: f64 = 2e6;
+const MIN_UPLOAD_RATE: f64 = 32e3;
 
 impl Client {
     /// Returns `/v1/rounds/{round}/{resource}` from the first node whose copy passes `decode`. With a
@@ -197,19 +202,17 @@ impl Client {
         get_penalty: impl Fn(NodeId) -> usize,
     ) -> Result<NodeId, ClientError> {
         let bytes = Bytes::from(encode_versioned(proposal));
+        let get_upload_time = |rate| Duration::from_secs_f64(bytes.len() as f64 / rate);
+        let max_timeout = PROPOSAL_TIMEOUT + get_upload_time(MIN_UPLOAD_RATE);
         let post = |node| {
-            let body = Some(("application/octet-stream", bytes.clone()));
+            let target = (
+                "/v1/proposals",
+                Some(("application/octet-stream", bytes.clone())),
+            );
             async move {
-                let result = self
-                    .send_request(
-                        node,
-                        hyper::Request::builder(),
-                        ("/v1/proposals", body),
-                        PROPOSAL_TIMEOUT,
-                    )
-                    .await;
-                check_response(result)
-                    .await
+                let request =
+                    self.send_request(node, hyper::Request::builder(), target, max_timeout);
+                (check_response(request.await).await)
                     .map(|_| node)
                     .map_err(|failure| ClientError::from_failure(node, failure))
             }
@@ -219,12 +222,18 @@ impl Client {
         let mut queue = nodes.into_iter();
         let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::<ClientError>::new());
         let is_final = |error: &&ClientError| error.code().is_some_and(|code| !code.is_retryable());
+        let mut delay = PROPOSAL_HEDGE_DELAY + get_upload_time(EXPECTED_UPLOAD_RATE);
         while errors.iter().filter(is_final).count() < self.committee().weak_quorum() {
             requests.extend(queue.next().map(post));
-            match tokio::time::timeout(PROPOSAL_HEDGE_DELAY, requests.next()).await {
+            match tokio::time::timeout(delay, requests.next()).await {
                 Ok(Some(Ok(node))) => return Ok(node),
                 Ok(Some(Err(error))) => errors.push(error),
                 Ok(None) => break,
+                // The client's own link may be slow, and copies would share it.
+                Err(_) if bytes.len() > MAX_HEDGED_SIZE && queue.len() > 0 => {
+                    requests.clear();
+                    delay = max_timeout.min(delay * 2);
+                }
                 Err(_) => {}
             }
         }

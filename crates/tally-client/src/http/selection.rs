@@ -11,8 +11,8 @@ use hyper::Method;
 use tally_protocol::api::ErrorCode;
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{
-    Ballot, Checkpoint, ExchangeSigned, LaneIndex, LaneOpenings, NodeId, SelectionRequest,
-    SelectionState, SigningKey, Statement, VerifiedRound, get_wall_time,
+    Ballot, Checkpoint, Committee, ExchangeSigned, LaneIndex, LaneOpenings, NodeId, NodeSet,
+    RoundId, SelectionRequest, SelectionState, SigningKey, Statement, VerifiedRound, get_wall_time,
 };
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -46,29 +46,49 @@ impl<T> Replies<T> {
     }
 }
 
+/// Returns whether `nodes` are a quorum of `committee` that knows what any earlier quorum has stored for
+/// `round`. New members may not have restored that. So of each earlier committee since the round's, `nodes`
+/// must include a blocking minority, or else every member that has stayed.
+fn is_informed_quorum(committee: &Committee, round: RoundId, nodes: NodeSet) -> bool {
+    let first_round = committee.get_round_committee(round).file().first_round;
+    let has_enough_members = |earlier: &Committee| {
+        let members = committee.select_members_of(earlier);
+        nodes.intersection(members).len() >= members.len().min(earlier.blocking_minority())
+    };
+    nodes.len() >= committee.threshold()
+        && (committee.list_chain())
+            .filter(|earlier| earlier.file().first_round >= first_round)
+            .all(has_enough_members)
+}
+
 impl Client {
-    /// Runs `query` for all nodes at once, until a quorum has replied or none can reply any more.
+    /// Runs `query` for all nodes at once, until a quorum that knows `round` has replied or none can reply any more.
     async fn query_quorum<T, F: Future<Output = Result<T, Failure>>>(
         &self,
+        round: RoundId,
         query: impl Fn(NodeId) -> F,
     ) -> Replies<T> {
         let (committee, deadline) = (self.committee(), Instant::now() + UPLOAD_TIMEOUT);
         let query_node = |node| {
             let reply = query(node);
-            async move { (reply.await).map_err(|failure| ClientError::from_failure(node, failure)) }
+            async move { (node, reply.await) }
         };
         let mut requests: FuturesUnordered<_> = committee.nodes().iter().map(query_node).collect();
         let (mut values, mut errors) = (Vec::new(), Vec::new());
-        while values.len() < committee.threshold()
-            && let Ok(Some(result)) = timeout_at(deadline, requests.next()).await
+        let mut nodes = NodeSet::default();
+        while !is_informed_quorum(committee, round, nodes)
+            && let Ok(Some((node, result))) = timeout_at(deadline, requests.next()).await
         {
             match result {
-                Ok(value) => values.push(value),
-                Err(error) => errors.push(error),
+                Ok(value) => {
+                    nodes.insert(node);
+                    values.push(value);
+                }
+                Err(failure) => errors.push(ClientError::from_failure(node, failure)),
             }
         }
         Replies {
-            is_quorum: values.len() >= committee.threshold(),
+            is_quorum: is_informed_quorum(committee, round, nodes),
             values,
             errors,
         }
@@ -92,7 +112,11 @@ impl Client {
                 (response.await).map_err(|error| Failure::Other(describe_error(error)))?;
             Ok(response.status().is_success())
         };
-        if self.query_quorum(has_copy).await.values.contains(&true)
+        if self
+            .query_quorum(round.id(), has_copy)
+            .await
+            .values
+            .contains(&true)
             && let Ok(signed) = self.get_openings(round, checkpoint).await
         {
             return Ok(Some(signed.statement));
@@ -122,7 +146,7 @@ impl Client {
                 response => Err(response.into_failure()),
             }
         };
-        let replies = self.query_quorum(query).await;
+        let replies = self.query_quorum(round.id(), query).await;
         // The copies differ only if the exchange has signed two statements.
         let copies = replies.values.iter().flatten();
         let count_copies = |copy: &&ExchangeSigned<_>| {
@@ -182,7 +206,7 @@ impl SelectionRegister<'_> {
         };
         let subject = format!("a quorum's selection of re-listed lanes for round {id}");
         self.client
-            .query_quorum(query)
+            .query_quorum(id, query)
             .await
             .require_quorum(subject)
     }

@@ -256,3 +256,36 @@ fn unusable_api_url_names_its_node() {
         "{error}"
     );
 }
+
+/// No node answers. The client must cancel the first request before it sends the third.
+#[tokio::test]
+async fn manifest_is_uploaded_to_one_node_at_a_time() -> TestResult {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?;
+    let committee = create_committee(3, (1..=4).map(|node| format!("http://{address}/{node}")));
+    let manifest = Manifest {
+        title: "x".repeat(100_000),
+        ..Manifest::default()
+    };
+    let proposal = Proposal {
+        round: ROUND,
+        motion: Motion::Open(Arc::new(manifest)),
+    };
+    let signed = SignedProposal::new(&committee, &get_carrier_key(), proposal);
+    let client = Client::new(committee)?;
+    let _upload = tokio::spawn(async move { client.propose(&signed).await });
+    let (sender, mut requests) = tokio::sync::mpsc::unbounded_channel();
+    let router = Router::new().fallback(move |_: Bytes| async move {
+        let (_guard, cancellation) = tokio::sync::oneshot::channel::<()>();
+        _ = sender.send(cancellation);
+        std::future::pending::<()>().await
+    });
+    tokio::spawn(async { axum::serve(listener, router).await });
+    let first = requests.recv().await.ok_or("no request")?;
+    requests.recv().await;
+    tokio::select! {
+        biased;
+        _ = first => Ok(()),
+        _ = requests.recv() => Err("the first upload is still running".into()),
+    }
+}

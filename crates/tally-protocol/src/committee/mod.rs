@@ -188,6 +188,13 @@ impl Committee {
         Some(NodeId(index as u8 + 1))
     }
 
+    /// Returns the nodes whose identities are members of `other` too.
+    pub fn select_members_of(&self, other: &Self) -> NodeSet {
+        (other.file().members.iter())
+            .filter_map(|member| self.find_node(&member.public_key))
+            .collect()
+    }
+
     /// Checks that `signature` is the signature of `node` on `digest`.
     pub fn verify(
         &self,
