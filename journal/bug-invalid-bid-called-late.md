@@ -6,6 +6,7 @@
 A client that resends it can thus see both reasons. The bid is refused either way.
 
 **Fix to try.** A node screens the bytes of a submission that arrives after the close before it answers. That lets late uploads take the workers' time during
-decryption, so it needs a quota. A query has no bytes, so its answer would stay `late`. It was not attempted.
+decryption, so it needs a quota. A query has no bytes, so its answer would stay `late`. It was not attempted, since it would leave that case.
+Only a log of invalid bids gives all nodes one reason. Every node would have to verify those, which is the flood that screening prevents.
 
 **Expected failure:** `known_issue_nodes_give_different_reasons_for_an_invalid_bid` in `tally-sim`.

@@ -32,6 +32,8 @@ Two rows are one submission below `08fd9ab`, since two requests are cut off inst
 545 of 1,500 bids counted there that all counted before.
 
 **Still open.** A buffering proxy loses a request that the close cuts off. That is all but one submission if the uplink cannot carry 256 KiB in time, or the node is busy.
+Another model showed the same after a traffic shaper's burst, a stall of 150 ms, or with a round trip of 200 ms, since the rest then goes at once.
+With the burst, 99 and 143 of 600 bids counted that barely fitted, against 412 and 600 before this fix.
 Smaller requests would wait for acknowledgements, and so make uploads late that fit.
 
 **Tests.** `larger_truncated_upload_has_as_many_accepted_bids` and `truncated_upload_to_a_busy_node_loses_one_submission_of_each_request` in the client's model,

@@ -89,6 +89,9 @@ pub struct Heartbeat {
     pub credit: u32,
     /// Whether the sender has heard the receiver recently.
     pub is_receiver_live: bool,
+    /// Whether no batch can pass between the two nodes. It is not sent: the receiver's host sets it.
+    #[borsh(skip)]
+    pub is_bulk_down: bool,
     /// What the sender has measured for the open deadline.
     pub uptime: Option<UptimeReport>,
     /// The sender's view of the round, once it has caught up.

@@ -154,6 +154,7 @@ impl Peers {
                 has_key_share: state.has_key_share,
                 credit: state.credit,
                 is_receiver_live: self.live.contains(node),
+                is_bulk_down: false,
                 uptime: state.uptime,
                 status: state.status.clone(),
                 receipt_delay: state.receipt_delay.clone(),
@@ -214,9 +215,11 @@ impl Peers {
     }
 
     /// Returns whether this node and its live peers are too few to keep a set open. A peer that says
-    /// that it does not hear this node does not count, and a node with a stalled data directory reaches none.
+    /// that it does not hear this node does not count, nor does one without a bulk connection.
+    /// A node with a stalled data directory reaches none.
     pub fn is_isolated(&self, context: &Context) -> bool {
-        let unreachable = self.select(|heartbeat| !heartbeat.is_receiver_live);
+        let unreachable =
+            self.select(|heartbeat| !heartbeat.is_receiver_live || heartbeat.is_bulk_down);
         self.live.difference(unreachable).len() + 1 < context.committee().blocking_minority()
             || context.is_stalled(Directory::Data)
     }

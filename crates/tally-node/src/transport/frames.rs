@@ -78,8 +78,8 @@ impl Link {
             let mut envelope = envelope.map_err(|error| invalid_data(error.to_string()))?;
             // A peer that can get no batch from this node is of no use to its clients, but can still vote.
             if let Message::Heartbeat(heartbeat) = &mut envelope.message {
-                heartbeat.is_receiver_live &= (self.bulk_down_since.lock())
-                    .is_none_or(|time| time.elapsed() < BULK_RECONNECTION_TIMEOUT);
+                heartbeat.is_bulk_down = (self.bulk_down_since.lock())
+                    .is_some_and(|time| time.elapsed() >= BULK_RECONNECTION_TIMEOUT);
             }
             let priority = if channel == Channel::Control {
                 Priority::High

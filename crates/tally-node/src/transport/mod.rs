@@ -39,7 +39,7 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// A connection on which nothing arrives for this long is dead.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A peer is unreachable if its bulk channel has had no connection for this long.
+/// A bulk channel is down once it has had no connection for this long.
 const BULK_RECONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

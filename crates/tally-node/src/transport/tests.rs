@@ -531,7 +531,7 @@ fn create_heartbeat() -> Envelope {
 }
 
 #[tokio::test]
-async fn peer_without_a_bulk_connection_is_unreachable() {
+async fn peer_without_a_bulk_connection_is_reported_and_stays_a_voter() {
     let receiver = Endpoint::start(3, bind_loopback().await, &[]);
     let sender = Endpoint::start(2, bind_loopback().await, &[(3, receiver.address)]);
     sender.wait_for_connections(3).await;
@@ -548,7 +548,11 @@ async fn peer_without_a_bulk_connection_is_unreachable() {
         if let Event::Message(peer, envelope) = event
             && let Message::Heartbeat(heartbeat) = envelope.message
         {
-            assert_eq!(heartbeat.is_receiver_live, peer == NodeId(2), "node {peer}");
+            assert_eq!(heartbeat.is_bulk_down, peer == NodeId(1), "node {peer}");
+            assert!(
+                heartbeat.is_receiver_live,
+                "node {peer} must count towards a quorum"
+            );
         }
     }
 }

@@ -339,7 +339,8 @@ fn find_contact_time(context: &Context, peers: &Peers) -> Option<Duration> {
     // Batches that were queued before a split make their senders look reachable.
     let reachable = context
         .get_fresh_peers()
-        .intersection(peers.get_reachable());
+        .intersection(peers.get_reachable())
+        .difference(peers.select(|heartbeat| heartbeat.is_bulk_down));
     let times = reachable
         .iter()
         .filter_map(|peer| peers.get_heartbeat_time(peer));

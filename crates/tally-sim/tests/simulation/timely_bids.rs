@@ -286,3 +286,20 @@ fn known_issue_links_that_pass_only_small_messages_lose_bids() {
         "known issue: the drain times out while no link passes a batch"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: nodes with stalled bulk connections certify a delay")]
+fn known_issue_undetected_bulk_stall_keeps_clients() {
+    for seed in 0..16 {
+        let scenario = add_carriers(Scenario::new(seed, 12, 8), 3, 6_000);
+        let stall = Fault::BulkPartition(select_nodes(1..=4));
+        let report =
+            run_to_result(&scenario.with_fault(Close.offset_by(-6_000), end_at(Result), stall));
+        let close_time = report.get_time(Close).expect("the round opens");
+        assert!(
+            (report.first_unaccepted_bid_time)
+                .is_none_or(|time| time + Duration::from_secs(3) > close_time),
+            "known issue: nodes with stalled bulk connections certify a delay"
+        );
+    }
+}
