@@ -22,6 +22,10 @@ const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 /// The age from which an acknowledgement may have been lost, and the least time between the starts
 /// of two periodic sweeps.
 const REPEAT_DELAY: Duration = Duration::from_millis(500);
+/// After the expiry, that time is one [`REPEAT_DELAY`] for this many batches, up to `MAX_DELAY_FACTOR`.
+/// No announcement can then become late, and the sweeps of all peers could fill a slow link.
+const BATCHES_PER_DELAY: usize = 16;
+const MAX_DELAY_FACTOR: usize = 8;
 /// The time between two messages of a periodic sweep, which is at most 43 kB/s.
 const PERIODIC_STEP: Duration = Duration::from_millis(200);
 /// The same for the sweep of a peer that has reconnected, and so may lack every acknowledgement.
@@ -49,6 +53,8 @@ pub(super) struct Acknowledger {
     next_proposal_repeat: Duration,
     sweeps: Vec<Sweep>,
     next_periodic_sweep: Duration,
+    /// Whether the expiry of the open set has passed.
+    pub is_expired: bool,
 }
 
 impl Acknowledger {
@@ -180,7 +186,12 @@ impl Acknowledger {
         {
             return;
         }
-        self.next_periodic_sweep = context.schedule(Timer::AcknowledgementSweep, REPEAT_DELAY);
+        let factor = match self.is_expired {
+            true => (self.backlog.len() / BATCHES_PER_DELAY).clamp(1, MAX_DELAY_FACTOR),
+            false => 1,
+        };
+        self.next_periodic_sweep =
+            context.schedule(Timer::AcknowledgementSweep, REPEAT_DELAY * factor as u32);
         let mut entries = self.backlog.range(acknowledged);
         if let Some((newest, _)) = entries.rfind(|(_, (_, time))| *time + REPEAT_DELAY <= now) {
             self.sweeps.push(Sweep {

@@ -590,6 +590,7 @@ impl Mempool {
         if view.is_cut_off {
             self.announcement_log.void_ids(context);
         }
+        self.acknowledger.is_expired = view.kind.is_some() && view.now >= view.expiry;
         self.pusher.announce_unsynced(context, view, &self.store);
         let is_awaited = |id: &_| !self.store.contains(id) && self.availability.is_timely(view, id);
         self.announcement_log.write_ids(context, is_awaited);

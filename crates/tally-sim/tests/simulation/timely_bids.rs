@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Shares};
-use tally_sim::{Fault, FaultEnd, RoundPlan, Scenario, select_nodes};
+use tally_sim::{Fault, FaultEnd, Promise, RoundPlan, Scenario, select_nodes};
 
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
 
@@ -291,15 +291,15 @@ fn known_issue_links_that_pass_only_small_messages_lose_bids() {
 #[should_panic(expected = "known issue: nodes with stalled bulk connections certify a delay")]
 fn known_issue_undetected_bulk_stall_keeps_clients() {
     for seed in 0..16 {
-        let scenario = add_carriers(Scenario::new(seed, 12, 8), 3, 6_000);
         let stall = Fault::BulkPartition(select_nodes(1..=4));
-        let report =
-            run_to_result(&scenario.with_fault(Close.offset_by(-6_000), end_at(Result), stall));
-        let close_time = report.get_time(Close).expect("the round opens");
-        assert!(
-            (report.first_unaccepted_bid_time)
-                .is_none_or(|time| time + Duration::from_secs(3) > close_time),
-            "known issue: nodes with stalled bulk connections certify a delay"
+        let scenario = add_carriers(Scenario::new(seed, 12, 8), 3, 6_000).with_fault(
+            Close.offset_by(-6_000),
+            end_at(Result),
+            stall,
         );
+        if let Err(violation) = scenario.run() {
+            assert_eq!(violation.promise, Promise::P7, "{violation}");
+            panic!("known issue: nodes with stalled bulk connections certify a delay");
+        }
     }
 }
