@@ -419,7 +419,11 @@ impl Replica {
             self.take_stored_batches();
             self.advance_log(reconnected);
             let view = self.close.get_view(&self.context);
-            for mut request in self.startup_queue.take_requests(&mut self.context, &view) {
+            for mut request in self.startup_queue.take_requests(
+                &mut self.context,
+                &view,
+                &mut self.ingress.uncounted,
+            ) {
                 let age = now.monotonic - request.read_at;
                 request.max_wait = request.max_wait.saturating_sub(age);
                 self.handle_request(request, age);

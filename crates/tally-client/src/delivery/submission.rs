@@ -79,6 +79,8 @@ pub(super) struct Delivery {
     /// Once a node has deleted the round, the nodes that may still have it.
     unasked_holders: Option<NodeSet>,
     is_over_quota: bool,
+    /// Whether a node has answered without a storage state, as one does for an ended round.
+    may_have_ended: bool,
     budget: Budget,
     next_poll_at: Duration,
     /// The time from the last poll to the next, and when the wait of the last ends.
@@ -117,6 +119,7 @@ impl Delivery {
             rejecting: NodeSet::default(),
             unasked_holders: None,
             is_over_quota: false,
+            may_have_ended: false,
             budget: Budget::default(),
             next_poll_at: Duration::ZERO,
             poll_interval: POLL_INTERVAL,
@@ -755,6 +758,10 @@ impl Delivery {
         storage: Option<Storage>,
     ) {
         let node = attempt.node;
+        // This node may never have the verdict, but others have it by now.
+        if storage.is_none() && !std::mem::replace(&mut self.may_have_ended, true) {
+            self.schedule.reset_intervals(context.now);
+        }
         self.max_poll_interval = match storage {
             Some(storage) if !storage.has_quorum => MAX_OUTAGE_POLL_INTERVAL,
             _ if context.state.is_closing => POLL_INTERVAL,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tally_protocol::Submission;
 
 use super::create_unconfirmed_error;
+use super::uncounted::UncountedItems;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::timer::Timer;
@@ -84,7 +85,12 @@ impl StartupQueue {
 
     /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
     /// answered with an error, so that its client tries another node too, and stays queued.
-    pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
+    pub fn take_requests(
+        &mut self,
+        context: &mut Context,
+        view: &CloseView,
+        uncounted: &mut UncountedItems,
+    ) -> Vec<ClientRequest> {
         if !self.is_waiting(view) {
             self.retry_declined(view);
             return std::mem::take(&mut self.requests);
@@ -94,6 +100,8 @@ impl StartupQueue {
             if let Some(id) =
                 (request.id).take_if(|_| context.poll_deadline(Timer::ClientRequest, deadline))
             {
+                // A crash before the wait ends must not make the items `late`.
+                uncounted.add_declined(request.request.get_subject().2);
                 context.push_action(Action::Respond(id, Err(create_unconfirmed_error())));
             }
         }
