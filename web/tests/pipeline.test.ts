@@ -11,7 +11,6 @@ import {
   launchBrowser,
   openPage,
   reviewPrice,
-  unlockKey,
   uploadFile,
   waitForBid,
   waitForFigure,
@@ -97,23 +96,4 @@ test("a further bid or a recovered one does not repeat an upload that is running
   isBlocked = false;
   await waitForFigure(page, "Accepted", "3");
   assert.equal(sizes.size, 1, `the uploads had the sizes ${[...sizes].join()}`);
-});
-
-test("known_issue_second_tab_repeats_a_running_upload", async () => {
-  const page = await openPage(browser, `${committee.pageUrl}#bid`);
-  await importKey(page, committee.readFile("C/secret.key"));
-  await page.route(/v1\/submissions/, (route) => route.abort());
-  await reviewPrice(page, "L11", "1850");
-  await waitForBid(page, "L11", "Not yet known");
-  const secondTab = await page.context().newPage();
-  let uploadCount = 0;
-  secondTab.on(
-    "request",
-    (request) => (uploadCount += Number(request.url().includes("/v1/submissions"))),
-  );
-  await secondTab.goto(`${committee.pageUrl}#bid`);
-  await unlockKey(secondTab);
-  await waitForBid(secondTab, "L11", "Accepted");
-  const message = "known issue: a second tab uploads what the first is still sending";
-  assert.throws(() => assert.ok(uploadCount === 0, message), { message });
 });

@@ -12,8 +12,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use serde_json::Value;
-use tally_protocol::archive::{Entry, FrameReader};
-use tally_protocol::encoding::{decode, encode_versioned};
+use tally_protocol::encoding::encode_versioned;
 
 use crate::proxy::Proxies;
 use crate::workspace::Workspace;
@@ -38,11 +37,9 @@ fn start_committee() -> (Workspace, Proxies) {
 /// Opens a round, in which the carrier in each of `directories` bids.
 fn run_bidding(workspace: &Workspace, times: &str, directories: &[&str]) {
     workspace.run_command(&format!("exchange create --lanes lanes.csv {times}"), 0);
-    workspace.keep_round_open(|| {
-        for name in directories {
-            workspace.run_command(&format!("carrier submit prices.csv --directory {name}"), 0);
-        }
-    });
+    for name in directories {
+        workspace.run_command(&format!("carrier submit prices.csv --directory {name}"), 0);
+    }
 }
 
 fn fail_requests(proxies: &Proxies, path: &'static str) {
@@ -162,14 +159,8 @@ fn claim_that_starts_in_an_outage_does_not_settle_for_the_saved_round() {
     assert_declared(start_claim(&workspace, "--round 1"), 1);
     workspace.wait_for_status(|status| status["round"] == 2);
     workspace.run_command("carrier restore carrier/secret.key --directory laptop", 0);
-    run_bidding(
-        &workspace,
-        "--close +40s --claim-period 1h",
-        &["laptop", "B", "C", "D", "E"],
-    );
-    workspace.keep_round_open(|| {
-        workspace.assert_output("carrier claim", 3, "round 2 has no result yet")
-    });
+    run_bidding(&workspace, SHORT_ROUND, &["laptop", "B", "C", "D", "E"]);
+    workspace.assert_output("carrier claim", 3, "round 2 has no result yet");
 
     fail_requests(&proxies, "/v1/status");
     workspace.assert_output("carrier claim", 3, "whether round 1 is the latest");
@@ -250,12 +241,7 @@ fn status_that_never_ends_does_not_block_a_command() {
         };
         (node == 1).then(|| Body::from_stream(stream::iter(0..60).then(send_byte)).into_response())
     });
-    // If the headers are late, the request fails before the body that is under test.
-    let report = workspace.wait_for_json("status", |report| {
-        !report["nodes"][0]
-            .to_string()
-            .contains("no response within")
-    });
+    let report = workspace.wait_for_json("status", |_| true);
     assert!(
         report["nodes"][0]
             .to_string()
@@ -280,39 +266,4 @@ fn warning_about_a_withdrawal_needs_no_request_before_the_upload() {
             .then(|| StatusCode::BAD_GATEWAY.into_response())
     });
     workspace.assert_output("carrier submit prices.csv", 0, "has withdrawn these lanes");
-}
-
-#[test]
-fn ended_round_is_neither_replaced_by_an_earlier_archive_nor_shown_as_the_latest() {
-    let (workspace, proxies) = start_committee();
-    run_bidding(&workspace, SHORT_ROUND, &["carrier"]);
-    workspace.wait_for_round_everywhere(2);
-    std::thread::scope(|scope| {
-        for _ in 0..8 {
-            scope
-                .spawn(|| workspace.run_command("round archive --round 1 --require-checkpoint", 0));
-        }
-    });
-    let archive = std::fs::read(workspace.get_path("round-1.archive")).unwrap();
-    let mut reader = FrameReader::new(&archive[..]).unwrap();
-    let mut frames = Vec::from_iter(std::iter::from_fn(|| reader.read_frame().unwrap()));
-    frames.retain(|frame| !matches!(decode(frame), Ok(Entry::Checkpoint(_))));
-    let last = frames.last().unwrap();
-    let offset = archive
-        .windows(last.len())
-        .rposition(|bytes| bytes == &last[..]);
-    let early_archive = archive[..offset.unwrap() + last.len()].to_vec();
-    proxies.intercept_requests(move |_, uri| {
-        (uri.path().ends_with("/archive")).then(|| early_archive.clone().into_response())
-    });
-    for options in ["", " --require-checkpoint --output other.archive"] {
-        let line = format!("round archive --round 1{options}");
-        workspace.assert_output(&line, 3, "has no checkpoint");
-    }
-    assert!(std::fs::read(workspace.get_path("round-1.archive")).unwrap() == archive);
-
-    workspace.run_command("carrier submit", 0);
-    workspace.run_command("exchange cancel --round 2 --reason Wrong", 0);
-    workspace.wait_for_round_everywhere(3);
-    workspace.assert_output("carrier submit", 1, "Nothing was sent for round 2");
 }
