@@ -39,8 +39,6 @@ pub(crate) struct Context {
     pub config: Config,
     pub node: NodeId,
     pub round: RoundId,
-    /// Whether batches of submissions name their origins. Releases before format 4 cannot parse that.
-    pub has_batch_origins: bool,
     pub now: Now,
     pub clock: Clock,
     pub rng: Box<dyn CryptoRng + Send>,
@@ -66,7 +64,6 @@ impl Context {
             node: node.expect("the host checks that the identity is in the committee"),
             config,
             round,
-            has_batch_origins: true,
             now,
             clock: Clock::new(rng.next_u64(), now),
             rng,
@@ -80,10 +77,6 @@ impl Context {
                 timer: Timer::Heartbeat,
             },
         }
-    }
-
-    pub fn set_format(&mut self, manifest: &tally_protocol::Manifest) {
-        self.has_batch_origins = manifest.format >= tally_protocol::Format::V4;
     }
 
     pub fn committee(&self) -> &Committee {
@@ -114,14 +107,6 @@ impl Context {
     /// Every node but this one.
     pub fn peers(&self) -> NodeSet {
         self.committee().nodes().difference(self.node.into())
-    }
-
-    /// Returns `batch` with this node as its origin, if the round's batches name one.
-    pub fn sign_batch(&self, batch: crate::Batch) -> crate::Batch {
-        match self.has_batch_origins {
-            true => batch.sign_origin(self.round, |statement| self.sign(statement)),
-            false => batch,
-        }
     }
 
     pub fn sign<T: Statement>(&self, statement: T) -> Signed<T> {

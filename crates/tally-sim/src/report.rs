@@ -52,8 +52,6 @@ pub struct Report {
     pub malicious_action_count: u64,
     /// The nodes that an honest node reported as faulty.
     pub accused_nodes: NodeSet,
-    /// The nodes that a peer has paused for pushing beyond its credit.
-    pub paused_senders: NodeSet,
     /// The number of counted bids.
     pub counted_bid_count: u64,
     /// The number of carriers' lanes with a valid bid that some node admitted before its close.

@@ -96,7 +96,6 @@ impl Batcher {
             let submissions = group.iter().map(|admitted| admitted.submission.clone());
             let batch =
                 Batch::from_submissions(first.submission.header().kind, submissions.collect());
-            let batch = environment.context.sign_batch(batch);
             self.publish_batch(environment, position, group, batch);
         }
     }
@@ -202,7 +201,6 @@ impl Batcher {
             Some(batch),
         ) = (job, screened.batch)
         {
-            let batch = environment.context.sign_batch(batch);
             if !environment.mempool.contains(&batch.id()) {
                 (environment.execution).add_screened_bids(batch.id(), screened.kept_bids);
             }

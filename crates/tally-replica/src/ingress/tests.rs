@@ -367,7 +367,10 @@ fn deadline_applies_to_the_time_at_which_the_request_was_read() {
 fn query_gets_missing_at_once_unless_the_batch_is_announced_and_arrives() {
     let mut entry = EntryNode::start();
     let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
-    let batch = entry.node.sign_batch(2, submission.clone());
+    let batch = Arc::new(Batch::from_submissions(
+        ItemKind::Bid,
+        vec![submission.clone()],
+    ));
     entry.query_submission(&submission, Some(batch.id()));
     assert_eq!(entry.take_states(), [StorageState::Missing]);
 
@@ -684,90 +687,5 @@ fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
             get_delay(&certifier, &node),
             expected_s.map(Duration::from_secs)
         );
-    }
-}
-
-const ORIGIN_QUOTA_ITEMS: u32 = 8;
-
-impl EntryNode {
-    fn start_with_origin_quota() -> Self {
-        let mut entry = Self::start();
-        entry.node.replica.context.config.limits.max_origin_bytes =
-            u64::from(ORIGIN_QUOTA_ITEMS) << 10;
-        entry
-    }
-
-    fn create_lane_submission(&self, lane: u32) -> Submission {
-        self.sign_items(0, &[self.create_bid(0, lane, true)])
-    }
-}
-
-#[test]
-fn six_peers_get_only_their_quotas_stored_whoever_relays_them() {
-    let mut entry = EntryNode::start_with_origin_quota();
-    for lane in 0..120 {
-        let batch = (entry.node).sign_batch(2 + lane as u8 % 6, entry.create_lane_submission(lane));
-        entry.node.acknowledge(2..=7, batch.id());
-        entry
-            .node
-            .receive(2 + lane as u8 % 20, Message::Batch(batch));
-    }
-    assert_eq!(
-        entry.list_stored_batches().count(),
-        6 * ORIGIN_QUOTA_ITEMS as usize
-    );
-}
-
-#[test]
-fn batch_needs_its_origins_signature_unless_the_format_has_none() {
-    for has_origins in [true, false] {
-        let mut entry = EntryNode::start();
-        entry.node.replica.context.has_batch_origins = has_origins;
-        let submission = entry.create_lane_submission(0);
-        let signed = entry.node.sign_batch(3, submission.clone());
-        let mut bytes = signed.bytes().to_vec();
-        *bytes.last_mut().unwrap() ^= 1;
-        let forged = Batch::parse(bytes.into()).unwrap();
-        assert_eq!(forged.id(), signed.id());
-        let unsigned = Batch::from_submissions(ItemKind::Bid, vec![submission]);
-        for (batch, expected) in [
-            (Arc::new(forged), false),
-            (Arc::new(unsigned), !has_origins),
-            (signed, has_origins),
-        ] {
-            entry.node.receive(2, Message::Batch(batch.clone()));
-            assert_eq!(entry.node.has_stored(batch.id()), expected);
-        }
-    }
-}
-
-#[test]
-fn entry_node_declines_submissions_before_its_peers_would_refuse_its_batches() {
-    let mut entry = EntryNode::start_with_origin_quota();
-    entry.submit_valid_bids(0, 0..ORIGIN_QUOTA_ITEMS / 4 * 3);
-    entry.finish_jobs();
-    assert_eq!(
-        entry.submit_malformed_bids(1, 1),
-        Some(ErrorCode::Overloaded)
-    );
-}
-
-/// Other nodes may refuse the batch in which a malicious origin gave the submission to this one.
-#[test]
-fn resend_is_published_if_its_first_origin_is_near_its_quota() {
-    for (stored_count, expected_count) in [(1, 0), (ORIGIN_QUOTA_ITEMS, 1)] {
-        let mut entry = EntryNode::start_with_origin_quota();
-        for lane in 0..stored_count {
-            let batch = entry.node.sign_batch(2, entry.create_lane_submission(lane));
-            entry.node.receive(2, Message::Batch(batch));
-            entry.node.advance_time(10);
-        }
-        assert_eq!(entry.take_batches().len(), stored_count as usize);
-        entry.send_request(
-            Request::Submit(entry.create_lane_submission(stored_count - 1)),
-            0,
-        );
-        entry.finish_jobs();
-        assert_eq!(entry.take_batches().len(), expected_count);
     }
 }

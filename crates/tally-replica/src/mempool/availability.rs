@@ -25,8 +25,8 @@ struct Unordered {
     origin: Option<NodeId>,
     /// Whether an earlier run found the announcement in time.
     was_timely: bool,
-    /// The [`Batch::origin`](crate::Batch::origin) of a batch that has arrived and was not stored.
-    signer: Option<Option<NodeId>>,
+    /// The signer of a record that has arrived and was not stored.
+    record_signer: Option<NodeId>,
     certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
@@ -103,15 +103,15 @@ impl Availability {
         self.unordered.get(id)?.origin
     }
 
-    /// Notes who has signed batch `id`, which its id does not show.
-    pub(super) fn set_signer(&mut self, id: &BatchId, signer: Option<NodeId>) {
+    /// Notes who has signed record `id`, which its id does not show.
+    pub(super) fn set_record_signer(&mut self, id: &BatchId, signer: NodeId) {
         if let Some(entry) = self.unordered.get_mut(id) {
-            entry.signer = Some(signer);
+            entry.record_signer = Some(signer);
         }
     }
 
-    pub(super) fn get_signer(&self, id: &BatchId) -> Option<Option<NodeId>> {
-        self.unordered.get(id)?.signer
+    pub(super) fn get_record_signer(&self, id: &BatchId) -> Option<NodeId> {
+        self.unordered.get(id)?.record_signer
     }
 
     /// Returns the acknowledgements of `id`, if it is unordered.
