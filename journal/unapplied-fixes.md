@@ -1,0 +1,8 @@
+# Fixes that are written but not applied
+
+These commits have not passed the full checks, so the next commit reverts each.
+
+| Commit | Subject |
+|---|---|
+| `28cf981` | Correct archives, exit codes, the example and the order of uploads |
+| `7233556` | Charge each batch to its origin, and enforce the credit for pushes |
