@@ -1,6 +1,7 @@
 //! What the clients of one round sent and got back. Times are in milliseconds after the close.
 
 use std::collections::{BTreeMap, HashMap};
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -131,7 +132,9 @@ pub struct History {
     pub(crate) manifest: Arc<Manifest>,
     /// The faults.
     pub timeline: Timeline,
-    /// When a client first had the result, and its summary.
+    /// When a client first had the result, and its summary. An encoded summary has no `events`, so that the
+    /// layout is the same for every format.
+    #[borsh(serialize_with = "serialize_result")]
     pub result: Option<(i64, ResultSummary)>,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
@@ -164,6 +167,17 @@ pub struct History {
     root_indices: HashMap<Digest, usize>,
     #[borsh(skip)]
     refusal_indices: HashMap<Signature, usize>,
+}
+
+fn serialize_result<W: io::Write>(
+    result: &Option<(i64, ResultSummary)>,
+    writer: &mut W,
+) -> io::Result<()> {
+    let mut result = *result;
+    if let Some((_, summary)) = &mut result {
+        summary.events = None;
+    }
+    result.serialize(writer)
 }
 
 impl History {

@@ -95,11 +95,6 @@ pub(super) fn check_closed_set(run: &Run, check: &mut Check) {
     let mut summaries = Vec::from_iter(
         archived.map(|result| ("the archive".to_owned(), result.certificate.statement)),
     );
-    summaries.extend(
-        run.history
-            .result
-            .map(|(_, summary)| ("the client".to_owned(), summary)),
-    );
     for (node, inventory) in &run.inventories {
         summaries.extend(
             inventory
@@ -114,6 +109,11 @@ pub(super) fn check_closed_set(run: &Run, check: &mut Check) {
                 ));
             }
         }
+    }
+    if let Some((_, mut summary)) = run.history.result {
+        // A history that was read from a file has no `events`.
+        summary.events = (summary.events).or_else(|| summaries.first()?.1.events);
+        summaries.push(("the client".to_owned(), summary));
     }
     for (source, summary) in &summaries {
         let (first_source, first) = &summaries[0];

@@ -495,3 +495,13 @@ fn merged_histories_keep_their_evidence() {
     other.round = RoundId(2);
     assert!(fixture.history.merge(other).is_err());
 }
+
+#[test]
+fn encoded_history_has_one_layout_with_and_without_events() {
+    let mut run = Fixture::new();
+    let expected = borsh::to_vec(&run.history).unwrap();
+    let events = Some(Digest([1; 32]));
+    run.history.result.as_mut().unwrap().1.events = events;
+    assert_eq!(borsh::to_vec(&run.history).unwrap(), expected);
+    assert_eq!(run.get_failed_names(), ["round_has_one_closed_set"]);
+}
