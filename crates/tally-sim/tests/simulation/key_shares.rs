@@ -58,32 +58,54 @@ fn round_with_thirteen_key_shares_is_voided_and_the_next_one_completes() {
     assert_eq!(report.defaulters, []);
 }
 
+/// Nodes 5 and 6 are down from `absence_start` until the keys are final, and node 1 stops as they return.
+fn create_stop_before_repair(absence_start: Milestone) -> Scenario {
+    let restart = Milestone::Open.offset_by(500);
+    let mut scenario = Scenario::new(1, 6, 4)
+        .with_outage(absence_start.offset_by(0), [(select_nodes(5..=6), restart)])
+        .with_outage(
+            restart,
+            [(select_nodes([1]), Milestone::Checkpoint.offset_by(0))],
+        );
+    let plan = &mut scenario.rounds[0];
+    (plan.bidding_period_ms, plan.voiding_ms) = (15_000, Some(10_000));
+    scenario
+}
+
+/// Nodes 5 and 6 have registered no transport key, so the dealings have no shares for them. Three holders
+/// cannot decrypt, and two nodes without shares cannot void the round.
+#[test]
+#[should_panic(
+    expected = "known issue: a quorum of live nodes can neither finish nor void the round"
+)]
+fn known_issue_closed_round_waits_for_one_stopped_holder() {
+    assert_eq!(
+        run_scenario(&create_stop_before_repair(Milestone::Proposal)).stall_count,
+        0,
+        "known issue: a quorum of live nodes can neither finish nor void the round"
+    );
+}
+
+#[test]
+fn nodes_that_only_registered_transport_keys_replace_a_stopped_holder() {
+    let report = run_to_result(&create_stop_before_repair(Milestone::Dealing));
+    assert_eq!((report.stall_count, report.repair_request_count), (0, 0));
+}
+
 /// Nodes 5 and 6 have no share and node 1 is gone with its own, so a void lacks one statement. Node 2 then
 /// deletes its share, as the operators' guide says.
 #[test]
 fn round_whose_holder_is_gone_is_voided_once_another_holder_deletes_its_share() {
-    let restart = Milestone::Open.offset_by(500);
     let delete_share = Fault::Crash {
         nodes: select_nodes([2]),
         data: Damage::Intact,
         key: Damage::Empty,
     };
-    let mut scenario = Scenario::new(1, 6, 4)
-        .with_outage(
-            Milestone::Proposal.offset_by(0),
-            [(select_nodes(5..=6), restart)],
-        )
-        .with_outage(
-            restart,
-            [(select_nodes([1]), Milestone::Checkpoint.offset_by(0))],
-        )
-        .with_fault(
-            Milestone::Close.offset_by(4_000),
-            FaultEnd::After(100),
-            delete_share,
-        );
-    let plan = &mut scenario.rounds[0];
-    (plan.bidding_period_ms, plan.voiding_ms) = (15_000, Some(10_000));
+    let scenario = create_stop_before_repair(Milestone::Proposal).with_fault(
+        Milestone::Close.offset_by(4_000),
+        FaultEnd::After(100),
+        delete_share,
+    );
     let report = run_scenario(&scenario);
     assert_eq!((report.stall_count, report.cancellation_count), (0, 1));
 }
