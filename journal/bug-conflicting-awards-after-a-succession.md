@@ -12,6 +12,12 @@ While a certified successor that keeps fewer than 14 nodes has not started, `awa
 
 **Cost.** If at most 8 firms stay, a first `award` with a short lane in an earlier round needs all of them. The check for a successor waits up to 3 s for paused nodes.
 
-**Limit.** If fewer than 8 firms stay and all of them missed the awards, only step 1 of the runbook notices it.
+**The gap in that fix.** If fewer than 8 firms stay, the others are a quorum. When all that stayed had missed the awards, a second run still published another selection.
+No present node has any trace of the first run, so no protocol among them can tell this from a round that was never awarded. A selection that a staying node has only accepted proves nothing either,
+since the leaving nodes may have committed a later one. Asking the leaving nodes helps only while they run, and refusing the succession would make a lost committee irreplaceable.
+So `award` exits with 1 if it finds no published awards for such a round and a lane is short. `--confirm-selection` goes on, and then takes the given lanes literally, also none:
+it fails if the nodes or the file beside the key have others. The cost is that option, also for such a round's first `award`.
 
-**Test.** `selection_of_a_predecessors_round_needs_the_node_that_stays`.
+**Limit.** A false confirmation from a machine without that file can still publish conflicting awards.
+
+**Tests.** `selection_of_a_predecessors_round_needs_the_node_that_stays`, `awards_that_only_leaving_nodes_had_are_repeated_only_with_a_confirmed_selection`.

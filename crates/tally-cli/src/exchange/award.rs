@@ -36,7 +36,8 @@ const PRINTED_CARRIER_COUNT: usize = 10;
   tally exchange award --round 12 --unfilled next-lanes.xlsx --non-declarers lanes.csv --ranking carriers.csv
 
 The files name winners and likely winners: keep them private. Running the command again is safe.
-Exit codes: 0 a quorum of nodes has the notices, 3 the round has not ended, or too few nodes have them.")]
+Exit codes: 0 a quorum of nodes has the notices, 1 the round is cancelled or needs --confirm-selection,
+3 the round has not ended, or too few nodes have the notices.")]
 pub struct Arguments {
     /// Write the table of `tally round awards`, with the carriers, to this .csv or .xlsx file.
     #[arg(long, value_name = "FILE")]

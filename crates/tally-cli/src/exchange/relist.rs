@@ -6,10 +6,11 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use tally_client::{Awards, SelectionRegister};
 use tally_protocol::{LaneIndex, LaneOpenings, Manifest};
 
+use crate::exit::ExitStatus;
 use crate::files::{create_private_file, read_file, write_private_file};
 use crate::round::{find_lanes, format_lanes, list_lane_ids};
 
@@ -17,6 +18,10 @@ use crate::round::{find_lanes, format_lanes, list_lane_ids};
 const MAX_SELECTION_FILE_SIZE: usize = Manifest::MAX_LANES * (2 * Manifest::MAX_TEXT_LENGTH + 4);
 const WRITE_ERROR: &str = "no notice was posted, since the selection of re-listed lanes must first be \
     stored beside --key; for a key in a read-only directory, pass a symbolic link to it";
+const UNKNOWN_SELECTION_ERROR: &str = "no node has this round's awards, but a quorum of its committee has \
+    left since, so an earlier run may have posted awards that only those nodes had. Check the exchange's \
+    records. Then add --confirm-selection, and re-list exactly the lanes that the earlier run re-listed, if \
+    there was one";
 
 #[derive(clap::Args)]
 pub struct RelistArguments {
@@ -27,6 +32,10 @@ pub struct RelistArguments {
     /// Do that for every short lane.
     #[arg(long, conflicts_with = "relist")]
     relist_all: bool,
+    /// Confirm that no earlier run has re-listed other lanes than this one. The command asks for that
+    /// if a quorum of the round's committee has left, and no node has the awards.
+    #[arg(long)]
+    confirm_selection: bool,
 }
 
 impl RelistArguments {
@@ -55,9 +64,13 @@ impl RelistArguments {
         let mut choose_lanes = |earlier_lanes: Option<Vec<LaneIndex>>, state: &str| {
             let earlier_lanes = earlier_lanes.or_else(|| file.lanes.clone());
             let lanes = earlier_lanes.unwrap_or_else(|| requested_lanes.clone());
+            let (is_unspecified, remedy) = match self.confirm_selection {
+                true => (false, "--confirm-selection needs the same lanes"),
+                false => (requested_lanes.is_empty(), "omit --relist and --relist-all"),
+            };
             ensure!(
-                requested_lanes.is_empty() || requested_lanes == lanes,
-                "the awards are already {state}, with these lanes re-listed: [{}]; omit --relist and --relist-all",
+                is_unspecified || requested_lanes == lanes,
+                "the awards are already {state}, with these lanes re-listed: [{}]; {remedy}",
                 format_lanes(manifest, &lanes)
             );
             // Only a real choice needs a writable directory for the key.
@@ -67,9 +80,14 @@ impl RelistArguments {
             }
             Ok(lanes)
         };
+        let needs_confirmation =
+            has_short_lane && !self.confirm_selection && register.may_lack_final_selection();
         let selection = async {
             match find_published_lanes(register, stored_lanes).await? {
                 Some(lanes) => choose_lanes(Some(lanes), PUBLISHED),
+                None if needs_confirmation => {
+                    Err(ExitStatus::Failed.attach(anyhow!(UNKNOWN_SELECTION_ERROR)))
+                }
                 None if is_dry_run => choose_lanes(register.read_lanes().await?, SIGNED),
                 None => (register.commit_lanes(|lanes| choose_lanes(lanes, SIGNED))).await,
             }

@@ -121,7 +121,9 @@ fn selection_of_a_predecessors_round_needs_the_node_that_stays() {
     (1..=3).for_each(|node| workspace.stop_node(node));
     (5..=7).for_each(|_| workspace.start_next_node());
     workspace.restart_nodes(&[4, 5, 6, 7]);
-    workspace.wait_for_json(line, |report| report["nodes"] == json!([1, 2, 3, 4]));
+    workspace.wait_for_json(&format!("{line} --confirm-selection"), |report| {
+        report["nodes"] == json!([1, 2, 3, 4])
+    });
     workspace.stop_node(4);
     Runtime::new().unwrap().block_on(async {
         let (client, round) = connect_client(&workspace).await;
@@ -140,4 +142,35 @@ fn selection_of_a_predecessors_round_needs_the_node_that_stays() {
     });
     // Published awards need no such quorum.
     workspace.assert_output(line, 0, "on 3 nodes");
+}
+
+#[test]
+fn awards_that_only_leaving_nodes_had_are_repeated_only_with_a_confirmed_selection() {
+    let mut workspace = claim_without_the_floor_bidder("");
+    workspace.wait_for_round_everywhere(2);
+    workspace.stop_node(4);
+    workspace.run_command("exchange award --round 1 --relist SHORT", 0);
+    let [original, copy] = ["exchange.key", "copy.key"].map(|name| workspace.get_path(name));
+    fs::copy(original, copy).unwrap();
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    let (_, approve) = workspace.prepare_successor(&[4, 5, 6, 7], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command("committee update", 0);
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    (5..=7).for_each(|_| workspace.start_next_node());
+    workspace.restart_nodes(&[4, 5, 6, 7]);
+
+    let line = "exchange award --round 1 --key copy.key --output awards.csv";
+    for options in ["", " --dry-run", " --relist SHORT"] {
+        workspace.assert_output(&format!("{line}{options}"), 1, "--confirm-selection");
+    }
+    assert!(!workspace.get_path("awards.csv").exists());
+    // The copy beside the first key contradicts a confirmation that no lane was re-listed.
+    let unlisted = "exchange award --round 1 --confirm-selection";
+    workspace.assert_output(unlisted, 2, "already signed");
+    let report = workspace.run_json(&format!("{line} --relist SHORT --confirm-selection"), 0);
+    assert_eq!(report["relisted_lanes"], json!(["SHORT"]));
+    let report = workspace.run_json(line, 0);
+    assert_eq!(report["relisted_lanes"], json!(["SHORT"]));
 }

@@ -46,19 +46,27 @@ impl<T> Replies<T> {
     }
 }
 
+/// Lists the committees of the chain that may have stored awards for `round`, each with its members
+/// that are in `committee`.
+fn list_staying_members(
+    committee: &Committee,
+    round: RoundId,
+) -> impl Iterator<Item = (&Committee, NodeSet)> {
+    let first_round = committee.get_round_committee(round).file().first_round;
+    (committee.list_chain())
+        .filter(move |earlier| earlier.file().first_round >= first_round)
+        .map(|earlier| (earlier, committee.select_members_of(earlier)))
+}
+
 /// Returns whether `nodes` are a quorum of `committee` that knows what any earlier quorum has stored for
 /// `round`. New members may not have restored that. So of each earlier committee since the round's, `nodes`
 /// must include a blocking minority, or else every member that has stayed.
 fn is_informed_quorum(committee: &Committee, round: RoundId, nodes: NodeSet) -> bool {
-    let first_round = committee.get_round_committee(round).file().first_round;
-    let has_enough_members = |earlier: &Committee| {
-        let members = committee.select_members_of(earlier);
+    let has_enough_members = |(earlier, members): (&Committee, NodeSet)| {
         nodes.intersection(members).len() >= members.len().min(earlier.blocking_minority())
     };
     nodes.len() >= committee.threshold()
-        && (committee.list_chain())
-            .filter(|earlier| earlier.file().first_round >= first_round)
-            .all(has_enough_members)
+        && list_staying_members(committee, round).all(has_enough_members)
 }
 
 impl Client {
@@ -176,6 +184,13 @@ pub struct SelectionRegister<'a> {
 }
 
 impl SelectionRegister<'_> {
+    /// Returns whether the nodes that have left the committee since the round include a quorum of an
+    /// earlier committee. That may have stored a selection of which no present node knows.
+    pub fn may_lack_final_selection(&self) -> bool {
+        list_staying_members(self.client.committee(), self.round.id())
+            .any(|(earlier, members)| members.len() < earlier.blocking_minority())
+    }
+
     /// Returns the states of a quorum that has handled the request.
     async fn send_request(
         &self,
