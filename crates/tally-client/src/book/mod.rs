@@ -379,17 +379,26 @@ impl BidBook {
         if (key.public_key(), round.digest()) != (self.carrier, self.round) {
             return Err(BookError::Mismatch("carrier key or round"));
         }
-        let create_item = |(&lane, saved): (&LaneIndex, &SavedLane)| {
-            let item = saved
-                .get_item(kind)
-                .filter(|item| item.verdict == Verdict::Unknown && is_selected(lane, item))?;
-            Some(Item {
-                lane,
-                bytes: item.bytes.clone().into(),
-            })
-        };
-        let items: Vec<_> = self.lanes.iter().filter_map(create_item).collect();
-        let submissions = sign_submissions(round.committee(), key, kind, round.id(), &items)?;
+        // A resumed transfer uploads everything after the first submission that is missing. So the
+        // accepted items of another device come last, where they cannot delay any other.
+        let (mut own, mut recovered) = (Vec::new(), Vec::new());
+        for (&lane, saved) in &self.lanes {
+            if let Some(item) = saved.get_item(kind)
+                && item.verdict == Verdict::Unknown
+                && is_selected(lane, item)
+            {
+                let is_recovered = saved.is_unconfirmed || item.submission == Some(Digest([0; 32]));
+                let group = if is_recovered && item.is_sent() {
+                    &mut recovered
+                } else {
+                    &mut own
+                };
+                let bytes = item.bytes.clone().into();
+                group.push(Item { lane, bytes });
+            }
+        }
+        let sign = |items| sign_submissions(round.committee(), key, kind, round.id(), items);
+        let submissions = [sign(&own)?, sign(&recovered)?].concat();
         for submission in &submissions {
             for (_, item) in submission.items() {
                 if let Some(saved) = self

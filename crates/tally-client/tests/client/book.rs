@@ -400,3 +400,20 @@ fn exported_row_restores_a_screened_refusal_with_its_one_signer() -> TestResult 
     assert_eq!(verdict, expected);
     Ok(verdict.verify(committee, &subject)?)
 }
+
+#[test]
+fn recovered_bids_are_signed_after_all_others() -> TestResult {
+    let ((round, mut book), key) = (create_book(&[])?, get_carrier_key());
+    let prepare = |lane| prepare_bid(&round, &key, LaneIndex(lane), Some(5), &mut create_rng());
+    book.insert_bid(prepare(2)?)?;
+    book.release_submissions(&round, &key, ItemKind::Bid)?;
+    book.insert_recovered_bid(prepare(0)?);
+    book.insert_bid(prepare(1)?)?;
+    let submissions = book.release_submissions(&round, &key, ItemKind::Bid)?;
+    let items = submissions.iter().flat_map(Submission::items);
+    assert_eq!(
+        Vec::from_iter(items.map(|(_, item)| item.lane.0)),
+        [1, 2, 0]
+    );
+    Ok(())
+}
