@@ -103,16 +103,16 @@ impl ExpectedArchive<'_> {
     }
 }
 
-/// Returns the hashes of the submissions in the archive at `path`, and whether it has a checkpoint. It
+/// Returns the hashes of the submissions in the archive at `path`, and the round of its checkpoint. It
 /// reads up to the first entry that is malformed.
-fn hash_submissions(path: &Path) -> anyhow::Result<(Vec<Digest>, bool)> {
-    let (mut digests, mut has_checkpoint) = (Vec::new(), false);
+fn hash_submissions(path: &Path) -> anyhow::Result<(Vec<Digest>, Option<RoundId>)> {
+    let (mut digests, mut ended_round) = (Vec::new(), None);
     let mut read_entries = || {
         let mut reader = FrameReader::new(BufReader::new(File::open(path)?))?;
         while let Some(frame) = reader.read_frame()? {
             match decode(&frame) {
                 Ok(Entry::Submission(_)) => digests.push(hash("tally archived submission", &frame)),
-                Ok(Entry::Checkpoint(_)) => has_checkpoint = true,
+                Ok(Entry::Checkpoint(checkpoint)) => ended_round = Some(checkpoint.statement.round),
                 Ok(_) => {}
                 Err(_) => break,
             }
@@ -123,23 +123,32 @@ fn hash_submissions(path: &Path) -> anyhow::Result<(Vec<Digest>, bool)> {
         Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => {
             Err(error).with_context(|| format!("cannot read {}", path.display()))
         }
-        _ => Ok((digests, has_checkpoint)),
+        _ => Ok((digests, ended_round)),
     }
 }
 
 /// Fails if `path` is a full archive with bids, claims or a checkpoint that `candidate` lacks. After
-/// retention it may be their only copy.
-fn check_replacement(path: &Path, candidate: &Path) -> anyhow::Result<()> {
-    let (digests, has_checkpoint) = hash_submissions(path)?;
-    if !digests.is_empty() {
-        let (new_digests, has_new_checkpoint) = hash_submissions(candidate)?;
-        anyhow::ensure!(
-            new_digests.starts_with(&digests) && has_new_checkpoint >= has_checkpoint,
-            "{} is a full archive with content that the download lacks; give another --output",
-            path.display()
-        );
+/// retention it may be their only copy. The inner error is for a public archive of `round` that has
+/// a checkpoint, which another node may serve.
+fn check_replacement(
+    path: &Path,
+    candidate: &Path,
+    round: RoundId,
+) -> anyhow::Result<Result<(), Defect>> {
+    let (digests, ended_round) = hash_submissions(path)?;
+    if digests.is_empty() && ended_round != Some(round) {
+        return Ok(Ok(()));
     }
-    Ok(())
+    let (new_digests, new_ended_round) = hash_submissions(candidate)?;
+    let loses_checkpoint = ended_round.is_some() && new_ended_round.is_none();
+    anyhow::ensure!(
+        digests.is_empty() || (new_digests.starts_with(&digests) && !loses_checkpoint),
+        "{} is a full archive with content that the download lacks; give another --output",
+        path.display()
+    );
+    Ok((!loses_checkpoint)
+        .then_some(())
+        .ok_or(Defect::NoCheckpoint))
 }
 
 /// Fails if `path` is a full archive, which only an audited copy may replace.
@@ -164,9 +173,15 @@ pub async fn download_archive<T>(
     output: &Output,
     check_copy: impl Fn(&Path) -> anyhow::Result<Result<T, Defect>>,
 ) -> anyhow::Result<(NodeId, T)> {
-    let candidate = tempfile::TempPath::try_from_path(path.with_added_extension("part"))?;
+    // Concurrent commands must not audit or install each other's copies.
+    let extension = format!("{:08x}.part", getrandom::u32()?);
+    let candidate = tempfile::TempPath::try_from_path(path.with_added_extension(extension))?;
     let mut download = client.create_archive_download(round, reader_key, &candidate);
-    let mut rejected_nodes = NodeSet::default();
+    let (mut rejected_nodes, mut exit_status) = (NodeSet::default(), ExitStatus::Failed);
+    let check_candidate = || match check_copy(&candidate)? {
+        Ok(value) => anyhow::Ok(check_replacement(path, &candidate, round)?.map(|()| value)),
+        defect => Ok(defect),
+    };
     loop {
         let only_node = first_node.take();
         let excluded_nodes = only_node.map_or(rejected_nodes, |node| {
@@ -177,9 +192,8 @@ pub async fn download_archive<T>(
         let result = download.read_copy(excluded_nodes, report_size).await;
         drop(progress);
         match result {
-            Ok(node) => match check_copy(&candidate)? {
+            Ok(node) => match check_candidate()? {
                 Ok(value) => {
-                    check_replacement(path, &candidate)?;
                     File::open(&candidate)
                         .and_then(|file| file.sync_all())
                         .and_then(|()| Ok(candidate.persist(path)?))
@@ -189,6 +203,9 @@ pub async fn download_archive<T>(
                 Err(defect) => {
                     output.print_message(&format!("warning: the archive of node {node} {defect}"));
                     rejected_nodes.insert(node);
+                    if matches!(defect, Defect::NoCheckpoint) {
+                        exit_status = ExitStatus::Unavailable;
+                    }
                 }
             },
             Err(error @ ClientError::File { .. }) => return Err(error.into()),
@@ -197,8 +214,8 @@ pub async fn download_archive<T>(
             }
             Err(error) if rejected_nodes.is_empty() => return Err(attach_status(error)),
             Err(_) => {
-                return Err(ExitStatus::Failed.attach(anyhow!(
-                    "the archives of nodes {} are unusable, and no other node serves one",
+                return Err(exit_status.attach(anyhow!(
+                    "the archives of {} are unusable, and no other node serves one",
                     format_nodes(rejected_nodes.iter()).unwrap_or_default()
                 )));
             }

@@ -100,6 +100,14 @@ impl Response {
     pub(crate) fn into_status(self, committee: &Committee) -> Result<Box<NodeStatus>, Failure> {
         match self {
             Self::Status(status) if status.committee == *committee.id() => Ok(status),
+            Self::Status(status) if committee.find_committee(&status.committee).is_some() => {
+                let message =
+                    "it still runs an earlier committee, and the successor may not have started";
+                Err(Failure::Api(ApiError::new(
+                    ErrorCode::NotAvailable,
+                    message,
+                )))
+            }
             Self::Status(status) => {
                 let (actual, expected) = (status.committee, committee.id());
                 let message = format!(

@@ -282,11 +282,15 @@ fn check_saved_round(
         output.print_message(&format!("Warning: {message}."));
         return Ok(());
     };
-    let open_round = (status.round > round && status.phase != Phase::AwaitingManifest).then(|| {
-        format!(
-            "Nothing was sent for round {}: run `tally carrier submit SHEET`",
-            status.round
-        )
+    let is_between_rounds = status.phase == Phase::AwaitingManifest;
+    let latest = status.round.0.saturating_sub(is_between_rounds.into());
+    let open_round = (latest > round.0).then(|| {
+        let time = if is_between_rounds {
+            " in the next round"
+        } else {
+            ""
+        };
+        format!("Nothing was sent for round {latest}: run `tally carrier submit SHEET`{time}")
     });
     let is_round_cancelled = match status.round == round {
         true => status.phase == Phase::Cancelled,

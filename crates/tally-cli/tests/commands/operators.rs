@@ -214,8 +214,10 @@ fn assert_invalid_exports_fail(firms: &Firms) {
         warnings.contains("fails the audit") && warnings.contains("no other node serves one"),
         "{warnings}"
     );
-    for name in ["2.archive", "2.archive.part", "b/data/round-1/exported"] {
-        assert!(!firms.get_path(name).exists(), "{name}");
+    assert!(!firms.get_path("b/data/round-1/exported").exists());
+    for entry in std::fs::read_dir(firms.get_path("")).unwrap() {
+        let name = entry.unwrap().file_name();
+        assert!(!name.to_string_lossy().starts_with("2.archive"), "{name:?}");
     }
 }
 

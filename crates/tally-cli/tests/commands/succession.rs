@@ -404,11 +404,13 @@ fn waiting_command_follows_a_successor_that_another_command_has_saved() {
     workspace.run_as_operators(&approve, &[1, 2, 3], 0);
     workspace.wait_for_certified_successor();
     workspace.run_command("committee update", 0);
+    let early = (workspace.create_command("round status").output()).unwrap();
     workspace.start_next_node();
     workspace.restart_nodes(&[2, 3, 4, 5]);
     workspace.run_command("exchange cancel --round 2 --reason test", 0);
     let message = String::from_utf8(waiter.wait_with_output().unwrap().stderr).unwrap();
     assert!(message.contains("round 2 was cancelled"), "{message}");
+    assert_eq!(early.status.code(), Some(3), "{early:?}");
 }
 
 #[test]

@@ -12,7 +12,8 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use serde_json::Value;
-use tally_protocol::encoding::encode_versioned;
+use tally_protocol::archive::{Entry, FrameReader};
+use tally_protocol::encoding::{decode, encode_versioned};
 
 use crate::proxy::Proxies;
 use crate::workspace::Workspace;
@@ -266,4 +267,39 @@ fn warning_about_a_withdrawal_needs_no_request_before_the_upload() {
             .then(|| StatusCode::BAD_GATEWAY.into_response())
     });
     workspace.assert_output("carrier submit prices.csv", 0, "has withdrawn these lanes");
+}
+
+#[test]
+fn ended_round_is_neither_replaced_by_an_earlier_archive_nor_shown_as_the_latest() {
+    let (workspace, proxies) = start_committee();
+    run_bidding(&workspace, SHORT_ROUND, &["carrier"]);
+    workspace.wait_for_round_everywhere(2);
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope
+                .spawn(|| workspace.run_command("round archive --round 1 --require-checkpoint", 0));
+        }
+    });
+    let archive = std::fs::read(workspace.get_path("round-1.archive")).unwrap();
+    let mut reader = FrameReader::new(&archive[..]).unwrap();
+    let mut frames = Vec::from_iter(std::iter::from_fn(|| reader.read_frame().unwrap()));
+    frames.retain(|frame| !matches!(decode(frame), Ok(Entry::Checkpoint(_))));
+    let last = frames.last().unwrap();
+    let offset = archive
+        .windows(last.len())
+        .rposition(|bytes| bytes == &last[..]);
+    let early_archive = archive[..offset.unwrap() + last.len()].to_vec();
+    proxies.intercept_requests(move |_, uri| {
+        (uri.path().ends_with("/archive")).then(|| early_archive.clone().into_response())
+    });
+    for options in ["", " --require-checkpoint --output other.archive"] {
+        let line = format!("round archive --round 1{options}");
+        workspace.assert_output(&line, 3, "has no checkpoint");
+    }
+    assert!(std::fs::read(workspace.get_path("round-1.archive")).unwrap() == archive);
+
+    workspace.run_command("carrier submit", 0);
+    workspace.run_command("exchange cancel --round 2 --reason Wrong", 0);
+    workspace.wait_for_round_everywhere(3);
+    workspace.assert_output("carrier submit", 1, "Nothing was sent for round 2");
 }
