@@ -33,7 +33,8 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
         .env("TALLY_COMMITTEE", workspace.get_path("committee.toml"))
         .env("TALLY_CARRIER_DIRECTORY", workspace.get_path("A"))
         .env("PYTHONUNBUFFERED", "1")
-        .stdout(Stdio::piped());
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     let mut interrupted = command.spawn().expect("python3 starts");
     let stdout = interrupted.stdout.as_mut().unwrap();
     stdout.read_exact(&mut [0]).expect("it prints the receipts");
@@ -62,10 +63,45 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
         example.kill().unwrap();
     }
     let output = example.wait_with_output().unwrap();
-    assert!(output.status.success(), "{award:?} {next_bids}");
+    // It fails only because it has made no bid in the open round.
+    assert_eq!(output.status.code(), Some(1), "{award:?} {next_bids}");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(message.contains("No bid was made in round 2"), "{message}");
     assert_eq!(
         String::from_utf8([&first_byte, &output.stdout[..]].concat()).unwrap(),
         "007: requested 101.50, bid 110.00, accepted\nTIE: requested None, bid 400.00, accepted\n\
          007: awarded at 300.00\nTIE: above_clearing_price at 300.00\n"
     );
+
+    // The run of round 2 is still alive when that of round 3 starts.
+    let start_run = |command: &mut Command| {
+        let mut run = command.spawn().unwrap();
+        run.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        run
+    };
+    let mut explicit = Command::new("python3");
+    let variables = command
+        .get_envs()
+        .map(|(name, value)| (name, value.unwrap()));
+    explicit
+        .args(command.get_args())
+        .arg("--new")
+        .envs(variables);
+    let second = start_run(explicit.stdout(Stdio::piped()));
+    let mut pause = Command::new("sh");
+    pause
+        .args(["-c", &format!("kill -STOP {}", second.id())])
+        .status()
+        .unwrap();
+    workspace.run_command("exchange cancel --round 2 --reason Wrong", 0);
+    workspace.wait_for_round_everywhere(3);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    for mut run in [start_run(&mut command), second] {
+        run.kill().and_then(|()| run.wait()).unwrap();
+    }
+    let bids = workspace.run_json("carrier status --round 3 --offline --directory A", 0);
+    // This ends the `claim --wait` that the last run may have started.
+    workspace.run_command("exchange cancel --round 3 --reason Wrong", 0);
+    workspace.wait_for_round_everywhere(4);
+    assert_eq!(bids["accepted_count"], 1);
 }
