@@ -249,6 +249,8 @@ testWhileBidding("a bid is accepted although its entry node is paused", async ()
 });
 
 testWhileBidding("a reload without a quorum resumes with the same bytes", async () => {
+  // No extension is possible without a quorum, so this one covers the whole test.
+  await committee.run("exchange extend --close +120s");
   const pausedNodes = committee.nodes.slice(2);
   for (const node of pausedNodes) node.process?.kill("SIGSTOP");
   try {
@@ -259,7 +261,6 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
     await waitForBid(carrier, "007", "Not yet known");
     await waitUntil("the bid is uploaded", () => uploads.length > 0);
     await waitForText(visitor, "Receipts are delayed: 2 of 4 nodes answer, and 3 are needed.");
-    await checkLayout(carrier, "no-quorum");
     await carrier.reload();
     await carrier.unroute("**/v1/submissions*", dropUpload);
     const uploadCount = uploads.length;
@@ -275,6 +276,7 @@ testWhileBidding("a reload without a quorum resumes with the same bytes", async 
     await carrier.reload();
     await unlockKey(carrier);
     await waitForBid(carrier, "007", "Not yet known");
+    await checkLayout(carrier, "no-quorum");
   } finally {
     for (const node of pausedNodes) node.process?.kill("SIGCONT");
   }
@@ -344,26 +346,37 @@ test("the browser's storage holds neither the key nor the bids in the clear", as
 });
 
 test("another browser recovers the bids from the key backup alone, and claims", async () => {
-  await stopExtending?.();
   await carrier.context().close();
-  carrier = await openPage(browser, `${committee.pageUrl}#bid`, watchPage);
-  await uploadFile(carrier, "Import a key file", "key.backup", keyBackup);
-  await carrier.getByLabel("Passphrase of the backup").fill(PASSPHRASE);
-  await clickButton(carrier, "Open the backup");
-  await choosePassphrase(carrier);
-  await waitForFigure(carrier, "Accepted", "8");
-  await waitForBid(carrier, "CHI-DAL", "1,752.50");
+  const restoreBackup = async () => {
+    const page = await openPage(browser, `${committee.pageUrl}#bid`, watchPage);
+    await uploadFile(page, "Import a key file", "key.backup", keyBackup);
+    await page.getByLabel("Passphrase of the backup").fill(PASSPHRASE);
+    await clickButton(page, "Open the backup");
+    await choosePassphrase(page);
+    await waitForFigure(page, "Accepted", "8");
+    await waitForBid(page, "CHI-DAL", "1,752.50");
+    return page;
+  };
+  carrier = await restoreBackup();
+  // The layout check is slow, so it uses a page of its own after the claim has been sent.
+  const unclaimedPage = await restoreBackup();
+  const rivalClaim = committee.run("carrier claim --wait 10m --directory rival-0");
+  await stopExtending?.();
+  await committee.run("round result --wait 10m");
 
   const awards = getCard(carrier, "Your awards");
   await waitForText(getRow(awards, "007"), "Your price is above the clearing price.");
   await waitForText(getRow(awards, "SEA-PDX"), "Too few carriers bid");
-  await checkLayout(carrier, "claims");
+  await waitForText(unclaimedPage, "Review 4 bids");
+  await unclaimedPage.getByText("still looking").waitFor({ state: "hidden" });
   await clickButton(carrier, "Review 4 bids");
   await clickButton(carrier, "Confirm and claim 4 lanes");
-  await committee.run("carrier claim --directory rival-0");
+  await rivalClaim;
   await waitForText(awards, "has received your claim on 4 lanes. That is not an award");
   assert.equal(await awards.locator(".badge.good").count(), 0);
   await waitForFigure(visitor, "Bids counted", "33");
+  await checkLayout(unclaimedPage, "claims");
+  await unclaimedPage.context().close();
 });
 
 test("the public view shows verified results and awards, despite a corrupt first answer", async () => {

@@ -50,7 +50,7 @@ pub fn submit_bids<const N: usize>(lanes: &[TestLane<N>], options: &str) -> Work
     workspace.run_command(&format!("{create}{options}"), 0);
     let has_bids = |index: &usize| lanes.iter().any(|lane| lane.2[*index] > 0);
     let bidders = Vec::from_iter((0..N).filter(has_bids).map(|index| carriers[index]));
-    run_as_carriers(&workspace, "submit %.csv", &bidders);
+    workspace.keep_round_open(|| run_as_carriers(&workspace, "submit %.csv", &bidders));
     workspace
 }
 

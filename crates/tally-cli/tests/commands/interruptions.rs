@@ -2,11 +2,13 @@
 
 #![allow(clippy::unwrap_used, reason = "helper functions of tests")]
 
+use std::io::{Read, Write};
+
 use crate::carrier::{list_field, open_round};
 use crate::operators::wait_until;
 use crate::workspace::Workspace;
 
-/// Prepares a draft, and kills the `command` that replaces it while that encrypts.
+/// Prepares a draft, and kills the `command` that replaces it before that saves its bids.
 fn interrupt_replacement(command: &str) -> Workspace {
     let workspace = open_round(&["carrier", "B", "C", "D", "E"], "--close +1h");
     workspace.run_command("exchange cancel --round 1 --reason Small", 0);
@@ -30,9 +32,11 @@ fn interrupt_replacement(command: &str) -> Workspace {
     workspace.run_command("carrier prepare draft.csv", 0);
 
     let mut command = workspace.create_command(&format!("carrier {command} final.csv"));
-    command
-        .env("RAYON_NUM_THREADS", "1")
-        .stdout(std::process::Stdio::null());
+    // The command reports the discarded drafts before it saves the book, and a full pipe blocks that.
+    let (mut reader, mut writer) = std::io::pipe().unwrap();
+    command.stderr(writer.try_clone().unwrap());
+    std::thread::spawn(move || writer.write_all(&vec![0; 4 << 20]));
+    reader.read_exact(&mut [0]).unwrap();
     let mut submit = command.spawn().unwrap();
     let is_confirmed = wait_until(|| {
         let mut files = std::fs::read_dir(workspace.get_path("carrier/rounds"))
@@ -55,11 +59,8 @@ fn interrupt_replacement(command: &str) -> Workspace {
 fn interrupted_prepare_leaves_no_prices_to_send() {
     let workspace = interrupt_replacement("prepare");
     let lanes = workspace.run_json("carrier status", 3)["lanes"].take();
-    // On a busy machine, the command can finish before it is killed.
-    if list_field(&lanes, "bid_price") != serde_json::json!(vec!["190.00"; 500]) {
-        assert_eq!(lanes, serde_json::json!([]));
-        workspace.assert_output("carrier submit", 2, "pass their sheet again");
-    }
+    assert_eq!(lanes, serde_json::json!([]));
+    workspace.assert_output("carrier submit", 2, "pass their sheet again");
 }
 
 #[test]

@@ -60,3 +60,25 @@ fn failure_to_save_the_answers_is_not_reported_as_nothing_sent() {
     });
     workspace.assert_output("carrier submit", 3, "everything was sent");
 }
+
+#[test]
+fn cancellation_during_the_upload_is_reported() {
+    let (workspace, proxies) = prepare_bid();
+    let (sender, uploads) = std::sync::mpsc::channel();
+    proxies.intercept_requests(move |_, uri| {
+        (uri.path() == "/v1/submissions" && sender.send(()).is_ok())
+            .then(|| StatusCode::BAD_GATEWAY.into_response())
+    });
+    std::thread::scope(|scope| {
+        let line = "carrier submit prices.csv --timeout 10m";
+        scope.spawn(|| {
+            workspace.assert_output(line, 1, "was cancelled, so none of its bids counts")
+        });
+        uploads
+            .recv_timeout(std::time::Duration::from_secs(120))
+            .unwrap();
+        workspace.run_command("exchange cancel --round 1 --reason Wrong", 0);
+        workspace.wait_for_round_everywhere(2);
+        drop(uploads);
+    });
+}

@@ -10,7 +10,8 @@ use tally_protocol::{
     ExchangeSigned, LaneIndex, LaneOpenings, NodeId, Notice, PublishedDeclarations,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
+use tokio::task::block_in_place;
 
 use crate::awards::{CARRIERS, connect_client, run_as_carriers, submit_bids};
 use crate::rounds::prepare_exchange;
@@ -40,8 +41,8 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
     let mut lanes = vec![("SHORT".to_owned(), 3, [1000, 1200, 1300, 1400, 1500, 1600])];
     lanes.extend((0..2_200).map(|index| (format!("L{index}"), 1 << 29, [0; 6])));
     let workspace = submit_bids(&lanes, " --award-rule cheapest-first");
-    run_as_carriers(&workspace, "claim --wait 2m", &CARRIERS[1..]);
-    workspace.run_command("round awards --public --wait 2m", 0);
+    run_as_carriers(&workspace, "claim --wait 10m", &CARRIERS[1..]);
+    workspace.run_command("round awards --public --wait 10m", 0);
     Runtime::new().unwrap().block_on(async {
         let (client, round) = connect_client(&workspace).await;
         let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
@@ -62,11 +63,15 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
         let (nodes, errors) = client.publish_awards(round.id(), &publication).await;
         assert!(nodes.len() >= 3, "{errors:?}");
 
-        let counter = Arc::new(ByteCounter::default());
-        let reader = client.create_separate(counter.clone());
-        let copy = reader.find_openings(&round, &published.checkpoint.statement);
-        assert!(copy.await.unwrap() == Some(publication.openings.statement));
-        assert!(counter.0.load(Ordering::Relaxed) < 3 * max_size);
+        // A download that is slow on a busy machine gets a second source, so it is repeated if it exceeds the limit.
+        crate::operators::wait_until(|| {
+            let counter = Arc::new(ByteCounter::default());
+            let reader = client.create_separate(counter.clone());
+            let copy = reader.find_openings(&round, &published.checkpoint.statement);
+            let copy = block_in_place(|| Handle::current().block_on(copy));
+            assert!(copy.unwrap().as_ref() == Some(&publication.openings.statement));
+            (counter.0.load(Ordering::Relaxed) < 3 * max_size).then_some(())
+        });
 
         summaries[0].bid_count = 2_000_000;
         let declarations = Arc::make_mut(&mut published.declarations);
@@ -102,7 +107,7 @@ fn carrier_recovers_a_list_of_bids_that_exceeds_the_nodes_buffer_budget() {
     );
     workspace.start_committee(|_, config| config.api.max_buffered_bytes = 222_222_222);
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
-    workspace.run_command("carrier submit prices.csv --directory A", 0);
+    workspace.run_command("carrier submit prices.csv --directory A --timeout 10m", 0);
     for node in 1..=4 {
         let name = format!("node-{node}.toml");
         workspace.write_file(

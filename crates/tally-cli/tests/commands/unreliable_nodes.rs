@@ -38,9 +38,11 @@ fn start_committee() -> (Workspace, Proxies) {
 /// Opens a round, in which the carrier in each of `directories` bids.
 fn run_bidding(workspace: &Workspace, times: &str, directories: &[&str]) {
     workspace.run_command(&format!("exchange create --lanes lanes.csv {times}"), 0);
-    for name in directories {
-        workspace.run_command(&format!("carrier submit prices.csv --directory {name}"), 0);
-    }
+    workspace.keep_round_open(|| {
+        for name in directories {
+            workspace.run_command(&format!("carrier submit prices.csv --directory {name}"), 0);
+        }
+    });
 }
 
 fn fail_requests(proxies: &Proxies, path: &'static str) {
@@ -160,8 +162,14 @@ fn claim_that_starts_in_an_outage_does_not_settle_for_the_saved_round() {
     assert_declared(start_claim(&workspace, "--round 1"), 1);
     workspace.wait_for_status(|status| status["round"] == 2);
     workspace.run_command("carrier restore carrier/secret.key --directory laptop", 0);
-    run_bidding(&workspace, SHORT_ROUND, &["laptop", "B", "C", "D", "E"]);
-    workspace.assert_output("carrier claim", 3, "round 2 has no result yet");
+    run_bidding(
+        &workspace,
+        "--close +40s --claim-period 1h",
+        &["laptop", "B", "C", "D", "E"],
+    );
+    workspace.keep_round_open(|| {
+        workspace.assert_output("carrier claim", 3, "round 2 has no result yet")
+    });
 
     fail_requests(&proxies, "/v1/status");
     workspace.assert_output("carrier claim", 3, "whether round 1 is the latest");
@@ -242,7 +250,12 @@ fn status_that_never_ends_does_not_block_a_command() {
         };
         (node == 1).then(|| Body::from_stream(stream::iter(0..60).then(send_byte)).into_response())
     });
-    let report = workspace.wait_for_json("status", |_| true);
+    // If the headers are late, the request fails before the body that is under test.
+    let report = workspace.wait_for_json("status", |report| {
+        !report["nodes"][0]
+            .to_string()
+            .contains("no response within")
+    });
     assert!(
         report["nodes"][0]
             .to_string()

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -171,6 +172,24 @@ impl Workspace {
     pub fn stop_node(&mut self, node: usize) {
         let process = &mut self.nodes[node - 1];
         let _ = process.kill().and_then(|()| process.wait());
+    }
+
+    /// Extends a round that closes in 40 s for as long as `run_steps` takes, and returns its value.
+    pub fn keep_round_open<T>(&self, run_steps: impl FnOnce() -> T) -> T {
+        std::thread::scope(|scope| {
+            let (_sender, receiver) = channel::<()>();
+            scope.spawn(move || {
+                while receiver.recv_timeout(Duration::from_secs(5))
+                    == Err(RecvTimeoutError::Timeout)
+                {
+                    // It fails if the close is later, or while a test blocks the requests.
+                    _ = self
+                        .create_command("exchange extend --close +40s --timeout 10s")
+                        .output();
+                }
+            });
+            run_steps()
+        })
     }
 
     /// Returns the first output of `tally round status` that satisfies `predicate`.
