@@ -4,5 +4,4 @@ These commits have not passed the full checks, so the next commit reverts each.
 
 | Commit | Subject |
 |---|---|
-| `28cf981` | Correct archives, exit codes, the example and the order of uploads |
 | `7233556` | Charge each batch to its origin, and enforce the credit for pushes |

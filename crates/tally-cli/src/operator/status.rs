@@ -45,6 +45,9 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         checks,
         node_reports,
     } = &report;
+    let other_count = (node_reports.nodes.iter())
+        .filter(|node| node.error_code == Some(ErrorCode::OtherCommittee))
+        .count();
     output.print_result(&report, || {
         let header = [
             "node", "name", "version", "round", "height", "peers", "shares", "clock", "state",
@@ -52,15 +55,18 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         let nodes = format_table(header, node_reports.nodes.iter().map(format_row));
         let round = node_reports
             .get_median_status()
-            .map(format_round)
+            .map(|status| match other_count < committee.weak_quorum() {
+                true => format_round(status),
+                false => {
+                    format!("The round is unknown: {other_count} nodes run another committee.\n")
+                }
+            })
             .unwrap_or_default();
         format!("{round}{nodes}\n{}", format_checks(checks))
     });
-    let is_outdated =
-        (node_reports.nodes.iter()).any(|node| node.error_code == Some(ErrorCode::OtherCommittee));
     Ok(match node_reports.get_median_status() {
         Some(_) => get_exit_status(checks, arguments.strict),
-        None if is_outdated => ExitStatus::Failed,
+        None if other_count > 0 => ExitStatus::Failed,
         None => ExitStatus::Unavailable,
     })
 }

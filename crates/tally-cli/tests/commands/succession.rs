@@ -272,6 +272,11 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
         workspace.assert_output(&format!("{line} --committee old.toml"), 0, expected);
         assert_ne!(workspace.read_text("old.toml"), old_file, "{line}");
     }
+    workspace.write_file("old.toml", &old_file);
+    crate::operators::wait_until(|| {
+        let [text, _] = workspace.run_command("status --committee old.toml", 1);
+        text.starts_with("The round is unknown").then_some(())
+    });
 }
 
 #[test]
