@@ -1,12 +1,20 @@
-# A deleted file's records can pass as intact
+# A deleted file's records could pass as intact
 
-**Open.** A model found it by [comparing the storage with its sources](file-system-assumptions.md). It was never seen on a disk.
+A model found it by [comparing the storage with its sources](file-system-assumptions.md). It was never seen on a disk.
 
-**Cause.** A record's checksum covers the node's key and its offset, but not its file. After a crash, ext4 with `data=writeback` can expose a deleted log's block at the same offset of a new one.
+**Symptom.** After a crash, ext4 with `data=writeback` can expose a deleted log's block at the same offset of a new one. To imitate that, four node processes got round 2's log, segment and outcomes
+as those of round 3. They replayed the records, and no archive of round 3 passed the audit.
 
-**Why it was not fixed.** Binding the checksum to the path changes every record. Release 0.3.0 would read such records as damage and truncate the logs, so a rollback of one upgrade would delete votes and bids.
-It needs a new directory version, which forbids that rollback for all operators, for a mount option that is not the default and that [the requirements](../docs/spec/storage.md#7-file-system-requirements) exclude.
+**Cause.** A record's checksum covered the node's key and its offset, but not its file.
 
+**First verdict.** Keying the checksum with the path was rejected: release 0.3.0 would read such records as damage and truncate the logs, so a rollback would delete votes and bids.
+
+**Fix.** The upper half of the header's synced length was always zero. It now has a tag of the file's path, under the unchanged checksum, and a reader skips records with another file's tag.
+The one case in which a path is reused for other content, a successor's first round, overwrites the old files before it deletes them.
+
+**Cost.** A file cannot be renamed within its directory. Release 0.3.0 still reads every record, but takes a tagged segment as synced to its end. So it finds a torn batch when it reads it, and not at its start.
+
+**Limits.** Records that 0.3.0 or earlier wrote have no tag, and still pass, since their files must open: `known_issue_untagged_block_of_a_deleted_log_passes_as_intact`.
 No program can make up for `nobarrier`, or for a drive that ignores flushes. No real power loss was tested.
 
-**Expected failure:** `known_issue_block_of_a_deleted_log_passes_as_intact` in `tally-node`.
+**Tests.** `blocks_of_another_file_are_no_records`, `blocks_of_a_replaced_committee_are_overwritten_before_they_are_freed` and `records_stay_intact_in_moved_directories` in `tally-node`.

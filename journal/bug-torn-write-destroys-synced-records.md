@@ -9,8 +9,8 @@ Found by a model that [compared the storage with its sources](file-system-assump
 **Fix.** Each synced group ends at a multiple of 4 KiB. Readers already skipped bytes without a header, so the format is the same; release 0.3.0 reads such files with warnings.
 A vote log now rotates after 2,048 frames at most, which keeps two of them under 20 MB.
 
-The file of certificates still shares blocks, since peers sign a lost one again. No program can make up for a drive that ignores flushes or tears larger units, and `data=writeback` would need checksums that are bound to their file.
-Those remain requirements of the file system. No power was cut to test this.
+The file of certificates still shares blocks, since peers sign a lost one again. No program can make up for a drive that ignores flushes or tears larger units.
+Those remain requirements of the file system. `data=writeback` is [a separate bug](bug-stale-blocks-pass-as-records.md). No power was cut to test this.
 
 **Cost.** Up to 4 KiB for each sync of each file: by calculation up to 0.7 GB for a round of 40,000 blocks. The speed was not measured.
 

@@ -13,7 +13,7 @@ use super::Storage;
 use super::files::{PathContext, Series, allow_missing, check_existence};
 use super::record::RecordCodec;
 
-const FILE_PREFIX: &str = "abandoned";
+pub(super) const FILE_PREFIX: &str = "abandoned";
 
 /// What a node knows about an earlier committee's round of which it has no checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

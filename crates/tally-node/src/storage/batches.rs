@@ -15,7 +15,7 @@ use tally_replica::{Batch, BatchId, BatchSource};
 use super::appender::Appender;
 use super::files::{PathContext, Series, open_or_create, sync_and_evict, sync_parent};
 use super::index::{IndexWriter, read_prefix};
-use super::record::{Header, Record, RecordCodec};
+use super::record::{FileTag, Header, Record, RecordCodec};
 
 pub(super) const SEGMENT_PREFIX: &str = "batches";
 pub(super) const INDEX_PREFIX: &str = "batch-index";
@@ -149,7 +149,7 @@ fn scan_segment(
     let records = codec.scan_records(&file, path, prefix.end)?;
     let synced_length = records
         .last()
-        .map_or(0, |record| record.header.synced_length)
+        .map_or(0, |record| u64::from(record.header.synced_length))
         .max(prefix.end);
     let records = prefix.summaries.into_iter().flatten().chain(records);
     let check_record = |record: Record| {
@@ -234,7 +234,8 @@ impl BatchWriter {
             index,
             unindexed,
         } = &mut segment;
-        let synced_length = appender.len();
+        // It is below `SEGMENT_SIZE`.
+        let (synced_length, file_tag) = (appender.len() as u32, FileTag::from_path(path));
         let mut locations = Vec::new();
         for batch in &self.pending {
             let id = batch.id();
@@ -246,6 +247,7 @@ impl BatchWriter {
             let header = Header {
                 length,
                 synced_length,
+                file_tag,
                 kind: kind as u8 + 1,
                 digest: id.digest.0,
             };

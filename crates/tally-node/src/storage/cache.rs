@@ -18,7 +18,7 @@ use tally_replica::{CacheKey, CacheWrite};
 use super::appender::Appender;
 use super::files::{PathContext, open_or_create};
 use super::log::Log;
-use super::record::{HEADER_SIZE, Header, RecordCodec};
+use super::record::{FileTag, HEADER_SIZE, Header, RecordCodec};
 
 const OUTCOMES_FILE_NAME: &str = "outcomes";
 const CERTIFICATES_FILE_NAME: &str = "certificates";
@@ -39,6 +39,7 @@ pub(crate) struct Cache {
     /// Opened by the first use, which is off the replica's thread.
     outcomes: Mutex<Option<Log>>,
     certificates: File,
+    certificates_tag: FileTag,
     /// The distance between two records of `certificates`.
     slot_size: u64,
     queue: Mutex<Vec<CacheWrite>>,
@@ -53,11 +54,13 @@ impl Cache {
         codec: RecordCodec,
         committee: &Committee,
     ) -> Result<Self> {
+        let certificates_path = directory.join(CERTIFICATES_FILE_NAME);
         Ok(Self {
             directory: directory.to_owned(),
             codec,
             outcomes: Mutex::default(),
-            certificates: open_or_create(&directory.join(CERTIFICATES_FILE_NAME))?,
+            certificates: open_or_create(&certificates_path)?,
+            certificates_tag: FileTag::from_path(&certificates_path),
             slot_size: (HEADER_SIZE + 64 + 65 * committee.threshold()) as u64,
             queue: Mutex::default(),
             has_write_error: Mutex::default(),
@@ -94,9 +97,11 @@ impl Cache {
                 return Ok(records);
             }
             CacheKey::Certificate(index) => {
-                let payload = self
-                    .codec
-                    .read_record_at(&self.certificates, u64::from(index) * self.slot_size);
+                let payload = self.codec.read_record_at(
+                    &self.certificates,
+                    self.certificates_tag,
+                    u64::from(index) * self.slot_size,
+                );
                 payload.with_path("read a certificate in", &self.directory)?
             }
             CacheKey::Snapshot => self
@@ -125,7 +130,7 @@ impl Cache {
                 let record = [
                     &self
                         .codec
-                        .encode_header(&Header::for_payload(&bytes), offset),
+                        .encode_header(&Header::for_payload(&bytes, self.certificates_tag), offset),
                     &bytes[..],
                 ]
                 .concat();
@@ -158,7 +163,8 @@ impl Cache {
         let path = self.directory.join(SNAPSHOT_FILE_NAME);
         let temporary_path = path.with_extension("tmp");
         let mut appender = Appender::new(open_or_create(&temporary_path)?);
-        let header = self.codec.encode_header(&Header::for_payload(payload), 0);
+        let header = Header::for_payload(payload, FileTag::from_path(&path));
+        let header = self.codec.encode_header(&header, 0);
         (appender.file.set_len(0))
             .and_then(|()| appender.append(&header))
             .and_then(|()| appender.append(payload))

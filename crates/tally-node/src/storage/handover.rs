@@ -10,7 +10,9 @@ use tally_protocol::{Committee, Digest, RoundId, SigningKey};
 
 use super::chain::read_stored_chain;
 use super::commits::LOG_FILE_NAME;
-use super::files::{PathContext, Series, allow_missing, check_existence, sync_directory};
+use super::files::{
+    PathContext, Series, allow_missing, check_existence, erase_file, sync_directory,
+};
 use super::keys::{erase_round, has_key_share};
 use super::owner::Owner;
 use super::record::RecordCodec;
@@ -141,6 +143,17 @@ fn check_first_round(round: RoundId, data_rounds: &Series, codec: RecordCodec) -
     Ok(())
 }
 
+/// Overwrites and deletes the files in `directory`. New files get the same paths, and so the same tags.
+fn erase_files(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory).with_path("list", directory)? {
+        let path = entry.with_path("list", directory)?.path();
+        if path.is_file() {
+            erase_file(&path)?;
+        }
+    }
+    Ok(())
+}
+
 /// Makes `owner` the owner of both directories. The committee that it succeeds has usually begun to
 /// wait for a manifest in the new committee's first round, and those files are deleted.
 pub(super) fn claim_directories(
@@ -157,10 +170,12 @@ pub(super) fn claim_directories(
     let (key_path, data_path) = (key_rounds.get_path(round.0), data_rounds.get_path(round.0));
     if in_data.is_some() && check_existence(&data_path)? {
         check_first_round(round, data_rounds, codec)?;
+        erase_files(&data_path)?;
         fs::remove_dir_all(&data_path).with_path("delete", &data_path)?;
         sync_directory(&data_rounds.directory)?;
     }
     if in_keys.is_some() && check_existence(&key_path)? {
+        erase_files(&key_path)?;
         erase_round(&key_path)?;
     }
     owner.write(&key_rounds.directory)?;

@@ -12,7 +12,7 @@ use super::files::{
     PathContext, Series, create_directory, erase_file, open_or_create, sync_directory, sync_parent,
 };
 use super::log::Log;
-use super::record::{Header, RecordCodec};
+use super::record::{FileTag, Header, RecordCodec};
 
 const VOTES_PREFIX: &str = "votes";
 const SECRETS_PREFIX: &str = "secrets";
@@ -88,7 +88,8 @@ impl KeyStore {
             .map_or(0, |last| last.saturating_add(1));
         let path = self.secrets.get_path(number);
         let mut file = open_or_create(&path)?;
-        file.write_all(&self.codec.encode_header(&Header::for_payload(payload), 0))
+        let header = Header::for_payload(payload, FileTag::from_path(&path));
+        file.write_all(&self.codec.encode_header(&header, 0))
             .and_then(|()| file.write_all(payload))
             .and_then(|()| file.sync_data())
             .with_path("write", &path)?;

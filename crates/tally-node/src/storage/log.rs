@@ -8,7 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 
 use super::files::{PathContext, open_or_create, sync_and_evict, sync_parent};
-use super::record::{Header, Record, RecordCodec, align_offset};
+use super::record::{FileTag, Header, Record, RecordCodec, align_offset};
 
 /// The file grows by this many zeros at a time. A sync that overwrites them changes no metadata, so
 /// it needs no file system journal commit. See `journal/storage.md`.
@@ -18,6 +18,7 @@ pub(super) struct Log {
     pub(super) file: File,
     path: PathBuf,
     codec: RecordCodec,
+    file_tag: FileTag,
     /// Where the first record of `buffer` is written.
     length: u64,
     file_size: u64,
@@ -69,6 +70,7 @@ impl Log {
             file,
             path: path.to_owned(),
             codec,
+            file_tag: FileTag::from_path(path),
             length,
             file_size,
             buffer: Vec::new(),
@@ -93,7 +95,7 @@ impl Log {
     /// Adds a record, which is durable after the next [`sync`](Self::sync).
     pub fn append(&mut self, payload: &[u8]) -> Record {
         let offset = self.length + self.buffer.len() as u64;
-        let header = Header::for_payload(payload);
+        let header = Header::for_payload(payload, self.file_tag);
         self.buffer
             .extend(self.codec.encode_header(&header, offset));
         self.buffer.extend_from_slice(payload);

@@ -1,7 +1,8 @@
 //! The record format that all binary files share (`docs/spec/storage.md`, section 2).
 //!
 //! A header's checksum is keyed and covers its offset. A scan that searches for the next record
-//! after damage therefore cannot be misled by a header that a carrier embedded in a bid.
+//! after damage therefore cannot be misled by a header that a carrier embedded in a bid. A header also has
+//! the [`FileTag`] of its file, since a crash can expose a deleted file's blocks in another one.
 
 use std::fs::File;
 use std::io;
@@ -22,6 +23,12 @@ pub(super) const HEADER_SIZE: usize = 64;
 pub(super) const BLOCK_SIZE: usize = 4 << 10;
 const CHECKSUM_OFFSET: usize = 49;
 const SEARCH_WINDOW_SIZE: usize = 64 << 10;
+/// The files of records that are not in a round's directory.
+const TOP_LEVEL_PREFIXES: [&str; 3] = [
+    super::CHECKPOINTS_FILE_NAME,
+    super::LAST_ENDING_FILE_NAME,
+    super::abandonment::FILE_PREFIX,
+];
 
 /// Returns the first start of a block at or after `offset`.
 pub(super) fn align_offset(offset: u64) -> u64 {
@@ -36,13 +43,40 @@ fn report_gap(path: &Path, offset: u64, record: &Record) {
     }
 }
 
+/// Identifies the file that a record was written to. Releases up to 0.3.0 wrote 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct FileTag(u32);
+
+impl FileTag {
+    pub const ABSENT: Self = Self(0);
+
+    /// Hashes the part of `path` below the key or data directory, so that those can be moved.
+    pub fn from_path(path: &Path) -> Self {
+        let get_name = |path: Option<&Path>| {
+            let name = path.and_then(Path::file_name).unwrap_or_default();
+            name.to_string_lossy().into_owned()
+        };
+        let mut name = get_name(Some(path));
+        if !TOP_LEVEL_PREFIXES
+            .iter()
+            .any(|prefix| name.starts_with(prefix))
+        {
+            name = format!("{}/{name}", get_name(path.parent()));
+        }
+        let mut bytes = [0; 4];
+        (blake3::Hasher::new().update(name.as_bytes()).finalize_xof()).fill(&mut bytes);
+        Self(u32::from_le_bytes(bytes).max(1))
+    }
+}
+
 /// What precedes a record's payload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Header {
     /// The length of the payload.
     pub length: u32,
     /// The length of the file's prefix that was durable when this record was written.
-    pub synced_length: u64,
+    pub synced_length: u32,
+    pub file_tag: FileTag,
     /// 0 if `digest` is the BLAKE3 hash of the payload; otherwise the kind of a batch.
     pub kind: u8,
     /// What the payload is checked against.
@@ -51,11 +85,12 @@ pub(super) struct Header {
 
 impl Header {
     /// Returns the header of a record that is not a batch.
-    pub fn for_payload(payload: &[u8]) -> Self {
+    pub fn for_payload(payload: &[u8], file_tag: FileTag) -> Self {
         let length = u32::try_from(payload.len()).expect("no record has 2^32 bytes");
         Self {
             length,
             synced_length: 0,
+            file_tag,
             kind: 0,
             digest: blake3::hash(payload).into(),
         }
@@ -109,19 +144,27 @@ impl RecordCodec {
         bytes
     }
 
-    fn decode_header(&self, bytes: &[u8], offset: u64) -> Option<Record> {
+    fn decode_header(&self, bytes: &[u8], offset: u64, file_tag: FileTag) -> Option<Record> {
         let header = Header::deserialize(&mut bytes.strip_prefix(&MARKER)?).ok()?;
-        (self.encode_header(&header, offset) == bytes).then_some(Record { offset, header })
+        let is_intact = [file_tag, FileTag::ABSENT].contains(&header.file_tag)
+            && self.encode_header(&header, offset) == bytes;
+        is_intact.then_some(Record { offset, header })
     }
 
     /// Returns the first intact header at or after `offset`.
-    fn find_header(&self, file: &File, mut offset: u64, end: u64) -> io::Result<Option<Record>> {
+    fn find_header(
+        &self,
+        file: &File,
+        file_tag: FileTag,
+        mut offset: u64,
+        end: u64,
+    ) -> io::Result<Option<Record>> {
         let mut window_size = HEADER_SIZE;
         while end.saturating_sub(offset) >= HEADER_SIZE as u64 {
             let mut window = vec![0; (end - offset).min(window_size as u64) as usize];
             file.read_exact_at(&mut window, offset)?;
             for candidate in window.windows(HEADER_SIZE) {
-                if let Some(record) = self.decode_header(candidate, offset) {
+                if let Some(record) = self.decode_header(candidate, offset, file_tag) {
                     return Ok(Some(record));
                 }
                 offset += 1;
@@ -135,16 +178,17 @@ impl RecordCodec {
     pub fn has_record(&self, file: &File, record: &Record) -> io::Result<bool> {
         let header_end = record.offset + HEADER_SIZE as u64;
         Ok(record.end() <= file.metadata()?.len()
-            && self.find_header(file, record.offset, header_end)? == Some(*record))
+            && self.find_header(file, record.header.file_tag, record.offset, header_end)?
+                == Some(*record))
     }
 
     /// Lists the records of `file` from `offset` on, skipping damage. It reads no payload of an intact
     /// header.
     pub fn scan_records(&self, file: &File, path: &Path, mut offset: u64) -> Result<Vec<Record>> {
         let end = file.metadata().with_path("read", path)?.len();
-        let mut records = Vec::new();
+        let (mut records, file_tag) = (Vec::new(), FileTag::from_path(path));
         while let Some(record) = self
-            .find_header(file, offset, end)
+            .find_header(file, file_tag, offset, end)
             .with_path("read", path)?
         {
             report_gap(path, offset, &record);
@@ -158,8 +202,10 @@ impl RecordCodec {
     /// offset after the last one.
     pub fn parse_records(&self, bytes: &Bytes, start: u64, path: &Path) -> (Vec<Bytes>, u64) {
         let (mut payloads, mut position, mut end) = (Vec::new(), 0, start);
+        let file_tag = FileTag::from_path(path);
         while let Some(candidate) = bytes.get(position..position + HEADER_SIZE) {
-            let Some(record) = self.decode_header(candidate, start + position as u64) else {
+            let Some(record) = self.decode_header(candidate, start + position as u64, file_tag)
+            else {
                 position += 1;
                 continue;
             };
@@ -178,8 +224,13 @@ impl RecordCodec {
     }
 
     /// Reads the record at exactly `offset`. Returns `None` if it is missing or damaged.
-    pub fn read_record_at(&self, file: &File, offset: u64) -> io::Result<Option<Vec<u8>>> {
-        let read = || match self.find_header(file, offset, offset + HEADER_SIZE as u64)? {
+    pub fn read_record_at(
+        &self,
+        file: &File,
+        file_tag: FileTag,
+        offset: u64,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let read = || match self.find_header(file, file_tag, offset, offset + HEADER_SIZE as u64)? {
             Some(record) => record.read_checked_payload(file),
             None => Ok(None),
         };
@@ -194,7 +245,7 @@ impl RecordCodec {
         replace_file(
             path,
             &[
-                &self.encode_header(&Header::for_payload(payload), 0),
+                &self.encode_header(&Header::for_payload(payload, FileTag::from_path(path)), 0),
                 payload,
             ],
         )

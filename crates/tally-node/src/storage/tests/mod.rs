@@ -174,7 +174,9 @@ fn every_kind_of_write_survives_a_restart() {
 
 #[test]
 fn header_has_the_specified_bytes() {
-    let header = RecordCodec::new(&create_key(1)).encode_header(&Header::for_payload(b"vote"), 128);
+    let file_tag = super::record::FileTag::from_path("keys/round-1/votes-0".as_ref());
+    let header = Header::for_payload(b"vote", file_tag);
+    let header = RecordCodec::new(&create_key(1)).encode_header(&header, 128);
     let text: String = header.iter().map(|byte| format!("{byte:02x}")).collect();
     let specification =
         include_str!("../../../../../docs/spec/storage.md").replace([' ', '\n'], "");
@@ -617,20 +619,97 @@ fn torn_block_of_a_later_write_destroys_no_synced_record() {
 
 /// After a crash, a file system without ordered data can expose a deleted file's blocks in a new one.
 #[test]
-#[should_panic(expected = "known issue: a deleted log's record passes in another log")]
-fn known_issue_block_of_a_deleted_log_passes_as_intact() {
+fn blocks_of_another_file_are_no_records() {
     let disk = Disk::new();
-    write_group(&mut disk.open_round().key_store, [Write::Votes("a".into())]);
-    let blocks = fs::read(disk.get_path("keys/round-1/votes-0")).unwrap();
-    (disk
-        .open_storage()
-        .end_round(create_checkpoint(1), Timestamp(0)))
-    .unwrap();
-    assert!(disk.open_round().state.votes.is_empty());
-    fs::write(disk.get_path("keys/round-2/votes-0"), blocks).unwrap();
+    let mut round = disk.open_round();
+    let batch = Write::Batch(create_batch(b"a"));
+    write_group(&mut round.data_store, [batch, Write::Commit("b".into())]);
+    let secrets = Write::Secrets(b"d".to_vec().into());
+    write_group(&mut round.key_store, [Write::Votes("c".into()), secrets]);
+    drop(round);
+    let read_file = |name| fs::read(disk.get_path(name)).unwrap();
+    let mut exposed_files = vec![
+        ("data/round-2/batches-0", read_file(SEGMENT)),
+        ("data/round-2/commits", read_file("data/round-1/commits")),
+        ("keys/round-2/votes-0", read_file("keys/round-1/votes-0")),
+        (
+            "keys/round-2/secrets-0",
+            read_file("keys/round-1/secrets-0"),
+        ),
+    ];
+    let storage = disk.open_storage();
+    (storage.end_round(create_checkpoint(1), Timestamp(0))).unwrap();
+    drop(storage);
+    exposed_files.push(("data/round-2/uptime", read_file("keys/last-checkpoint")));
+    drop(disk.open_round());
+    for (name, blocks) in exposed_files {
+        fs::write(disk.get_path(name), blocks).unwrap();
+    }
+    let state = disk.open_round().state;
+    let record_counts = [
+        state.batches.len(),
+        state.commits.len(),
+        state.votes.len(),
+        state.secrets.iter().len(),
+        state.uptimes.len(),
+    ];
+    assert_eq!(record_counts, [0; 5]);
+}
+
+/// A successor's first round has the paths of the round that its predecessor had begun.
+#[test]
+fn blocks_of_a_replaced_committee_are_overwritten_before_they_are_freed() {
+    let disk = Disk::new();
+    let mut round = disk.open_round();
+    write_group(&mut round.data_store, [Write::Commit("a".into())]);
+    write_group(&mut round.key_store, [Write::Votes("b".into())]);
+    drop(round);
+    let files = ["data/round-1/commits", "keys/round-1/votes-0"]
+        .map(|name| fs::File::open(disk.get_path(name)).unwrap());
+    drop(disk.open_as(1, &create_committee(&[1, 2, 4], 1)).unwrap());
+    for mut file in files {
+        let mut bytes = Vec::new();
+        std::io::Read::read_to_end(&mut file, &mut bytes).unwrap();
+        assert!(!bytes.is_empty() && bytes.iter().all(|byte| *byte == 0));
+    }
+}
+
+#[test]
+fn records_stay_intact_in_moved_directories() {
+    let disk = Disk::new();
+    let storage = disk.open_storage();
+    (storage.end_round(create_checkpoint(1), Timestamp(0))).unwrap();
+    let mut round = storage.open_round().unwrap();
+    write_group(&mut round.data_store, [Write::Commit("a".into())]);
+    write_group(&mut round.key_store, [Write::Votes("b".into())]);
+    let committee = storage.committee.clone();
+    drop((round, storage));
+    let [keys, data] = [("keys", "round-7"), ("data", "round-8")].map(|(old, new)| {
+        fs::rename(disk.get_path(old), disk.get_path(new)).unwrap();
+        disk.get_path(new)
+    });
+    let codec = RecordCodec::new(&create_key(1));
+    let last_ending = codec.read_single_record(&keys.join(LAST_ENDING_FILE_NAME));
+    assert!(last_ending.unwrap().is_some());
+    fs::remove_file(keys.join(LAST_ENDING_FILE_NAME)).unwrap();
+    let storage = Storage::open(&keys, &data, &committee, &create_key(1)).unwrap();
+    let state = storage.open_round().unwrap().state;
+    assert_eq!([state.commits, state.votes], [["a"], ["b"]]);
+}
+
+/// Releases up to 0.3.0 wrote no tags, and their files must still open.
+#[test]
+#[should_panic(expected = "known issue: an untagged record passes in any log")]
+fn known_issue_untagged_block_of_a_deleted_log_passes_as_intact() {
+    let disk = Disk::new();
+    drop(disk.open_round());
+    let header = Header::for_payload(b"a", super::record::FileTag::ABSENT);
+    let header = RecordCodec::new(&create_key(1)).encode_header(&header, 0);
+    let block = [&header[..], b"a"].concat();
+    fs::write(disk.get_path("keys/round-1/votes-0"), block).unwrap();
     assert!(
         disk.open_round().state.votes.is_empty(),
-        "known issue: a deleted log's record passes in another log"
+        "known issue: an untagged record passes in any log"
     );
 }
 
