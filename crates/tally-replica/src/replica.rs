@@ -198,6 +198,11 @@ impl Replica {
         self.decryption.result.is_none().then_some(terms.close_time)
     }
 
+    /// Returns the round trip time to the slowest peer of the fastest quorum.
+    pub fn get_quorum_round_trip(&self) -> Duration {
+        self.peers.quorum_round_trip()
+    }
+
     /// The monotonic time at which to poll if no event comes first.
     pub fn next_wakeup(&self) -> Duration {
         self.context.next_wakeup()

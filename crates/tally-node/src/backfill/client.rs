@@ -24,6 +24,9 @@ use crate::workers::SYSTEM_RNG;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each timeout grows by its own length for this much round trip time. A large reply needs many round
+/// trips, since TCP starts slowly.
+const ROUND_TRIP_UNIT: Duration = Duration::from_millis(500);
 /// How long a peer is asked last after a failed transfer.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(3600);
 /// The pause after a pass. Once a quorum has answered, it doubles up to the maximum.
@@ -178,6 +181,8 @@ impl Client {
         query: Query,
         timeout: Duration,
     ) -> Vec<(NodeId, Reply)> {
+        let round_trip = *self.inventory.round_trip.lock();
+        let timeout = timeout.mul_f64(1.0 + round_trip.div_duration_f64(ROUND_TRIP_UNIT));
         let (nonce, deadline) = ({ SYSTEM_RNG }.next_u64(), Instant::now() + timeout);
         *self.awaited.lock() = (nonce, peers);
         (self.send_message)(

@@ -64,6 +64,8 @@ pub(crate) struct Inventory {
     has_chain_quorum_read: AtomicBool,
     /// The current round's close, until it has a result.
     pub pending_close: Mutex<Option<Timestamp>>,
+    /// The round trip time to a quorum, from the replica's heartbeats.
+    pub round_trip: Mutex<Duration>,
 }
 
 impl Inventory {
@@ -85,6 +87,7 @@ impl Inventory {
             awards: Mutex::default(),
             has_chain_quorum_read: AtomicBool::new(false),
             pending_close: Mutex::default(),
+            round_trip: Mutex::default(),
         }
     }
 

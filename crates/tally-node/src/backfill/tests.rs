@@ -75,6 +75,16 @@ fn start_backfill(
     target: &Arc<Inventory>,
     alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
 ) -> Arc<Backfill> {
+    start_delayed_backfill(source, target, Duration::ZERO, alter_reply)
+}
+
+/// Does the same, and delivers each reply about the state of an archive after `state_delay`.
+fn start_delayed_backfill(
+    source: Arc<Inventory>,
+    target: &Arc<Inventory>,
+    state_delay: Duration,
+    alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
+) -> Arc<Backfill> {
     let receiver = Arc::new(OnceLock::<std::sync::Weak<Backfill>>::new());
     let send_message = {
         let receiver = receiver.clone();
@@ -86,8 +96,20 @@ fn start_backfill(
             for peer in peers.iter() {
                 let mut reply = Server::default().answer_request(&source, &request).unwrap();
                 alter_reply(&mut reply);
-                if let Some(backfill) = receiver.wait().upgrade() {
-                    backfill.handle_reply(peer, encode(&(request.nonce, reply)));
+                let is_delayed = !state_delay.is_zero() && matches!(reply, Reply::State(_));
+                let (receiver, bytes) = (receiver.clone(), encode(&(request.nonce, reply)));
+                let deliver_reply = move || {
+                    if let Some(backfill) = receiver.wait().upgrade() {
+                        backfill.handle_reply(peer, bytes);
+                    }
+                };
+                if is_delayed {
+                    std::thread::spawn(move || {
+                        std::thread::sleep(state_delay);
+                        deliver_reply();
+                    });
+                } else {
+                    deliver_reply();
                 }
             }
         }
@@ -406,4 +428,18 @@ fn complete_lists_of_a_weak_quorum_complete_the_outcomes() {
     wait_until(|| target.find_pending().is_none());
     let summary = target.get_round_state(ROUND).unwrap().summary;
     assert!(summary.outcomes.unwrap().is_complete);
+}
+
+#[test]
+fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
+    let directory = tempfile::tempdir().unwrap();
+    let source = open_fixture("0.3.0", &directory.path().join("source"));
+    source.inspect_round(ROUND);
+    let target = open_inventory(directory.path(), &source.committee, &source.identity);
+    let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
+    (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
+    let round_trip = Duration::from_secs(8);
+    *target.round_trip.lock() = round_trip;
+    let _backfill = start_delayed_backfill(source, &target, round_trip, |_| {});
+    wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
 }
