@@ -18,7 +18,7 @@ The round could not be exported, so retention never deleted it.
 
 The first version missed a round that is abandoned in its claim period: clients took its result as proof that it was not cancelled, and `carrier awards` said "can claim". They now also count `round_ended` replies.
 
-**Limits.** With fewer than 8 of the 21 firms staying, nobody can tell, and clients still say so. The report is not certified, so `--offline` does not show it.
+**Limits.** [A second fix](bug-abandoned-bids-still-shown-as-accepted.md) covers offline use, and fewer than 8 of the 21 firms staying.
 Six lying nodes and two that missed the end can cause a false report, but only while no peer has the checkpoint.
 
 **Tests.** `abandoned_round_is_reported_to_its_carriers_and_deleted_by_retention`, `round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks` and `round_that_ended_without_a_node_is_not_abandoned_by_its_setting`.

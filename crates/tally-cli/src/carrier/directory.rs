@@ -168,6 +168,15 @@ impl Directory {
         self.save_file(round, "ending", bytes)
     }
 
+    /// Returns whether a weak quorum has reported `round` as cancelled, without a certified ending.
+    pub fn has_cancellation_report(&self, round: &VerifiedRound) -> bool {
+        (self.get_round_path(round.committee(), round.id(), "cancelled")).is_file()
+    }
+
+    pub fn save_cancellation_report(&self, round: &VerifiedRound) -> anyhow::Result<()> {
+        self.save_file(round, "cancelled", &[])
+    }
+
     /// Returns the saved bids of `round`, or an empty book.
     pub fn read_book(&self, round: &VerifiedRound, carrier: PublicKey) -> anyhow::Result<BidBook> {
         let path = self.get_round_path(round.committee(), round.id(), "bids");

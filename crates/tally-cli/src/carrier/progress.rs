@@ -4,16 +4,19 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use tally_client::{Client, ClientError, DocumentError, RoundStatus, decode_ending};
-use tally_protocol::api::{ErrorCode, Phase};
+use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{
     Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId,
 };
 
 use super::session::Session;
 use crate::exit::ExitStatus;
-use crate::network::attach_status;
+use crate::network::{attach_status, collect_statuses};
 use crate::output::Output;
-use crate::round::{describe_phase, has_result, is_cancelled};
+use crate::round::{describe_phase, has_result};
+
+/// How long the other nodes get for their statuses once a quorum has answered.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// What the nodes say about the end of a round.
 pub struct Ending {
@@ -66,6 +69,30 @@ fn is_abandonment(committee: &Committee, error: &ClientError) -> bool {
     refusals.count() >= committee.weak_quorum()
 }
 
+/// Returns whether `round`, whose ending no node serves, was cancelled. A certified result excludes a
+/// cancellation and a void, but not an abandonment.
+fn infer_cancellation(
+    committee: &Committee,
+    round: RoundId,
+    has_result: bool,
+    statuses: &[NodeStatus],
+) -> Option<bool> {
+    let is_listed = |status: &NodeStatus, is_cancelled| {
+        (status.ended_rounds.iter())
+            .any(|ended| (ended.round, ended.is_cancelled) == (round, is_cancelled))
+    };
+    let is_confirmed = |is_cancelled| {
+        let reports = (statuses.iter()).filter(|status| is_listed(status, is_cancelled));
+        reports.count() >= committee.weak_quorum()
+    };
+    if is_confirmed(true) {
+        return Some(true);
+    }
+    let is_undisputed = !statuses.is_empty()
+        && (statuses.iter()).all(|status| status.round <= round || is_listed(status, false));
+    (has_result && (is_undisputed || is_confirmed(false))).then_some(false)
+}
+
 /// Returns `None` if too few nodes answer.
 pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
     let status = client.get_current_round().await.ok();
@@ -90,11 +117,11 @@ pub async fn fetch_ending(client: &Client, round: RoundId) -> Option<Ending> {
                 }
                 Err(_) => {}
             }
-            // Only a round that was not cancelled has a certified result.
-            match has_result(client, round).await {
-                true => false,
-                false => is_cancelled(client, round).await.then_some(true)?,
-            }
+            let (has_result, statuses) = tokio::join!(
+                has_result(client, round),
+                collect_statuses(client, STRAGGLER_TIMEOUT)
+            );
+            infer_cancellation(client.committee(), round, has_result, &statuses)?
         }
     };
     Some(Ending {
@@ -134,8 +161,13 @@ impl Session {
         (status.round == self.round.id()).then(|| describe_phase(&status))
     }
 
-    /// Returns whether the round was cancelled, if its certified ending is saved.
+    /// Returns whether the round was cancelled, if its certified ending or the nodes' report of that is saved.
     pub fn read_cancellation(&self) -> Option<bool> {
+        let is_reported = || self.directory.has_cancellation_report(&self.round);
+        (self.read_certified_cancellation()).or_else(|| is_reported().then_some(true))
+    }
+
+    fn read_certified_cancellation(&self) -> Option<bool> {
         let bytes = self.directory.read_ending(&self.round)?;
         check_ending(self.client.committee(), self.round.id(), &bytes).ok()
     }
@@ -148,21 +180,32 @@ impl Session {
 
     /// Returns whether the round was cancelled, unless too few nodes answer.
     pub fn fetch_cancellation(&self) -> Option<bool> {
-        self.read_cancellation().or_else(|| {
-            let ending = self
-                .runtime
-                .block_on(fetch_ending(&self.client, self.round.id()))?;
-            if let Some(bytes) = &ending.document {
-                // It is only a cache for offline use.
-                _ = self.directory.save_ending(&self.round, bytes);
+        self.read_certified_cancellation().or_else(|| {
+            let ending = (self.runtime).block_on(fetch_ending(&self.client, self.round.id()));
+            // The files are only a cache for offline use. Only a certified ending overrules a report.
+            match &ending {
+                Some(Ending {
+                    document: Some(bytes),
+                    is_cancelled,
+                }) => {
+                    _ = self.directory.save_ending(&self.round, bytes);
+                    Some(*is_cancelled)
+                }
+                Some(Ending {
+                    is_cancelled: true, ..
+                }) => {
+                    _ = self.directory.save_cancellation_report(&self.round);
+                    Some(true)
+                }
+                _ => self.read_cancellation().or(ending.map(|_| false)),
             }
-            Some(ending.is_cancelled)
         })
     }
 
     /// Fails if `error`, of a request that followed the result, shows that the round was abandoned.
     pub fn check_not_abandoned(&self, error: &ClientError) -> anyhow::Result<()> {
         if is_abandonment(self.client.committee(), error) {
+            _ = self.directory.save_cancellation_report(&self.round);
             return Err(ExitStatus::Failed.attach(anyhow!(
                 "round {} was cancelled: its committee abandoned it after the result, so it has no awards",
                 self.round.id()

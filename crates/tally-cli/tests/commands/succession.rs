@@ -674,6 +674,18 @@ impl Workspace {
     }
 }
 
+/// Deletes the saved reports of cancellations below a carrier's `directory`.
+fn delete_cancellation_reports(directory: &std::path::Path) {
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            delete_cancellation_reports(&path);
+        } else if path.extension().is_some_and(|name| name == "cancelled") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
 fn submit_bid_in_second_round() -> Workspace {
     let workspace = cancel_first_round();
     workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
@@ -695,6 +707,7 @@ fn abandoned_round_is_reported_to_its_carriers_and_deleted_by_retention() {
         "carrier status --round 2 --directory A",
         "carrier status --directory A",
     ] {
+        delete_cancellation_reports(&workspace.get_path("A"));
         workspace.assert_output(line, 1, "none of its bids counts");
     }
     workspace.assert_output("round result --round 2", 1, "has no result");
@@ -709,6 +722,40 @@ fn abandoned_round_is_reported_to_its_carriers_and_deleted_by_retention() {
     };
     wait_until(|| (!has_bids(1)).then_some(()));
     assert!(has_bids(2));
+}
+
+#[test]
+fn device_that_has_seen_an_abandonment_shows_it_offline() {
+    let mut workspace = submit_bid_in_second_round();
+    workspace.prepare_abandonment(2, &[1, 2, 3, 4], &[1, 2, 3, 4]);
+    workspace.restart_nodes(&[1, 2, 3, 4]);
+    wait_until(|| {
+        (1..=4)
+            .all(|node| workspace.get_ended_round(node, 2).is_object())
+            .then_some(())
+    });
+    workspace.assert_output("carrier status --directory A", 1, "none of its bids counts");
+    (1..=4).for_each(|node| workspace.stop_node(node));
+    for command in ["status --offline", "status", "verify --offline"] {
+        let line = format!("carrier {command} --directory A");
+        workspace.assert_output(&line, 1, "none of its bids counts");
+    }
+}
+
+/// One node of four stays, and a blocking minority has two.
+#[test]
+fn quorum_of_operators_abandons_a_round_whose_firms_have_left() {
+    let mut workspace = submit_bid_in_second_round();
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1, 5, 6]);
+    workspace.restart_node(1);
+    (5..=7).for_each(|_| workspace.start_next_node());
+    for node in [1, 5, 6, 7] {
+        workspace.wait_for_readiness(node);
+        wait_until(|| (workspace.get_ended_round(node, 2)["is_abandoned"] == true).then_some(()));
+    }
+    workspace.assert_output("carrier status --directory A", 1, "none of its bids counts");
 }
 
 #[test]
@@ -728,11 +775,20 @@ fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
     assert_eq!(workspace.run_json("round result --round 1", 0), result);
     for file in ["committee.toml", "old.toml"] {
         for command in ["status", "awards", "claim"] {
+            // Each command must learn of the abandonment from the nodes.
+            delete_cancellation_reports(&workspace.get_path("A"));
             let line = format!("carrier {command} --round 1 --directory A --committee {file}");
             workspace.assert_output(&line, 1, "was cancelled");
         }
     }
     workspace.run_command("exchange award --round 1", 1);
+
+    // One node is no weak quorum, and the result that it serves does not show that the bids count.
+    (2..=4).for_each(|node| workspace.stop_node(node));
+    for file in ["committee.toml", "old.toml"] {
+        let line = format!("carrier status --round 1 --directory B --committee {file}");
+        assert_eq!(workspace.run_json(&line, 3)["is_cancelled"], Value::Null);
+    }
 }
 
 #[test]

@@ -30,16 +30,21 @@ pub(super) fn select_abandoned_documents(plan: ArchivePlan) -> ArchivePlan {
 }
 
 /// Returns whether `states`, at most one per node of `running`, show that a round of `earlier` has no
-/// checkpoint: the nodes that have not left it are no quorum, or an honest node has established that.
+/// checkpoint: the nodes that have not left it are no quorum, or a quorum of the operators says so, or an
+/// honest node has established that.
 fn is_abandonment_confirmed(
     running: &Committee,
     earlier: &Committee,
     states: &[(NodeId, Abandonment)],
 ) -> bool {
-    let members = (states.iter()).filter_map(|(node, _)| running.get_member(*node));
+    // A node without files of the round may have signed its checkpoint before it lost them.
+    let witnesses = (states.iter()).filter(|(_, state)| *state != Abandonment::Asserted);
+    let members = witnesses.filter_map(|(node, _)| running.get_member(*node));
     let declarers = members.filter(|member| earlier.find_node(&member.public_key).is_some());
     let confirmers = (states.iter()).filter(|(_, state)| *state == Abandonment::Confirmed);
-    declarers.count() >= earlier.blocking_minority() || confirmers.count() >= running.weak_quorum()
+    declarers.count() >= earlier.blocking_minority()
+        || states.len() >= running.threshold()
+        || confirmers.count() >= running.weak_quorum()
 }
 
 impl Client {
@@ -121,7 +126,8 @@ mod tests {
 
     /// Nodes 1 to 13 stay, and nodes 14 to 21 of the running committee are new firms.
     #[test]
-    fn confirmation_needs_a_blocking_minority_of_the_round_or_a_weak_quorum_of_confirmers() {
+    fn confirmation_needs_a_blocking_minority_of_the_round_or_a_quorum_or_a_weak_quorum_of_confirmers()
+     {
         let raise_threshold = |committee: Committee| {
             let mut file = committee.file().clone();
             file.threshold = 14;
@@ -135,7 +141,9 @@ mod tests {
         for (nodes, state, expected) in [
             (1..=7, Abandonment::Declared, false),
             (1..=8, Abandonment::Declared, true),
-            (7..=21, Abandonment::Declared, false),
+            (7..=19, Abandonment::Declared, false),
+            (1..=13, Abandonment::Asserted, false),
+            (8..=21, Abandonment::Asserted, true),
             (16..=21, Abandonment::Confirmed, false),
             (15..=21, Abandonment::Confirmed, true),
         ] {

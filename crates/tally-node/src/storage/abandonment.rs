@@ -16,12 +16,14 @@ use super::record::RecordCodec;
 pub(super) const FILE_PREFIX: &str = "abandoned";
 
 /// What a node knows about an earlier committee's round of which it has no checkpoint.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Abandonment {
     /// This node has left the round while it was open. It may have ended on other nodes.
     Declared,
-    /// So many nodes have left it that it cannot have ended.
+    /// So many nodes have left it that it cannot have ended, or a quorum of operators says that it has not.
     Confirmed,
+    /// This node has no files of the round, and its operator says that it was abandoned.
+    Asserted,
 }
 
 /// By round, the state and the wall time at which this node first stored one.
@@ -46,18 +48,21 @@ impl Storage {
     }
 
     /// Applies the setting `abandoned_round`. It has no effect unless `round` is an earlier committee's, and
-    /// this node has files of it but no checkpoint. Call it before [`Self::open_round`] erases its keys.
+    /// this node has no checkpoint of it. Call it before [`Self::open_round`] erases its keys.
     pub fn declare_abandonment(&self, round: RoundId, now: Timestamp) -> Result<()> {
-        let is_open = self.can_be_abandoned(round)
-            && (check_existence(&self.data_rounds.get_path(round.0))?
-                || check_existence(&self.key_rounds.get_path(round.0))?);
-        match is_open {
-            true => self.store_abandonment(round, Abandonment::Declared, now),
-            false => Ok(()),
+        if !self.can_be_abandoned(round) {
+            return Ok(());
         }
+        let has_files = check_existence(&self.data_rounds.get_path(round.0))?
+            || check_existence(&self.key_rounds.get_path(round.0))?;
+        let state = match has_files {
+            true => Abandonment::Declared,
+            false => Abandonment::Asserted,
+        };
+        self.store_abandonment(round, state, now)
     }
 
-    /// Durably raises the state of `round` to at least `state`. Calls must not overlap.
+    /// Durably stores the first state of `round`, or its confirmation. Calls must not overlap.
     pub fn store_abandonment(
         &self,
         round: RoundId,
@@ -65,7 +70,9 @@ impl Storage {
         now: Timestamp,
     ) -> Result<()> {
         let entry = match self.abandonments.read().get(&round) {
-            Some((stored, _)) if *stored >= state => return Ok(()),
+            Some((stored, _)) if *stored == state || state != Abandonment::Confirmed => {
+                return Ok(());
+            }
             Some((_, time)) => (state, *time),
             None => (state, now),
         };
