@@ -1,6 +1,6 @@
 # A node with a round trip time of 8 s could not restore ended rounds
 
-A model found it by reading, after [such a node could connect](bug-slow-link-never-connects.md). Four node processes with a delaying proxy confirmed it: the node with the empty disk never became ready.
+A model found it by reading, after [such a node could connect](bug-slow-link-never-connects.md). Four node processes with a delaying proxy confirmed it: the node with the empty disk had restored nothing after 420 s. With the fix it was ready after 120 s.
 
 **Cause.** Backfill waited 2 s for its peers' reports, and 20 s for each reply of up to 4 MiB, whatever the link.
 

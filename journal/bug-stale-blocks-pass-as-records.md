@@ -2,8 +2,8 @@
 
 A model found it by [comparing the storage with its sources](file-system-assumptions.md). It was never seen on a disk.
 
-**Symptom.** After a crash, ext4 with `data=writeback` can expose a deleted log's block at the same offset of a new one. To imitate that, four node processes got round 2's log, segment and outcomes
-as those of round 3. They replayed the records, and no archive of round 3 passed the audit.
+**Symptom.** After a crash, ext4 with `data=writeback` can expose a deleted log's block at the same offset of a new one. To imitate that, four node processes got one round's log, segment and outcomes
+as those of the next. They replayed the records, and no archive of that round passed the audit.
 
 **Cause.** A record's checksum covered the node's key and its offset, but not its file.
 
