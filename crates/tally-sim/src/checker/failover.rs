@@ -21,10 +21,19 @@ impl Checker<'_> {
         send: &SendRecord,
     ) -> Result<(), Violation> {
         let record = self.get_round(round);
+        // A bid that is sent after the first close can be admitted only from the extension on.
+        let close_times = (record.round.as_ref()).zip(record.model.close_time);
+        let first_close_ms = close_times.map_or(0, |(round, close_time)| {
+            round.manifest().close_time.0 as i64 - close_time.0 as i64
+        });
+        let start_ms = match history.extension_ms {
+            Some(time_ms) if send.sent_at_ms >= first_close_ms => time_ms.max(send.sent_at_ms),
+            _ => send.sent_at_ms,
+        };
         let is_lost = record.model.is_closed
             && !record.model.is_cancelled
             && send.defect.is_none()
-            && send.sent_at_ms < -FAILOVER_TIMEOUT_MS
+            && start_ms < -FAILOVER_TIMEOUT_MS
             && !record.model.is_counted(&send.id)
             && record.find_counted_bid(send.carrier.0, send.lane).is_none();
         require!(
