@@ -277,6 +277,10 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
         let [text, _] = workspace.run_command("status --committee old.toml", 1);
         text.starts_with("The round is unknown").then_some(())
     });
+
+    workspace.run_command("exchange cancel --round 2 --reason test", 0);
+    let line = "carrier claim --round 2 --wait 1m --directory B --committee old.toml";
+    workspace.assert_output(line, 1, "round 2 was cancelled");
 }
 
 #[test]

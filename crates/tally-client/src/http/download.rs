@@ -84,7 +84,11 @@ impl Client {
                         && let Err(error) = self.get_status(node).await
                         && error.code() == Some(ErrorCode::OtherCommittee)
                     {
-                        return Err(error);
+                        // One node's error is not final, so a waiting command would retry with that file.
+                        return Err(match self.get_current_round().await {
+                            Err(confirmed) if confirmed.code() == error.code() => confirmed,
+                            _ => error,
+                        });
                     }
                     return Err(ClientError::from_failures(
                         document.subject,
