@@ -15,13 +15,18 @@ impl Replica {
     /// Passes a proposal of the exchange to the log, and returns its digest.
     pub fn propose(&mut self, signed: SignedProposal) -> Result<Digest, ApiError> {
         let fail = |code, message: &str| Err(ApiError::new(code, message));
+        let (round, motion) = (signed.proposal.round, &signed.proposal.motion);
+        // The signature of a proposal for a predecessor's round covers that committee.
+        if round < self.context.committee().file().first_round {
+            let message = format!("the proposal is for round {round} of an earlier committee");
+            return fail(ErrorCode::RoundEnded, &message);
+        }
         let Some(digest) = signed.verify(self.context.committee()) else {
             return fail(
                 ErrorCode::BadSignature,
                 "the proposal is not signed with the committee file's exchange_key",
             );
         };
-        let (round, motion) = (signed.proposal.round, &signed.proposal.motion);
         if round != self.round() {
             let code = if round < self.round() {
                 ErrorCode::RoundEnded
@@ -47,9 +52,12 @@ impl Replica {
         }
         let logged = self.ledger.proposals.get(&digest);
         if !logged.is_some_and(|proposal| proposal.is_adopted) {
-            self.ledger
-                .check_motion(motion)
-                .map_err(|message| ApiError::new(ErrorCode::InvalidProposal, message))?;
+            // The exchange can repeat its command once the successor runs.
+            let code = match self.ledger.successors.adopted {
+                Some(_) => ErrorCode::NotOpen,
+                None => ErrorCode::InvalidProposal,
+            };
+            (self.ledger.check_motion(motion)).map_err(|message| ApiError::new(code, message))?;
         }
         if logged.is_none() && !self.relayed_proposals.contains(&digest) {
             if let Err(message) = self.ledger.proposals.check_capacity(motion) {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use tally_client::{BidBook, Client, RoundStatus, Watcher};
+use tally_client::{BidBook, Client, ClientError, RoundStatus, Watcher};
 use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
     CarrierIndex, Lane, LaneIndex, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound,
@@ -93,6 +93,24 @@ impl RoundLoader {
         let round = self.runtime.block_on(request).map_err(attach_status)?;
         self.directory.save_round(&round)?;
         Ok(round)
+    }
+
+    /// Loads round `id`, and fails with a final error if it ended without terms.
+    fn load_named_round(&self, id: RoundId) -> anyhow::Result<Arc<VerifiedRound>> {
+        self.load_round(id).map_err(|error| {
+            let is_missing = |cause: &ClientError| {
+                matches!(cause.code(), Some(ErrorCode::NotAvailable | ErrorCode::RoundEnded))
+            };
+            let has_no_terms = ExitStatus::find_cause(&error).is_some_and(is_missing)
+                && (self.runtime.block_on(fetch_ending(&self.client, id)))
+                    .is_some_and(|ending| ending.is_cancelled);
+            match has_no_terms {
+                true => ExitStatus::Failed.attach(anyhow!(
+                    "round {id} was cancelled, and no node has its terms, so none of its bids counts"
+                )),
+                false => error,
+            }
+        })
     }
 
     /// Loads the round of `status`, unless it has no keys yet.
@@ -222,7 +240,7 @@ impl Session {
         };
         let mut watcher = loader.client.create_watcher();
         let (round, status) = match options.round {
-            Some(id) => (loader.load_round(RoundId(id))?, None),
+            Some(id) => (loader.load_named_round(RoundId(id))?, None),
             None => loader.load_default_round(default_round, &mut watcher)?,
         };
         Ok(Self {

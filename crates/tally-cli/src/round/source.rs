@@ -180,8 +180,17 @@ pub async fn explain_cancellation(client: &Client, round: RoundId) -> anyhow::Er
     let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
     match client.get_document(round, "ending", None, decode).await {
         Ok(RoundEnding::Cancelled { cancellation, .. }) => report_certified(round, &cancellation),
+        _ if has_result(client, round).await => {
+            ExitStatus::Failed.attach(anyhow!(describe_abandonment(round)))
+        }
         _ => report_cancellation(round),
     }
+}
+
+fn describe_abandonment(round: RoundId) -> String {
+    format!(
+        "round {round} was cancelled: its committee abandoned it after the result, so it has no awards"
+    )
 }
 
 fn report_certified(round: RoundId, cancellation: &Cancellation) -> anyhow::Error {
@@ -255,6 +264,15 @@ impl SourceArguments {
             match fetch(&client, round).await {
                 Err(_) if is_cancelled(&client, round).await => {
                     Err(explain_cancellation(&client, round).await)
+                }
+                // Only an earlier committee's round can be abandoned.
+                Ok(value)
+                    if round < client.committee().file().first_round
+                        && milestone == Milestone::Result
+                        && is_cancelled(&client, round).await =>
+                {
+                    output.print_message(&format!("Warning: {}.", describe_abandonment(round)));
+                    Ok(value)
                 }
                 result => result,
             }

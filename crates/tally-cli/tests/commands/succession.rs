@@ -341,7 +341,7 @@ fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
     workspace.run_as_operators(&approve, &[3], 0);
     workspace.wait_for_certified_successor();
     let create = "exchange create --lanes lanes.csv --step-count 16 --close +1h";
-    workspace.assert_output(create, 1, "has adopted a successor");
+    workspace.assert_output(create, 3, "has adopted a successor");
     for node in 1..=4 {
         let path = workspace.get_path(&format!("keys-{node}/succession-0"));
         wait_until(|| (!path.exists()).then_some(()));
@@ -420,6 +420,20 @@ fn waiting_command_follows_a_successor_that_another_command_has_saved() {
     let message = String::from_utf8(waiter.wait_with_output().unwrap().stderr).unwrap();
     assert!(message.contains("round 2 was cancelled"), "{message}");
     assert_eq!(early.status.code(), Some(3), "{early:?}");
+    workspace.assert_output(
+        "exchange cancel --round 1 --reason test",
+        0,
+        "Round 1 was cancelled",
+    );
+}
+
+#[test]
+fn carrier_commands_fail_for_a_round_that_was_cancelled_before_it_had_keys() {
+    let workspace = cancel_first_round();
+    for command in ["status", "verify", "awards", "submit", "claim --wait 1m"] {
+        let line = format!("carrier {command} --round 1 --directory A");
+        workspace.assert_output(&line, 1, "round 1 was cancelled");
+    }
 }
 
 #[test]
@@ -777,6 +791,9 @@ fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
     }
     assert_eq!(workspace.get_ended_round(1, 1)["is_abandoned"], true);
     assert_eq!(workspace.run_json("round result --round 1", 0), result);
+    for (line, code) in [("round result --round 1", 0), ("round awards --round 1", 1)] {
+        workspace.assert_output(line, code, "abandoned it after the result");
+    }
     for file in ["committee.toml", "old.toml"] {
         for command in ["status", "awards", "claim"] {
             // Each command must learn of the abandonment from the nodes.
