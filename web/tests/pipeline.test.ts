@@ -11,11 +11,13 @@ import {
   launchBrowser,
   openPage,
   reviewPrice,
+  unlockKey,
   uploadFile,
   waitForBid,
   waitForFigure,
+  waitForText,
 } from "./browser";
-import { Committee } from "./committee";
+import { Committee, waitUntil } from "./committee";
 
 const BID_COUNT = 100;
 const LANE_IDS = Array.from({ length: BID_COUNT }, (_, index) => `L${index}`);
@@ -96,4 +98,71 @@ test("a further bid or a recovered one does not repeat an upload that is running
   isBlocked = false;
   await waitForFigure(page, "Accepted", "3");
   assert.equal(sizes.size, 1, `the uploads had the sizes ${[...sizes].join()}`);
+});
+
+/**
+ * Sends a bid on L11 as `carrier` in a tab whose uploads fail, and unlocks a second tab. That tab
+ * sends a bid on L12. Returns both tabs, and the sizes of the second one's uploads.
+ */
+async function openTabDuringUpload(carrier: string): Promise<[Page, Page, number[]]> {
+  const firstTab = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(firstTab, committee.readFile(`${carrier}/secret.key`));
+  await firstTab.route(/v1\/submissions/, (route) => route.abort());
+  await reviewPrice(firstTab, "L11", "1850");
+  await waitForBid(firstTab, "L11", "Not yet known");
+  const secondTab = await firstTab.context().newPage();
+  // On a busy machine, the first tab could miss a ping. So until `useRealTimeout`, the timeout of a
+  // ping expires only after its pong.
+  await secondTab.addInitScript(`{
+    let controller;
+    const request = navigator.locks.request.bind(navigator.locks);
+    navigator.locks.request = (name, options, callback) =>
+      request(name, options.signal ? { signal: (controller = new AbortController()).signal } : options, callback);
+    window.BroadcastChannel = class extends BroadcastChannel {
+      constructor(name) {
+        super(name);
+        this.addEventListener("message", () => setTimeout((current) => current?.abort(), 50, controller));
+      }
+    };
+    window.useRealTimeout = () => {
+      navigator.locks.request = request;
+      controller?.abort();
+    };
+  }`);
+  const sizes: number[] = [];
+  secondTab.on("request", (request) => {
+    if (request.url().includes("/v1/submissions"))
+      sizes.push(request.postDataBuffer()?.length ?? 0);
+  });
+  await secondTab.goto(`${committee.pageUrl}#bid`);
+  await unlockKey(secondTab);
+  await waitForText(secondTab, "Sending, and waiting for receipts.");
+  return [firstTab, secondTab, sizes];
+}
+
+test("a second tab sends only its new bid during an upload, and the rest once the first is closed", async () => {
+  const [firstTab, secondTab] = await openTabDuringUpload("C");
+  await reviewPrice(secondTab, "L12", "1850");
+  await waitForBid(secondTab, "L12", "Accepted");
+  await waitForFigure(secondTab, "Not yet known", "1");
+  await firstTab.close();
+  await waitForFigure(secondTab, "Accepted", "2");
+});
+
+test("a second tab takes over the receipts of an upload without a request", async () => {
+  const [firstTab, secondTab, sizes] = await openTabDuringUpload("D");
+  await firstTab.unroute(/v1\/submissions/);
+  for (const tab of [firstTab, secondTab]) await waitForBid(tab, "L11", "Accepted");
+  assert.deepEqual(sizes, []);
+  assert.deepEqual(await firstTab.getByRole("alert").allInnerTexts(), []);
+});
+
+test("a second tab takes over the upload of a suspended tab", async () => {
+  const [firstTab, secondTab, sizes] = await openTabDuringUpload("E");
+  const session = await firstTab.context().newCDPSession(firstTab);
+  await session.send("Debugger.enable");
+  await session.send("Debugger.pause");
+  await secondTab.evaluate("useRealTimeout()");
+  await waitUntil("the second tab uploads", () => sizes.length > 0);
+  await waitForBid(secondTab, "L11", "Accepted");
 });

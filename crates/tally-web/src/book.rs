@@ -1,6 +1,6 @@
 //! The carrier's saved bids and claims of one round.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use tally_client::{BidBook, SavedItem, SavedLane};
@@ -199,8 +199,13 @@ impl Book {
 
     /// Returns the transfer of the sent items without a verdict. With `should_send_unsent`, it
     /// first marks the unsent items as sent. **Save the book before polling the transfer.**
-    /// It omits the items of transfers that have not been freed, since copies would share the uplink.
+    /// It omits the items of transfers that have not been freed, and the sent items on
+    /// `other_tab_lanes`, since copies would share the uplink.
     #[wasm_bindgen(js_name = releaseTransfer)]
+    #[expect(
+        clippy::too_many_arguments,
+        reason = "the bindings cannot group references"
+    )]
     pub fn release_transfer(
         &mut self,
         network: &Network,
@@ -208,15 +213,18 @@ impl Book {
         identity: &Identity,
         kind: Ts<Kind>,
         should_send_unsent: bool,
+        other_tab_lanes: &[u32],
         now_ms: f64,
     ) -> Result<Transfer, JsError> {
         let kind = convert_kind(kind)?;
         let (book, verified) = (&self.book, &round.verified);
+        let other_tab_lanes = BTreeSet::from_iter(other_tab_lanes);
         let (mut item_ids, mut is_resent) = (BTreeMap::new(), false);
         for (&lane, saved) in book.lanes() {
             if let Some(item) = saved.get_item(kind)
                 && item.verdict().status() == ItemStatus::Unknown
                 && (item.is_sent() || should_send_unsent)
+                && !(item.is_sent() && other_tab_lanes.contains(&lane.0))
                 && let Some(id) = book.get_item_id(verified, kind, lane)
                 && !network.is_in_transfer(lane, id)
             {

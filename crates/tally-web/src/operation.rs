@@ -62,7 +62,7 @@ export_operations!(Transfer, Download, Watch);
 pub struct Transfer {
     pub(crate) kind: ItemKind,
     pub(crate) machine: tally_client::Transfer,
-    _item_ids: Rc<ItemIds>,
+    item_ids: Rc<ItemIds>,
 }
 
 impl Transfer {
@@ -86,13 +86,19 @@ impl Transfer {
         Self {
             kind,
             machine,
-            _item_ids: network.register_transfer(item_ids),
+            item_ids: network.register_transfer(item_ids),
         }
     }
 }
 
 #[wasm_bindgen]
 impl Transfer {
+    /// Returns the lanes of the items.
+    #[wasm_bindgen(js_name = listLanes)]
+    pub fn list_lanes(&self) -> Vec<u32> {
+        self.item_ids.keys().map(|lane| lane.0).collect()
+    }
+
     /// Ends the transfer, and returns the last error of a node as a hint about unknown items.
     #[wasm_bindgen(js_name = intoLastError)]
     pub fn into_last_error(self) -> Option<String> {

@@ -23,6 +23,12 @@ import { UnpublishedDocumentError, readCopy } from "../loaded-round";
 import type { LoadedRound, Monitor } from "../monitor";
 import { Observable, Wakeup } from "../signal";
 import { formatError } from "../ui/dom";
+import {
+  type OtherTransfer,
+  announceTransfer,
+  listOtherTransfers,
+  waitForOtherTransfer,
+} from "./tab-transfers";
 import { BookVault } from "./vault";
 
 /** The shortest time between two updates of the view while verdicts arrive. */
@@ -86,7 +92,7 @@ export class Session extends Observable {
   #lastRecovery: Promise<unknown> = Promise.resolve();
   /** The step during which the book must not be changed otherwise. */
   task: { label: string; fraction?: number } | undefined;
-  /** The number of deliveries that wait for verdicts. */
+  /** The number of deliveries that wait for verdicts, including those of other tabs. */
   deliveryCount = 0;
   error: string | undefined;
   /** The outcome of loading saved bids, until the next task. */
@@ -100,6 +106,8 @@ export class Session extends Observable {
     bid: Promise.resolve(),
     claim: Promise.resolve(),
   };
+  /** The lock names of the other tabs' transfers whose end this tab waits for. */
+  readonly #awaitedTransfers = new Set<string>();
   #lastTask: Promise<unknown> = Promise.resolve();
   #refreshTimer: number | undefined;
   #book: Book;
@@ -150,11 +158,14 @@ export class Session extends Observable {
     this.notify();
   }
 
-  /** Takes over what another tab has saved since this one last did. */
-  async adoptSavedBook(): Promise<void> {
+  /**
+   * Takes over what another tab has saved since this one last did. It then resends the undecided
+   * items, and with `shouldResume` also if nothing was saved.
+   */
+  async adoptSavedBook(shouldResume = false): Promise<void> {
     await this.#runExclusively(async () => {
       const previous = this.#book.listLanes(this.round.core);
-      if (!(await this.#loadBook())) return;
+      if (!(await this.#loadBook()) && !shouldResume) return;
       this.#hasOutdatedPrices ||= hasOtherDraft(previous, this.#book.listLanes(this.round.core));
       await this.#resumeDeliveries();
     }).catch((error: unknown) => this.#showError(error));
@@ -526,22 +537,47 @@ export class Session extends Observable {
   async #startDeliveries(kind: Kind, shouldSendUnsent: boolean): Promise<void> {
     const { network } = this.monitor;
     const { core } = this.round;
+    const scope = `${this.vault.name}/${kind}`;
+    const otherTransfers = await listOtherTransfers(scope);
+    for (const other of otherTransfers) this.#addTransferEnd(kind, this.#awaitTransfer(other));
     const transfer = this.#book.releaseTransfer(
       network,
       core,
       this.identity,
       kind,
       shouldSendUnsent,
+      Uint32Array.from(otherTransfers.flatMap(({ lanes }) => lanes)),
       performance.now(),
     );
+    const lanes = transfer.listLanes();
+    // A needless save would keep the other tab from saving its verdicts.
+    if (otherTransfers.length > 0 && lanes.length === 0 && !shouldSendUnsent) {
+      transfer.free();
+      return;
+    }
+    const endAnnouncement = announceTransfer(scope, lanes);
     try {
       await this.#commitBook();
     } catch (error) {
+      endAnnouncement();
       transfer.free();
       throw error;
     }
-    const end = this.#runTransfer(kind, transfer);
+    this.#addTransferEnd(kind, this.#runTransfer(kind, transfer).finally(endAnnouncement));
+  }
+
+  #addTransferEnd(kind: Kind, end: Promise<void>): void {
     this.#transferEnds[kind] = this.#transferEnds[kind].then(() => end);
+  }
+
+  /** Takes over the verdicts of another tab's transfer, and resends the items that it leaves undecided. */
+  async #awaitTransfer(other: OtherTransfer): Promise<void> {
+    if (this.#awaitedTransfers.has(other.lockName)) return;
+    this.#awaitedTransfers.add(other.lockName);
+    this.deliveryCount++;
+    await waitForOtherTransfer(other, () => this.adoptSavedBook(true));
+    this.deliveryCount--;
+    this.notify();
   }
 
   /** Gets and saves the verdicts. If the page is closed first, a resend fetches them again. */

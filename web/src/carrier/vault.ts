@@ -85,7 +85,7 @@ export class BookVault {
   #lastSave: Promise<unknown> = Promise.resolve();
 
   private constructor(
-    private readonly name: string,
+    readonly name: string,
     private readonly key: CryptoKey,
   ) {}
 
