@@ -40,6 +40,9 @@ export class UnpublishedDocumentError extends Error {}
 /** A weak quorum also says that the document will never exist. */
 class AbsentDocumentError extends UnpublishedDocumentError {}
 
+/** A weak quorum says that the round has ended without the document. */
+export class RoundEndedError extends Error {}
+
 /** Runs `download` until a node sends a copy for which `decode` does not throw, and returns that value. */
 export async function readCopy<T>(
   download: Download,
@@ -53,6 +56,7 @@ export async function readCopy<T>(
     if (!body) {
       const message = `No node sent the data of round ${round} (${download.exampleFailure}).`;
       if (download.isAbsent(network)) throw new AbsentDocumentError(message);
+      if (download.isRoundEnded(network)) throw new RoundEndedError(message);
       throw new (download.isUnpublished(network) ? UnpublishedDocumentError : Error)(message);
     }
     try {

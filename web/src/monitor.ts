@@ -14,6 +14,7 @@ import { runOperation } from "./http";
 import {
   LoadedRound,
   RETRY_INTERVAL_MS,
+  RoundEndedError,
   UnpublishedDocumentError,
   downloadEnding,
   readEnding,
@@ -51,6 +52,9 @@ export class Monitor extends Observable {
   #offlineRound: number | undefined;
   /** The ended rounds whose ending no node has served. */
   readonly #missingEndings = new Set<number>();
+  /** The rounds that have no ending by the word of a weak quorum, since their committee left them. */
+  readonly #abandonedRounds = new Set<number>();
+  #hasSuccessor = false;
   /** When the awards of each round were last requested after a node had reported them. */
   readonly #awardRequestTimes = new Map<number, number>();
   /** The rounds that the page has shown before their awards were posted. */
@@ -108,12 +112,39 @@ export class Monitor extends Observable {
     const round = this.selectedRound;
     if (this.ending) return this.ending.cancellationText ? "cancelled" : "completed";
     if (round !== undefined && round < this.committee.firstRound) return "absent";
+    if (this.isAbandoned) return "cancelled";
     if (!progress || round === undefined) return undefined;
     if (round === progress.round) return progress.phase;
     if (round > progress.round) return "awaiting_manifest";
     if (cancelledRounds.includes(round)) return "cancelled";
-    // Only a round that was not cancelled has a certified result.
-    return this.#missingEndings.has(round) && this.round?.results ? "completed" : "ended";
+    // A certified result excludes a cancellation, but an earlier committee may have abandoned the round.
+    const mayBeAbandoned =
+      this.network.getRoundFingerprint(round) !== this.committee.fingerprint && !this.hasAwards;
+    const hasResult = this.#missingEndings.has(round) && this.round?.results;
+    return hasResult && !mayBeAbandoned ? "completed" : "ended";
+  }
+
+  /** Whether the committee of the selected round has left it without an ending. */
+  get isAbandoned(): boolean {
+    const { selectedRound: round } = this;
+    return round !== undefined && !this.ending && this.#abandonedRounds.has(round);
+  }
+
+  /** Whether the page has verified the certificate of a successor that runs. */
+  get hasSuccessor(): boolean {
+    return this.#hasSuccessor;
+  }
+
+  reportSuccessor(): void {
+    this.#hasSuccessor = true;
+    this.notify();
+  }
+
+  /** Whether a weak quorum runs another committee, or no other node answers. That is no proof. */
+  get isReportedAsReplaced(): boolean {
+    const { availability, otherCommitteeCount } = this.overview;
+    if (availability === "available" || availability === "connecting") return false;
+    return otherCommitteeCount >= (availability === "unreachable" ? 1 : this.committee.weakQuorum);
   }
 
   /** Whether a node says that the exchange has posted the awards of the selected round. */
@@ -122,8 +153,9 @@ export class Monitor extends Observable {
   }
 
   isCancelled(round: number): boolean {
-    const isCertified = this.#endings.get(round)?.cancellationText !== undefined;
-    return isCertified || this.overview.cancelledRounds.includes(round);
+    const ending = this.#endings.get(round);
+    if (ending) return ending.cancellationText !== undefined;
+    return this.#abandonedRounds.has(round) || this.overview.cancelledRounds.includes(round);
   }
 
   /** Whether bidding is open, or may be because no node has answered and no result is stored. */
@@ -217,7 +249,12 @@ export class Monitor extends Observable {
     try {
       this.#endings.set(id, await downloadEnding(this.network, this.store, id));
       this.#update();
-    } catch {
+    } catch (error) {
+      if (error instanceof RoundEndedError) {
+        this.#abandonedRounds.add(id);
+        this.#update();
+        return;
+      }
       // The first failure may only mean that the nodes are still storing the ending.
       const intervalMs = this.#missingEndings.has(id)
         ? ENDING_RETRY_INTERVAL_MS

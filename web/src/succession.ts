@@ -95,6 +95,7 @@ export class Succession {
       this.element.replaceChildren(createNotice("error", text));
       return;
     }
+    monitor.reportSuccessor();
     const [changes, actions] = [chain.listTrustChanges(), new Actions()];
     const acceptSuccessor = async () => {
       await putRecord(this.#recordName, chain.text);

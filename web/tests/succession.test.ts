@@ -126,6 +126,8 @@ test("a page follows the successor although its own node still runs the old comm
   await replaceCommittee(2, "exchange.key");
   try {
     await waitForText(visitor, "The committee has certified a successor");
+    await waitForText(visitor, "A successor runs the next rounds");
+    assert.equal(await visitor.getByText("is delayed").count(), 0);
   } finally {
     await committee.stopNodes(replacedNodes, "SIGTERM");
   }

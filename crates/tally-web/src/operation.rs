@@ -185,6 +185,15 @@ impl Download {
             >= network.committee.weak_quorum()
     }
 
+    /// Returns whether a weak quorum has answered `round_ended`. For an ending, that means that the
+    /// round was abandoned.
+    #[wasm_bindgen(js_name = isRoundEnded)]
+    pub fn is_round_ended(&self, network: &Network) -> bool {
+        let is_refusal = |failure: &&Failure| matches!(failure, Failure::Api(error) if error.code == ErrorCode::RoundEnded);
+        self.machine.failures().values().filter(is_refusal).count()
+            >= network.committee.weak_quorum()
+    }
+
     /// Why one of the nodes failed.
     #[wasm_bindgen(getter, js_name = exampleFailure)]
     pub fn example_failure(&self) -> String {

@@ -1,7 +1,7 @@
 //! What a [`Watch`] knows, for display.
 
-use tally_client::Availability;
-use tally_protocol::api::Phase;
+use tally_client::{Availability, Failure};
+use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{NodeSet, RoundId};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
@@ -49,6 +49,8 @@ define_views! {
         awarded_rounds: Vec<f64>,
         /// See [`tally_client::Watch::may_be_replaced`].
         may_be_replaced: bool,
+        /// The number of nodes whose last answer was a status of another committee.
+        other_committee_count: usize,
     }
 }
 
@@ -61,6 +63,7 @@ impl Watch {
         let outlook = self.machine.get_outlook(convert_time(now_ms));
         let list_ids = |nodes: NodeSet| nodes.iter().map(|node| node.0).collect();
         let list_rounds = |rounds: &[RoundId]| rounds.iter().map(|round| round.0 as f64).collect();
+        let is_other = |failure: &&Failure| matches!(failure, Failure::Api(error) if error.code == ErrorCode::OtherCommittee);
         let overview = Overview {
             availability: outlook.availability,
             progress: outlook.status.map(|status| Progress {
@@ -82,6 +85,7 @@ impl Watch {
             cancelled_rounds: list_rounds(&activity.cancelled_rounds),
             possibly_cancelled_rounds: list_rounds(&activity.possibly_cancelled_rounds),
             may_be_replaced: self.machine.may_be_replaced(),
+            other_committee_count: self.machine.failures().values().filter(is_other).count(),
             awarded_rounds: list_rounds(&activity.awarded_rounds),
         };
         Ok(overview.into_ts()?)

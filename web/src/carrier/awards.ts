@@ -167,13 +167,22 @@ export function createAwardsCard(session: Session, monitor: Monitor): HTMLElemen
   const guard = createChangeGuard();
   const render = () => {
     const { lanes, outcomes, task, deliveryCount, recoveryError, hasAllBids } = session;
-    const isClaiming = monitor.phase === "claiming";
+    const [isClaiming, { isCancelled }] = [monitor.phase === "claiming", session];
     guard(
-      [lanes, isClaiming, task === undefined, deliveryCount === 0, recoveryError, hasAllBids],
+      [
+        lanes,
+        isClaiming,
+        isCancelled,
+        task === undefined,
+        deliveryCount === 0,
+        recoveryError,
+        hasAllBids,
+      ],
       () => {
         table.element.hidden = outcomes.length === 0;
         const hasMessage = recoveryError !== undefined || (isClaiming && !hasAllBids);
-        card.hidden = !session.round.results || (outcomes.length === 0 && !hasMessage);
+        card.hidden =
+          !session.round.results || isCancelled || (outcomes.length === 0 && !hasMessage);
         if (card.hidden) return;
         setChildren(
           summary,

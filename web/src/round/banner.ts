@@ -71,8 +71,13 @@ function createStages(currentIndex: number): HTMLElement[] {
 }
 
 /** Returns why receipts or the result are delayed, or why the page cannot tell. */
-function describeAvailability({ overview, committee, phase }: Monitor): string | undefined {
+function describeAvailability(monitor: Monitor): string | undefined {
+  const { overview, committee, phase } = monitor;
   const { availability, readyNodes, recoveringNodes } = overview;
+  if (monitor.hasSuccessor)
+    return "A successor runs the next rounds, and this page does not show them yet.";
+  if (monitor.isReportedAsReplaced)
+    return `This page may be out of date: ${overview.otherCommitteeCount} of its ${committee.nodes.length} nodes run another committee. Ask the exchange for the current page.`;
   if (availability === "unreachable")
     return "No node answers, so this page may be out of date. Your connection or the committee is down; the page keeps trying.";
   if (availability === "partly_reachable")
@@ -138,9 +143,12 @@ function describeHistory({ phase, round, ending, closeTime }: Monitor): Child[] 
   ];
 }
 
-function describePhase({ phase, overview, ending, loadError }: Monitor): string {
+function describePhase(monitor: Monitor): string {
+  const { phase, overview, ending, loadError, round } = monitor;
   if (phase === "cancelled" && ending?.cancellationText) return ending.cancellationText;
-  if (phase === "ended" && loadError)
+  if (phase === "cancelled" && (monitor.isAbandoned || round?.results))
+    return "The round was cancelled: its committee abandoned it, so it has no awards.";
+  if (phase === "ended" && (loadError ?? round?.results))
     return "The round has ended. The page cannot tell whether it was cancelled.";
   if (!phase) return "Asking the nodes for the current round.";
   // Without a quorum, the nodes make no progress with what the phase's description says they do.
@@ -165,7 +173,8 @@ export function createBanner(monitor: Monitor): HTMLElement {
   const updateCountdown = () => {
     const deadline = monitor.getDeadline();
     const isPaused = monitor.phase === "claiming" && monitor.overview.availability === "delayed";
-    countdown.hidden = !deadline || deadline.remainingMs <= 0 || isPaused;
+    countdown.hidden =
+      !deadline || deadline.remainingMs <= 0 || isPaused || monitor.isReportedAsReplaced;
     if (!deadline) return;
     label.textContent = monitor.phase === "bidding" ? "Bidding closes in" : "Claims close in";
     remaining.textContent = formatCountdown(deadline.remainingMs);

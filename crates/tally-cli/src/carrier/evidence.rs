@@ -193,7 +193,7 @@ pub fn verify_receipts(
         Some(report) => (
             (report.round.clone())
                 .context("the archive's round was cancelled before it took bids")?,
-            Some(report.result.is_none()),
+            super::verify::read_cancellation(report),
             describe_kind(report.cancellation.as_ref()),
         ),
         None => block_on(async {
@@ -257,6 +257,8 @@ pub fn verify_receipts(
     });
     Ok(match (is_valid, is_cancelled) {
         (true, Some(false)) => ExitStatus::Success,
+        // With an archive, the command is offline.
+        (true, None) if archive.is_some() => ExitStatus::Success,
         (true, None) => {
             output.print_message(&format!(
                 "Warning: too few nodes say whether round {id} was cancelled."

@@ -199,6 +199,12 @@ impl Summary<'_> {
     }
 }
 
+/// Returns whether the archive's round was cancelled. A round with a result but no checkpoint may have
+/// been abandoned since.
+pub fn read_cancellation(report: &Report) -> Option<bool> {
+    (report.result.is_none() || report.checkpoint.is_some()).then_some(report.result.is_none())
+}
+
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     if let Some(path) = &arguments.award {
         return verify_award(&arguments.options.committee.load()?, path, output);
@@ -252,7 +258,10 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let summary = Summary {
         round: session.round.id(),
         is_valid,
-        is_cancelled: (archive.as_ref().map(|report| report.result.is_none())).or(is_cancelled),
+        is_cancelled: archive
+            .as_ref()
+            .and_then(read_cancellation)
+            .or(is_cancelled),
         is_public_archive: archive.as_ref().is_some_and(Report::is_public),
         archive_state: archive.map(|archive| archive.state()),
         items,

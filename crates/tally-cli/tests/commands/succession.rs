@@ -780,6 +780,7 @@ fn quorum_of_operators_abandons_a_round_whose_firms_have_left() {
 fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
     let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
     let result = workspace.run_json("round result --round 1 --wait 5m", 0);
+    workspace.run_command("round archive --round 1", 0);
     (1..=4).for_each(|node| workspace.stop_node(node));
     workspace.copy_file("committee.toml", "old.toml");
     workspace.prepare_abandonment(1, &[1, 2, 3, 4], &[1, 2, 3, 4]);
@@ -795,7 +796,12 @@ fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
         workspace.assert_output(line, code, "abandoned it after the result");
     }
     for file in ["committee.toml", "old.toml"] {
-        for command in ["status", "awards", "claim"] {
+        for command in [
+            "verify --archive round-1.archive",
+            "status",
+            "awards",
+            "claim",
+        ] {
             // Each command must learn of the abandonment from the nodes.
             delete_cancellation_reports(&workspace.get_path("A"));
             let line = format!("carrier {command} --round 1 --directory A --committee {file}");
