@@ -6,7 +6,7 @@ use tally_client::{Recovery, RecoveryScope, RecoveryStep, recover_bid};
 use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, get_wall_time};
 
-use super::send::{SendOptions, prove_in_parallel, resend_items};
+use super::send::{SendOptions, prove_in_parallel, resend_items, resend_lanes};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::VerdictSummary;
 use super::withdrawals::warn_about_withdrawals;
@@ -101,8 +101,36 @@ pub fn recover_items_within(
             RecoveryStep::Done => break,
         }
     }
+    if scope == RecoveryScope::Display {
+        fetch_listed_verdicts(session, carrier, &recovery, options, output)?;
+    }
     if let Some(warning) = recovery.describe_unreadable_bids(round, &carrier.book) {
         output.print_message(&format!("Warning: {warning}"));
+    }
+    Ok(())
+}
+
+/// Gets the receipts of the undecided items that a node lists as accepted, unless another command has
+/// the lock and so is still sending them.
+fn fetch_listed_verdicts(
+    session: &Session,
+    carrier: &mut Carrier,
+    recovery: &Recovery,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
+    for kind in [ItemKind::Bid, ItemKind::Claim] {
+        let lanes = recovery.list_undecided_lanes(&carrier.book, kind);
+        if lanes.is_empty() {
+            continue;
+        }
+        if !carrier.is_locked() {
+            let Ok(locked) = session.lock_carrier() else {
+                break;
+            };
+            *carrier = locked;
+        }
+        resend_lanes(session, carrier, kind, &lanes, options, output)?;
     }
     Ok(())
 }

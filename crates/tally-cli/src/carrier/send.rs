@@ -1,11 +1,12 @@
 //! Proves and sends the bids or claims of a book.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tally_client::{RoundStatus, SubmitOptions, Verdict};
-use tally_protocol::{ItemKind, Submission, Timestamp};
+use tally_client::{RoundStatus, SavedItem, SubmitOptions, Verdict};
+use tally_protocol::{ItemKind, LaneIndex, Submission, Timestamp};
 
 use super::session::{Carrier, Session};
 use crate::exit::ExitStatus;
@@ -82,12 +83,25 @@ pub fn resend_items(
     options: &SendOptions,
     output: &Output,
 ) -> anyhow::Result<()> {
-    if !carrier.book.has_undecided_items(kind) {
+    let lanes = carrier.book.lanes().keys().copied().collect();
+    resend_lanes(session, carrier, kind, &lanes, options, output)
+}
+
+/// Does [`resend_items`] for only the items on `lanes`.
+pub fn resend_lanes(
+    session: &Session,
+    carrier: &mut Carrier,
+    kind: ItemKind,
+    lanes: &BTreeSet<LaneIndex>,
+    options: &SendOptions,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let is_selected = |lane, item: &SavedItem| item.is_sent() && lanes.contains(&lane);
+    let submissions =
+        (carrier.book).sign_undecided_items(&session.round, &carrier.key, kind, is_selected)?;
+    if submissions.is_empty() {
         return Ok(());
     }
-    let submissions = carrier
-        .book
-        .resume_submissions(&session.round, &carrier.key, kind)?;
     let options = SubmitOptions {
         timeout: options.timeout,
         is_resent: true,

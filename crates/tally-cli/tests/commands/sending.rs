@@ -82,3 +82,26 @@ fn cancellation_during_the_upload_is_reported() {
         drop(uploads);
     });
 }
+
+#[test]
+fn status_fetches_the_receipts_that_an_interrupted_submit_has_missed() {
+    let (workspace, proxies) = prepare_bid();
+    proxies.intercept_requests(|_, uri| {
+        (uri.path() == "/v1/submissions").then(|| StatusCode::BAD_GATEWAY.into_response())
+    });
+    workspace.run_command("carrier submit --timeout 1s", 3);
+    proxies.intercept_requests(|_, _| None);
+    // No node has the bid, and a command that only reads does not upload it.
+    workspace.run_command("carrier status", 3);
+    let entries = fs::read_dir(workspace.get_path("carrier/rounds")).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    let path = paths
+        .find(|path| path.extension().unwrap() == "bids")
+        .unwrap();
+    let interrupted_book = fs::read(&path).unwrap();
+    workspace.run_command("carrier submit", 0);
+    fs::write(&path, interrupted_book).unwrap();
+    workspace.run_command("carrier status --offline", 3);
+    assert_eq!(workspace.run_json("carrier status", 0)["accepted_count"], 1);
+    workspace.run_command("carrier status --offline", 0);
+}

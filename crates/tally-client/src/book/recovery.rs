@@ -241,6 +241,25 @@ impl Recovery {
         }
     }
 
+    /// Returns the lanes whose item of this `kind` a node lists as accepted, but `book` as undecided.
+    pub fn list_undecided_lanes(&self, book: &BidBook, kind: ItemKind) -> BTreeSet<LaneIndex> {
+        let is_undecided = |recorded: &&Item| {
+            let saved = book.lanes.get(&recorded.lane);
+            saved
+                .and_then(|saved| saved.get_item(kind))
+                .is_some_and(|item| {
+                    item.is_sent()
+                        && item.verdict == Verdict::Unknown
+                        && item.bytes == recorded.bytes
+                })
+        };
+        let items = self.copies.iter().flat_map(|copy| match kind {
+            ItemKind::Bid => &copy.bids,
+            ItemKind::Claim => &copy.claims,
+        });
+        items.filter(is_undecided).map(|item| item.lane).collect()
+    }
+
     /// Returns a warning for the carrier if a node listed bids that [`recover_bid`] could not open.
     pub fn describe_unreadable_bids(
         &self,
