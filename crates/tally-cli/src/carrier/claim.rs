@@ -300,7 +300,7 @@ fn load_claimant<'a>(
     let can_declare = !arguments.dry_run
         && !has_ended
         && !claimant.carrier.book.has_undecided_items(ItemKind::Bid)
-        && arguments.lane_ids.iter().all(|id| saved_ids.contains(id));
+        && (arguments.wait.is_some() || arguments.lane_ids.iter().all(|id| saved_ids.contains(id)));
     let scope = match arguments.dry_run {
         true => RecoveryScope::DryRun,
         false => RecoveryScope::ClosedSet,
@@ -327,11 +327,13 @@ fn load_claimant<'a>(
     }
     claimant.finish_recovery(result, output)?;
     let cleared_ids = claimant.list_cleared_ids();
-    for id in &arguments.lane_ids {
-        ensure!(
-            cleared_ids.contains(id),
+    for id in (arguments.lane_ids.iter()).filter(|id| !cleared_ids.contains(id)) {
+        let message = format!(
             "--lane {id:?} is not a cleared lane with a counted bid; see `tally carrier awards`"
         );
+        // A command that starts before the result cannot know which lanes will clear.
+        ensure!(arguments.wait.is_some(), message);
+        output.print_message(&format!("Warning: {message}."));
     }
     if arguments.confirm_recovered {
         claimant.confirm_bids();
@@ -356,6 +358,15 @@ fn claim_round<'a>(
 ) -> anyhow::Result<Claimant<'a>> {
     retry.run_step(|| session.may_be_running(), || session.read_carrier())?;
     if arguments.wait.is_some() {
+        let lanes = &session.round.manifest().lanes;
+        let known_ids: HashSet<_> = lanes.iter().map(|lane| &lane.id).collect();
+        for id in &arguments.lane_ids {
+            ensure!(
+                known_ids.contains(id),
+                "--lane {id:?} is not a lane of {}",
+                session.describe_round()
+            );
+        }
         session.wait_for_result(retry.get_remaining_time(), output)?;
     }
     let (session, send_options) = (&*session, &arguments.send_options);

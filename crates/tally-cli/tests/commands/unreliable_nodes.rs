@@ -283,6 +283,16 @@ fn warning_about_a_withdrawal_needs_no_request_before_the_upload() {
 }
 
 #[test]
+fn waiting_claim_declares_its_cleared_lanes_and_rejects_an_unknown_one_at_once() {
+    let (workspace, _proxies) = start_committee();
+    run_bidding(&workspace, "--close +40s --claim-period 1h", &CARRIERS);
+    let line = "carrier claim --wait 10m --lane L --lane";
+    workspace.assert_output(&format!("{line} typo"), 2, "is not a lane of round 1");
+    let report = workspace.run_json(&format!("{line} M"), 0);
+    assert_eq!(report["claims"]["accepted_count"], 1);
+}
+
+#[test]
 fn ended_round_is_neither_replaced_by_an_earlier_archive_nor_shown_as_the_latest() {
     let (workspace, proxies) = start_committee();
     run_bidding(&workspace, SHORT_ROUND, &["carrier"]);
