@@ -13,7 +13,7 @@ use super::{Client, ClientError, check_response};
 use crate::Failure;
 
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// Once a quorum has answered or failed, the other nodes get this long.
+/// Once a quorum has answered or failed, or one node has served a certified successor, the other nodes get this long.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Client {
@@ -36,11 +36,16 @@ impl Client {
         let (mut chains, mut errors) = (Vec::new(), Vec::new());
         let mut deadline = Instant::now() + TIMEOUT;
         while let Ok(Some((node, result))) = timeout_at(deadline, requests.next()).await {
+            let has_successor = result.as_ref().is_ok_and(|served| {
+                (self.committee().adopt_successors(served))
+                    .is_ok_and(|latest| latest.id() != self.committee().id())
+            });
             match result {
                 Ok(chain) => chains.push(chain),
                 Err(failure) => errors.push(ClientError::from_failure(node, failure)),
             }
-            if chains.len() + errors.len() >= self.committee().threshold() && !chains.is_empty() {
+            let has_quorum = chains.len() + errors.len() >= self.committee().threshold();
+            if has_successor || has_quorum && !chains.is_empty() {
                 deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
             }
         }
