@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub network_thread_count: Option<usize>,
     /// The open round that a committee without a certificate of succession may discard.
     pub abandoned_round: Option<u64>,
+    /// A replaced committee's round of which the exchange has confirmed that it did not end.
+    pub unfinished_round: Option<u64>,
     /// The `host:port` to dial for a node, instead of its `peer_address` in the committee file.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub peer_addresses: BTreeMap<u8, String>,
@@ -131,6 +133,7 @@ impl NodeConfig {
             arithmetic_backend: None,
             network_thread_count: None,
             abandoned_round: None,
+            unfinished_round: None,
             peer_addresses: BTreeMap::new(),
             api: ApiConfig::default(),
             retention: RetentionConfig::default(),

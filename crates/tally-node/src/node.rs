@@ -192,7 +192,7 @@ impl Node {
             node,
             api_tls,
         } = setup;
-        let storage = Storage::open(
+        let mut storage = Storage::open(
             &config.key_directory,
             &config.data_directory,
             &committee,
@@ -200,6 +200,9 @@ impl Node {
         )?;
         if let Some(round) = config.abandoned_round {
             storage.declare_abandonment(RoundId(round), get_wall_time())?;
+        }
+        if let Some(round) = config.unfinished_round {
+            storage.assert_abandonment(RoundId(round));
         }
         let storage = Arc::new(storage);
         config.api.max_connections = config.api.max_connections.min(raise_descriptor_limit());

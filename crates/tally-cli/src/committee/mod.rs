@@ -8,8 +8,7 @@ use anyhow::{Context, ensure};
 use tally_protocol::{Committee, CommitteeFile, Digest, Manifest, Member, PublicKey, RoundId};
 use url::Url;
 
-pub use self::update::run_with_updates;
-use self::update::update_file;
+pub use self::update::{run_with_updates, update_file};
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, read_committee, read_file, write_file};
 use crate::output::{Output, format_table};

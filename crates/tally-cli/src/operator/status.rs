@@ -4,6 +4,7 @@ use serde::Serialize;
 use tally_protocol::api::{ErrorCode, NodeStatus};
 
 use super::checks::{Check, NodeReport, NodeReports, format_checks, get_exit_status};
+use crate::committee::update_file;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
 use crate::network::block_on;
@@ -35,8 +36,21 @@ struct Report {
 
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let committee = arguments.committee.load()?;
-    let node_reports = block_on(NodeReports::collect(&committee))?;
+    let mut committee = arguments.committee.load()?;
+    let mut node_reports = block_on(NodeReports::collect(&committee))?;
+    // A pipe cannot be updated.
+    if count_other_nodes(&node_reports) >= committee.weak_quorum()
+        && arguments.committee.path.is_file()
+    {
+        match update_file(&arguments.committee, None, output) {
+            Ok(chain) if chain.id() != committee.id() => {
+                node_reports = block_on(NodeReports::collect(&chain))?;
+                committee = chain;
+            }
+            Ok(_) => {}
+            Err(error) => output.print_message(&format!("Warning: {error:#}")),
+        }
+    }
     let report = Report {
         checks: node_reports.run_checks(&committee),
         node_reports,
@@ -45,9 +59,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         checks,
         node_reports,
     } = &report;
-    let other_count = (node_reports.nodes.iter())
-        .filter(|node| node.error_code == Some(ErrorCode::OtherCommittee))
-        .count();
+    let other_count = count_other_nodes(node_reports);
     output.print_result(&report, || {
         let header = [
             "node", "name", "version", "round", "height", "peers", "shares", "clock", "state",
@@ -69,6 +81,13 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         None if other_count > 0 => ExitStatus::Failed,
         None => ExitStatus::Unavailable,
     })
+}
+
+/// Returns the number of nodes that run another committee.
+fn count_other_nodes(reports: &NodeReports) -> usize {
+    (reports.nodes.iter())
+        .filter(|node| node.error_code == Some(ErrorCode::OtherCommittee))
+        .count()
 }
 
 fn format_phase(status: &NodeStatus) -> String {

@@ -5,6 +5,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::process::Stdio;
 
 use serde_json::{Value, json};
 use tally_node::NodeConfig;
@@ -262,6 +263,7 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
     workspace.write_file("next.csv", "lane_id,price\nONE,1100\n");
     for (line, expected) in [
         ("round status", "Round 2 takes bids"),
+        ("status", "Round 2: bidding"),
         (
             "carrier claim --round 1 --wait 1m --directory A",
             "2 accepted",
@@ -272,10 +274,14 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
         workspace.assert_output(&format!("{line} --committee old.toml"), 0, expected);
         assert_ne!(workspace.read_text("old.toml"), old_file, "{line}");
     }
-    workspace.write_file("old.toml", &old_file);
-    crate::operators::wait_until(|| {
-        let [text, _] = workspace.run_command("status --committee old.toml", 1);
-        text.starts_with("The round is unknown").then_some(())
+    // A committee file from a pipe cannot be updated.
+    wait_until(|| {
+        let mut command = workspace.create_command("status --committee /dev/stdin");
+        let mut child = (command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()).unwrap();
+        (child.stdin.take().unwrap().write_all(old_file.as_bytes())).unwrap();
+        let output = child.wait_with_output().unwrap();
+        assert_eq!(output.status.code(), Some(1));
+        (output.stdout.starts_with(b"The round is unknown")).then_some(())
     });
 
     workspace.run_command("exchange cancel --round 2 --reason test", 0);
@@ -407,7 +413,7 @@ pub fn cancel_first_round() -> Workspace {
 fn waiting_command_follows_a_successor_that_another_command_has_saved() {
     let mut workspace = cancel_first_round();
     let mut command = workspace.create_command("round result --round 2 --wait 10m");
-    let waiter = (command.stderr(std::process::Stdio::piped()).spawn()).unwrap();
+    let waiter = (command.stderr(Stdio::piped()).spawn()).unwrap();
     workspace.create_firm(5, |_, _| ());
     let (_, approve) = workspace.prepare_successor(&[2, 3, 4, 5], "exchange.key", 2);
     workspace.run_as_operators(&approve, &[1, 2, 3], 0);
@@ -434,6 +440,27 @@ fn carrier_commands_fail_for_a_round_that_was_cancelled_before_it_had_keys() {
         let line = format!("carrier {command} --round 1 --directory A");
         workspace.assert_output(&line, 1, "round 1 was cancelled");
     }
+}
+
+/// Without a quorum of answers, each download of the chain used to take 60 s.
+#[test]
+fn silent_addresses_of_the_predecessor_make_no_bid_late() {
+    let mut workspace = cancel_first_round();
+    workspace.copy_file("committee.toml", "old.toml");
+    (5..=6).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    let (_, approve) = workspace.prepare_successor(&[3, 4, 5, 6], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[2, 3, 4], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command("committee update", 0);
+    (5..=6).for_each(|_| workspace.start_next_node());
+    workspace.restart_nodes(&[3, 4, 5, 6]);
+    let _silent_listeners = [1, 2].map(|node| {
+        workspace.stop_node(node);
+        std::net::TcpListener::bind(workspace.load_config(node).api_listen).unwrap()
+    });
+    workspace.run_command("exchange create --lanes lanes.csv --close +55s", 0);
+    workspace.write_file("A.csv", "lane_id,price\nONE,1100\n");
+    workspace.run_command("carrier submit A.csv --directory A --committee old.toml", 0);
 }
 
 #[test]
@@ -766,7 +793,11 @@ fn quorum_of_operators_abandons_a_round_whose_firms_have_left() {
     let mut workspace = submit_bid_in_second_round();
     (2..=4).for_each(|node| workspace.stop_node(node));
     (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
-    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1, 5, 6]);
+    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1]);
+    for name in [1, 5, 6].map(|node| format!("node-{node}.toml")) {
+        let config = format!("unfinished_round = 2\n{}", workspace.read_text(&name));
+        workspace.write_file(&name, config);
+    }
     workspace.restart_node(1);
     (5..=7).for_each(|_| workspace.start_next_node());
     for node in [1, 5, 6, 7] {
@@ -827,7 +858,8 @@ fn round_that_ended_without_a_node_is_not_abandoned_by_its_setting() {
     // The nodes that have the checkpoint leave.
     (2..=4).for_each(|node| workspace.stop_node(node));
     (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
-    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1]);
+    // The setting has no effect on a new firm.
+    workspace.prepare_abandonment(2, &[1, 5, 6, 7], &[1, 5, 6, 7]);
     workspace.restart_node(1);
     (5..=7).for_each(|_| workspace.start_next_node());
     workspace.wait_for_readiness(1);

@@ -37,13 +37,14 @@ fn is_abandonment_confirmed(
     earlier: &Committee,
     states: &[(NodeId, Abandonment)],
 ) -> bool {
-    // A node without files of the round may have signed its checkpoint before it lost them.
+    // A node that has confirmed the abandonment no longer reports its operator's setting.
+    let asserters = (states.iter()).filter(|(_, state)| *state != Abandonment::Declared);
     let witnesses = (states.iter()).filter(|(_, state)| *state != Abandonment::Asserted);
     let members = witnesses.filter_map(|(node, _)| running.get_member(*node));
     let declarers = members.filter(|member| earlier.find_node(&member.public_key).is_some());
     let confirmers = (states.iter()).filter(|(_, state)| *state == Abandonment::Confirmed);
     declarers.count() >= earlier.blocking_minority()
-        || states.len() >= running.threshold()
+        || asserters.count() >= running.threshold()
         || confirmers.count() >= running.weak_quorum()
 }
 
@@ -141,7 +142,7 @@ mod tests {
         for (nodes, state, expected) in [
             (1..=7, Abandonment::Declared, false),
             (1..=8, Abandonment::Declared, true),
-            (7..=19, Abandonment::Declared, false),
+            (7..=21, Abandonment::Declared, false),
             (1..=13, Abandonment::Asserted, false),
             (8..=21, Abandonment::Asserted, true),
             (16..=21, Abandonment::Confirmed, false),

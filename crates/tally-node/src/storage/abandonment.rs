@@ -22,7 +22,7 @@ pub(crate) enum Abandonment {
     Declared,
     /// So many nodes have left it that it cannot have ended, or a quorum of operators says that it has not.
     Confirmed,
-    /// This node has no files of the round, and its operator says that it was abandoned.
+    /// Its operator has set `unfinished_round`. That is reported to peers, and never stored.
     Asserted,
 }
 
@@ -48,18 +48,32 @@ impl Storage {
     }
 
     /// Applies the setting `abandoned_round`. It has no effect unless `round` is an earlier committee's, and
-    /// this node has no checkpoint of it. Call it before [`Self::open_round`] erases its keys.
+    /// this node has files of it but has signed no checkpoint. Call it before [`Self::open_round`] erases its keys.
     pub fn declare_abandonment(&self, round: RoundId, now: Timestamp) -> Result<()> {
         if !self.can_be_abandoned(round) {
             return Ok(());
         }
         let has_files = check_existence(&self.data_rounds.get_path(round.0))?
             || check_existence(&self.key_rounds.get_path(round.0))?;
-        let state = match has_files {
-            true => Abandonment::Declared,
-            false => Abandonment::Asserted,
-        };
-        self.store_abandonment(round, state, now)
+        match has_files && !self.may_have_signed_checkpoint(round)? {
+            true => self.store_abandonment(round, Abandonment::Declared, now),
+            false => Ok(()),
+        }
+    }
+
+    /// A node signs once it has stored the whole plan. Its signature counts even if it never sees the certificate.
+    fn may_have_signed_checkpoint(&self, round: RoundId) -> Result<bool> {
+        Ok(match self.read_archive_plan(round)? {
+            Some(plan) if plan.result.is_some() => plan.get_conclusion().is_some(),
+            Some(cancelled_plan) => !cancelled_plan.records.is_empty(),
+            // The plan may be damaged.
+            None => check_existence(&self.get_plan_path(round))?,
+        })
+    }
+
+    /// Applies the setting `unfinished_round`.
+    pub fn assert_abandonment(&mut self, round: RoundId) {
+        self.asserted_round = Some(round);
     }
 
     /// Durably stores the first state of `round`, or its confirmation. Calls must not overlap.
@@ -97,7 +111,11 @@ impl Storage {
     }
 
     pub fn get_abandonment(&self, round: RoundId) -> Option<Abandonment> {
-        let (state, _) = *self.abandonments.read().get(&round)?;
+        let state = match self.abandonments.read().get(&round) {
+            Some((Abandonment::Confirmed, _)) => Abandonment::Confirmed,
+            _ if self.asserted_round == Some(round) => Abandonment::Asserted,
+            stored => stored?.0,
+        };
         self.can_be_abandoned(round).then_some(state)
     }
 

@@ -100,6 +100,8 @@ pub(crate) struct Storage {
     checkpoint_log: Mutex<Log>,
     endings: RwLock<Vec<Ending>>,
     abandonments: RwLock<Abandonments>,
+    /// The setting `unfinished_round`.
+    asserted_round: Option<RoundId>,
     /// Locked while a round's `ending` file is written.
     ending_lock: Mutex<()>,
     retention_lock: Mutex<()>,
@@ -153,6 +155,7 @@ impl Storage {
             checkpoint_log: Mutex::new(checkpoint_log),
             endings: RwLock::new(endings),
             abandonments: RwLock::new(read_abandonments(key_directory, codec)?),
+            asserted_round: None,
             ending_lock: Mutex::default(),
             retention_lock: Mutex::default(),
             is_confirmed: AtomicBool::new(false),

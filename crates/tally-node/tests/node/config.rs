@@ -28,6 +28,7 @@ fn sample_shows_every_setting_with_its_default() {
         arithmetic_backend: Some("portable".to_owned()),
         network_thread_count: Some(4),
         abandoned_round: Some(7),
+        unfinished_round: Some(7),
         peer_addresses: [(3, "node-3.internal:7400".to_owned())].into(),
         ..toml::from_str(SAMPLE_CONFIG).unwrap()
     };
