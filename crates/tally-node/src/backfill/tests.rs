@@ -443,3 +443,38 @@ fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
     let _backfill = start_delayed_backfill(source, &target, round_trip, |_| {});
     wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
 }
+
+/// In the fixture, the node has stored the whole plan of round 1, and only the manifest of round 2.
+#[test]
+fn node_that_may_have_signed_a_checkpoint_declares_no_abandonment() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("fixture");
+    let inventory = open_fixture("0.3.0", &root);
+    let (mut file, identity) = (
+        inventory.committee.file().clone(),
+        inventory.identity.clone(),
+    );
+    drop(inventory);
+    for name in ["data/checkpoints", "keys/last-checkpoint"] {
+        std::fs::remove_file(root.join(name)).unwrap();
+    }
+    file.first_round = RoundId(3);
+    let successor = open_inventory(&root, &Committee::new(file).unwrap(), &identity);
+    let states = [1, 2].map(RoundId).map(|round| {
+        (successor.storage.declare_abandonment(round, Timestamp(0))).unwrap();
+        successor.storage.get_abandonment(round)
+    });
+    assert_eq!(states, [None, Some(crate::storage::Abandonment::Declared)]);
+}
+
+#[test]
+fn deleted_archive_stays_expired_after_the_period_is_raised() {
+    let directory = tempfile::tempdir().unwrap();
+    let inventory = open_fixture("0.3.0", &directory.path().join("fixture"));
+    let storage = &inventory.storage;
+    storage.mark_exported(ROUND, "elsewhere").unwrap();
+    let deletion = storage.delete_expired_rounds(Duration::ZERO, Timestamp(0) + CENTURY);
+    assert!(deletion.unwrap());
+    inventory.inspect_round(ROUND);
+    assert_eq!(inventory.get_state(ROUND), Some(ArchiveState::Expired));
+}

@@ -133,18 +133,24 @@ impl Storage {
         let (mut has_deleted, mut first_error) = (false, None);
         for stored in self.list_ended_rounds()? {
             let is_deletable = stored.is_exported || stored.is_abandoned;
-            if !is_deletable || stored.batch_bytes == 0 || now < stored.end_time + period {
-                continue;
+            if is_deletable && now >= stored.end_time + period {
+                has_deleted |= stored.batch_bytes > 0;
+                first_error = first_error.or(self.expire_round(&stored).err());
             }
-            match self.delete_bids(stored.round) {
-                Ok(()) => {
-                    tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids")
-                }
-                Err(error) => _ = first_error.get_or_insert(error),
-            }
-            has_deleted = true;
         }
         first_error.map_or(Ok(has_deleted), Err)
+    }
+
+    /// The marker keeps the archive from counting as missing if the period is raised later.
+    fn expire_round(&self, stored: &StoredRound) -> Result<()> {
+        if stored.batch_bytes > 0 {
+            self.delete_bids(stored.round)?;
+            tracing::info!(round = %stored.round, byte_count = stored.batch_bytes, "deleted an expired round's bids");
+        }
+        match stored.is_exported && !self.is_marked_expired(stored.round)? {
+            true => self.mark_expired(stored.round),
+            false => Ok(()),
+        }
     }
 
     /// Keeps retention from deleting files until the result is dropped.
