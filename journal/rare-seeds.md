@@ -15,7 +15,7 @@ Seeds 422, 1221 and 8033283 failed. Of 24,000 new seeds, 12 more failed and two 
 I took the last two for an endless loop. They passed after ten minutes, and took three or four after the fix. The runner now names a seed that does not end.
 
 Mutated batches of bids multiply in the same way: with 6 malicious nodes of 21, their messages doubled every 0.5 s of simulated time, and a test was stopped after 14 minutes at 9.7 GB.
-That is the flood which the threat model allows up to the quotas. In a committee of 21, a node now mutates 256 batches of each kind and then four a second, so only smaller committees reach a quota.
+That is the flood which the threat model allows up to the quotas. In a committee of 21, a node then mutated 256 batches of each kind and four a second after that, until [origins got quotas](bug-malicious-nodes-exhaust-disks.md).
 A fixed cap, which records had first, would leave the late ones, such as seals and shares, intact.
 
 ## Queues in a deep buffer

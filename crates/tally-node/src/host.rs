@@ -180,6 +180,9 @@ impl Host {
                 id,
                 with_hints,
             } => (self.workers).queue_stored_send((current.batches.clone(), peer, id, with_hints)),
+            Action::PauseBulkReads { peer, duration } => {
+                self.transport.pause_bulk_reads(peer, duration)
+            }
             Action::Write(write) => match write.directory() {
                 Directory::Data => current.data_writer.queue_write(write),
                 Directory::Key => current.key_writer.queue_write(write),

@@ -1,7 +1,7 @@
 //! The unit of the mempool: one node's record, or a list of submissions (replication.md, section 1).
 //!
-//! A batch is addressed by its content and names no origin, so an origin cannot equivocate, and one
-//! that lost its disk cannot reuse a sequence number.
+//! A batch is addressed by its content and, if it names one, its origin. It has no sequence number, so
+//! an origin cannot equivocate, and one that lost its disk cannot reuse a number.
 //!
 //! Decompression hints can follow the submissions. They are outside the id: any hints, or none, give
 //! the same verdicts.
@@ -10,8 +10,32 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tally_protocol::encoding::{DecodeError, PROTOCOL_VERSION, decode, encode_versioned, hash};
-use tally_protocol::{Digest, Item, ItemId, ItemKind, Record, Signed, SignedProposal, Submission};
+use tally_protocol::encoding::{
+    DecodeError, PROTOCOL_VERSION, decode, encode, encode_versioned, hash,
+};
+use tally_protocol::{
+    Committee, Digest, Item, ItemId, ItemKind, NodeId, Record, RoundId, Signature, Signed,
+    SignedProposal, Statement, Submission,
+};
+
+/// The first byte of a batch of submissions that names its origin. Earlier releases stored them without one.
+const ORIGIN_VERSION: u8 = 2;
+
+/// "I have published these submissions, and they count against my quota."
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BatchOrigin {
+    round: RoundId,
+    content_digest: Digest,
+}
+
+impl Statement for BatchOrigin {
+    const DOMAIN: &'static str = "tally v4 batch origin";
+}
+
+fn hash_submissions(submissions: &[Submission]) -> Digest {
+    let ids: Vec<_> = submissions.iter().map(Submission::id).collect();
+    hash("tally v1 item batch", &ids)
+}
 
 /// What a batch holds and its hash. The log can tell bids from records without their content.
 #[derive(
@@ -37,6 +61,8 @@ pub enum BatchContent {
 pub struct Batch {
     id: BatchId,
     content: BatchContent,
+    /// The signer of the submissions' [`BatchOrigin`], which the id covers, and its unchecked signature.
+    origin: Option<(NodeId, Signature)>,
     bytes: Bytes,
     /// The number of bytes of hints at the end of `bytes`.
     hints_size: usize,
@@ -58,7 +84,7 @@ impl Batch {
     /// Wraps `record`.
     pub fn from_record(record: Signed<Record>) -> Self {
         let bytes = encode_versioned(&(None::<ItemKind>, &record)).into();
-        Self::new(None, BatchContent::Record(Arc::new(record)), bytes)
+        Self::new(None, BatchContent::Record(Arc::new(record)), None, bytes)
     }
 
     /// Concatenates `submissions`, which must all be of `kind` and within a batch's limits.
@@ -72,30 +98,106 @@ impl Batch {
         submissions: Vec<Submission>,
         hints: &[u8],
     ) -> Self {
+        Self::encode_items(kind, submissions, None, hints)
+    }
+
+    /// Returns these submissions as a batch of the node that `sign` signs for. A record has its origin already.
+    pub fn sign_origin(
+        self,
+        round: RoundId,
+        sign: impl FnOnce(BatchOrigin) -> Signed<BatchOrigin>,
+    ) -> Self {
+        let Some(kind) = self.id.kind else {
+            return self;
+        };
+        let signed = sign(self.get_origin_statement(round));
+        let hints = &self.bytes[self.size_without_hints()..];
+        let origin = Some((signed.signer, signed.signature));
+        Self::encode_items(kind, self.submissions().to_vec(), origin, hints)
+    }
+
+    fn get_origin_statement(&self, round: RoundId) -> BatchOrigin {
+        BatchOrigin {
+            round,
+            content_digest: hash_submissions(self.submissions()),
+        }
+    }
+
+    /// The node that the batch names as its signer.
+    pub fn origin(&self) -> Option<NodeId> {
+        let signer = self.record().map(|record| record.signer);
+        signer.or(self.origin.map(|(origin, _)| origin))
+    }
+
+    /// Returns whether [`Self::origin`], if there is one, has signed this batch for `round`.
+    pub fn is_authentic(&self, committee: &Committee, round: RoundId) -> bool {
+        if let Some(record) = self.record() {
+            return record.statement.round == round && record.verify(committee).is_ok();
+        }
+        self.origin.is_none_or(|(signer, signature)| {
+            let statement = self.get_origin_statement(round);
+            let signed = Signed {
+                statement,
+                signer,
+                signature,
+            };
+            signed.verify(committee).is_ok()
+        })
+    }
+
+    /// The part of the encoding's length that no relay can change.
+    pub(crate) fn size_without_hints(&self) -> usize {
+        self.bytes.len() - self.hints_size
+    }
+
+    fn encode_items(
+        kind: ItemKind,
+        submissions: Vec<Submission>,
+        origin: Option<(NodeId, Signature)>,
+        hints: &[u8],
+    ) -> Self {
         let encodings: Vec<_> = submissions
             .iter()
             .map(|submission| &submission.bytes()[..])
             .collect();
         let mut bytes = encode_versioned(&(Some(kind), encodings));
-        bytes.reserve_exact(hints.len());
+        let origin_bytes = origin.as_ref().map(encode).unwrap_or_default();
+        if origin.is_some() {
+            bytes[0] = ORIGIN_VERSION;
+        }
+        bytes.reserve_exact(origin_bytes.len() + hints.len());
+        bytes.extend(origin_bytes);
         bytes.extend_from_slice(hints);
         Self {
             hints_size: hints.len(),
-            ..Self::new(Some(kind), BatchContent::Items(submissions), bytes.into())
+            ..Self::new(
+                Some(kind),
+                BatchContent::Items(submissions),
+                origin,
+                bytes.into(),
+            )
         }
     }
 
-    fn new(kind: Option<ItemKind>, content: BatchContent, bytes: Bytes) -> Self {
+    fn new(
+        kind: Option<ItemKind>,
+        content: BatchContent,
+        origin: Option<(NodeId, Signature)>,
+        bytes: Bytes,
+    ) -> Self {
         let digest = match &content {
             BatchContent::Record(_) => hash("tally v1 record batch", &bytes[..]),
             BatchContent::Items(submissions) => {
-                let ids: Vec<_> = submissions.iter().map(Submission::id).collect();
-                hash("tally v1 item batch", &ids)
+                let digest = hash_submissions(submissions);
+                origin.map_or(digest, |(node, _)| {
+                    hash("tally v4 item batch", &(node, digest))
+                })
             }
         };
         Self {
             id: BatchId { kind, digest },
             content,
+            origin,
             bytes,
             hints_size: 0,
         }
@@ -110,7 +212,8 @@ impl Batch {
 
         let input = &mut &bytes[..];
         let (version, kind): (u8, Option<ItemKind>) = read(input)?;
-        if version != PROTOCOL_VERSION {
+        let has_origin = version == ORIGIN_VERSION && kind.is_some();
+        if version != PROTOCOL_VERSION && !has_origin {
             return Err(fail("unsupported version"));
         }
         if bytes.len() > kind.map_or(Self::MAX_SIZE, |_| Self::MAX_ITEMS_SIZE) {
@@ -118,7 +221,7 @@ impl Batch {
         }
         if kind.is_none() {
             let record = BatchContent::Record(Arc::new(decode(input)?));
-            return Ok(Self::new(kind, record, bytes));
+            return Ok(Self::new(kind, record, None, bytes));
         }
         let submission_count: u32 = read(input)?;
         let mut submissions = Vec::new();
@@ -139,13 +242,14 @@ impl Batch {
         if submissions.is_empty() {
             return Err(fail("no submissions"));
         }
+        let origin = has_origin.then(|| read(input)).transpose()?;
         let hints_size = input.len();
         if !hints_size.is_multiple_of(item_count) || hints_size > bytes.len() / 4 {
             return Err(fail("the trailing bytes are not hints for each item"));
         }
         Ok(Self {
             hints_size,
-            ..Self::new(kind, BatchContent::Items(submissions), bytes)
+            ..Self::new(kind, BatchContent::Items(submissions), origin, bytes)
         })
     }
 
@@ -200,6 +304,7 @@ impl Batch {
         }
         Arc::new(Self {
             id: self.id,
+            origin: self.origin,
             content: BatchContent::Items(self.submissions().to_vec()),
             bytes: self.bytes.slice(..self.bytes.len() - self.hints_size),
             hints_size: 0,

@@ -69,6 +69,15 @@ impl Replica {
                     "this node has already relayed 256 proposals in this round",
                 );
             }
+            if !self
+                .mempool
+                .has_spare_quota(&self.context, self.node(), true)
+            {
+                return fail(
+                    ErrorCode::Overloaded,
+                    "this node's records have used most of its max_origin_bytes in this round",
+                );
+            }
             self.relayed_proposals.insert(digest);
             self.context.publish_record(RecordBody::Propose(signed));
         }

@@ -157,7 +157,7 @@ impl Policy {
     }
 }
 
-/// Resource limits and timeouts. Nodes of one committee need not agree on them.
+/// Resource limits and timeouts. Nodes of one committee need to agree only on `max_origin_bytes`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
@@ -169,7 +169,8 @@ pub struct Limits {
     pub max_waiting_requests: usize,
     /// The bytes that one peer can have stored here without 7 acknowledgements.
     pub max_uncertified_bytes: usize,
-    /// The bytes that one peer can send in a round before they have 7 acknowledgements.
+    /// The bytes of submissions, and of records, that one node can publish in a round. It admits no
+    /// submission beyond three quarters, so no peer's value may be lower than its own.
     pub max_origin_bytes: u64,
     /// The bytes of batches that can wait for a sync.
     pub max_unsynced_bytes: usize,
@@ -198,7 +199,7 @@ impl Default for Limits {
             key_generation_timeout_ms: 15_000,
             max_waiting_requests: 20_000,
             max_uncertified_bytes: 64 << 20,
-            max_origin_bytes: 64 << 30,
+            max_origin_bytes: 4 << 30,
             max_unsynced_bytes: 256 << 20,
             max_cached_bytes: 512 << 20,
             snapshot_bid_count: 4096,

@@ -39,6 +39,10 @@ pub(crate) struct Context {
     pub config: Config,
     pub node: NodeId,
     pub round: RoundId,
+    /// Whether batches of submissions name their origins. Releases before format 4 cannot parse that.
+    pub has_batch_origins: bool,
+    /// The keys of the round's carriers, once the node has its manifest.
+    pub carrier_keys: std::collections::HashSet<tally_protocol::PublicKey>,
     pub now: Now,
     pub clock: Clock,
     pub rng: Box<dyn CryptoRng + Send>,
@@ -64,6 +68,8 @@ impl Context {
             node: node.expect("the host checks that the identity is in the committee"),
             config,
             round,
+            has_batch_origins: true,
+            carrier_keys: Default::default(),
             now,
             clock: Clock::new(rng.next_u64(), now),
             rng,
@@ -77,6 +83,15 @@ impl Context {
                 timer: Timer::Heartbeat,
             },
         }
+    }
+
+    /// Takes the round's adopted manifest.
+    pub fn set_manifest(&mut self, manifest: &tally_protocol::Manifest) {
+        if self.carrier_keys.is_empty() {
+            let carriers = manifest.carriers.listed().iter();
+            self.carrier_keys = carriers.map(|carrier| carrier.public_key).collect();
+        }
+        self.has_batch_origins = manifest.format >= tally_protocol::Format::V4;
     }
 
     pub fn committee(&self) -> &Committee {

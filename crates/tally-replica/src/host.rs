@@ -187,6 +187,13 @@ pub enum Action {
         /// The argument of [`Batch::select_encoding`].
         with_hints: bool,
     },
+    /// Read no [bulk](Envelope::is_bulk) message of a peer for a time, so that TCP holds it back.
+    PauseBulkReads {
+        /// The sender.
+        peer: NodeId,
+        /// The time from now.
+        duration: Duration,
+    },
     /// Write and sync, in order per directory, then report [`Event::Synced`]. After a failed write
     /// or sync the host must stop without reporting it.
     Write(Write),

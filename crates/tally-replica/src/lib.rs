@@ -58,7 +58,7 @@ mod timer;
 pub use archive_plan::{
     AcceptedItems, ArchivePiece, ArchivePlan, CiphertextIndexer, CiphertextRun, read_accepted_items,
 };
-pub use batch::{Batch, BatchContent, BatchId};
+pub use batch::{Batch, BatchContent, BatchId, BatchOrigin};
 pub use certified_outcomes::CertifiedOutcomes;
 pub use config::{Config, Limits, Policy, SearchLimits};
 pub use consensus_types::{

@@ -91,6 +91,9 @@ impl Replica {
         let consensus = Consensus::new(&mut context, &mut mempool, &stored.commits, &stored.votes);
         mempool.restore_unordered(&context, &stored.batches, &stored.announcements);
         let checkpointer = Checkpointer::new(&context, stored.archive_plan);
+        if let Some(round) = &checkpointer.round {
+            context.set_manifest(round.manifest());
+        }
         let mut execution = Execution::new(consensus.get_ordered_block_ids());
         let (mut records, items): (Vec<_>, Vec<_>) =
             stored.batches.into_iter().partition(|id| id.kind.is_none());
@@ -455,7 +458,7 @@ impl Replica {
                 is_recovering: self.consensus.is_recovering()
                     || self.context.has_stalled_directory(),
                 has_key_share: self.get_key_share().is_some(),
-                credit: self.mempool.get_credit(&self.context, &self.peers),
+                credit: self.mempool.grant_credit(&self.context, &self.peers),
                 uptime: self.close.get_report(),
                 status: self.status_certifier.own_status(),
             };
@@ -487,7 +490,15 @@ impl Replica {
             if batch.record().is_some() {
                 self.add_record(&batch);
             } else {
-                self.ingress.index_batch(&batch);
+                // Peers may refuse the batch of an origin near its quota, so a resend is published again.
+                let has_spare_quota =
+                    |origin| self.mempool.has_spare_quota(&self.context, origin, false);
+                if batch
+                    .origin()
+                    .is_none_or(|origin| origin == self.context.node || has_spare_quota(origin))
+                {
+                    self.ingress.index_batch(&batch);
+                }
                 if self.mempool.take_expedited(&batch.id()) {
                     continue;
                 }
@@ -527,6 +538,9 @@ impl Replica {
         while let Some(block) = ledger.apply_entries(context) {
             self.ingress.uncounted.mark_counted(&block.batches);
             execution.add_block(context, mempool, block, context.now.monotonic);
+        }
+        if let Some(terms) = &ledger.terms {
+            context.set_manifest(&terms.manifest);
         }
         for kind in [ItemKind::Bid, ItemKind::Claim] {
             if ledger.is_closed(kind) && execution.close(kind) {

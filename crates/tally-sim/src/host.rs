@@ -53,6 +53,9 @@ pub(crate) struct Host {
     pub(crate) link_idle_time: Duration,
     /// The same if only clients used the link.
     pub(crate) upload_idle_time: Duration,
+    /// The end of each peer's [`Action::PauseBulkReads`]. Its messages still cross the link, since a
+    /// whole round here is about as large as a real socket's window.
+    pause_ends: std::collections::BTreeMap<NodeId, Duration>,
     /// `None` while the node is down.
     pub(crate) replica: Option<Replica>,
     pub(crate) behaviour: Option<Box<dyn Behaviour>>,
@@ -114,12 +117,30 @@ fn create_tight_limits() -> Limits {
     }
 }
 
+/// Mutated batches multiply until their origin's quota ends that. The default would take hours to
+/// simulate, so it is scaled to the rounds: 16 times the cost of a bid of each carrier on each lane.
+fn get_origin_quota(scenario: &Scenario) -> u64 {
+    const MIN_QUOTA: u64 = 512 << 10;
+    let is_mutating = |(_, behaviour): &(NodeId, crate::MaliciousBehaviour)| {
+        *behaviour == crate::MaliciousBehaviour::MutatedMessages
+    };
+    if !scenario.malicious.iter().any(is_mutating) {
+        return Limits::default().max_origin_bytes;
+    }
+    let quotas = scenario.rounds.iter().map(|plan| {
+        let bid_cost = 1024 + 32 * u64::from(plan.step_count);
+        16 * u64::from(plan.carrier_count * plan.lane_count) * bid_cost
+    });
+    quotas.fold(MIN_QUOTA, u64::max)
+}
+
 impl Simulation<'_> {
     pub(crate) fn start_replica(&mut self, node: NodeId) {
         let limits = Limits {
             heartbeat_interval_ms: HEARTBEAT_INTERVAL_MS,
             carrier_logged_refusals: self.scenario.carrier_logged_refusals,
             key_generation_timeout_ms: KEY_GENERATION_TIMEOUT_MS,
+            max_origin_bytes: get_origin_quota(self.scenario),
             snapshot_bid_count: 1,
             snapshot_interval_ms: SNAPSHOT_INTERVAL_MS,
             search: if self.scenario.has_shared_search {
@@ -195,6 +216,14 @@ impl Simulation<'_> {
         match task {
             HostTask::EnterLink(sender, envelope) => self.queue_on_link(node, sender, envelope),
             HostTask::Receive(sender, envelope) => {
+                if let Some(&end) = host.pause_ends.get(&sender)
+                    && end > time
+                    && envelope.is_bulk()
+                {
+                    self.queue
+                        .schedule_at(end, Task::Host(node, HostTask::Receive(sender, envelope)));
+                    return Ok(());
+                }
                 self.checker.observe_arrival(node, &envelope);
                 if self.accept_message(node, sender, &envelope)? {
                     self.queue_event(node, Event::Message(sender, envelope));
@@ -312,6 +341,10 @@ impl Simulation<'_> {
                 }
                 None => self.queue_event(node, Event::BatchUnreadable(id)),
             },
+            Action::PauseBulkReads { peer, duration } => {
+                let end = self.now() + duration;
+                self.host_mut(node).pause_ends.insert(peer, end);
+            }
             Action::Write(write) => {
                 let observed = ObservedNode::new(&self.hosts, node, self.now());
                 self.checker.observe_write(observed, round, &write)?;

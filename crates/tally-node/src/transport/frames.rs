@@ -6,7 +6,7 @@ use std::io::{self, IoSlice};
 use bytes::BufMut;
 use tally_replica::{Envelope, Event, Message};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::link::Link;
 use super::{BULK_RECONNECTION_TIMEOUT, Channel, KEEPALIVE_INTERVAL, SILENCE_TIMEOUT};
@@ -59,6 +59,10 @@ impl Link {
                 )));
             }
             // While this waits, TCP flow control holds the peer back.
+            let paused_until = *self.paused_until.lock();
+            if paused_until > Instant::now() {
+                sleep_until(paused_until).await;
+            }
             let cost = (size + MESSAGE_OVERHEAD).min(channel.receive_allowance()) as u32;
             let permit = self
                 .allowance

@@ -51,6 +51,8 @@ pub(super) struct Link {
     pub allowance: Arc<Semaphore>,
     /// Since when the bulk channel to the peer has had no connection. Both of its links share this.
     pub bulk_down_since: Arc<Mutex<Option<Instant>>>,
+    /// No frame's content is read before this time. It outlives connections.
+    pub paused_until: Mutex<Instant>,
     pub inbox: Arc<Inbox>,
     /// Signalled after a message is added to `inbox`.
     pub has_messages: Arc<Notify>,

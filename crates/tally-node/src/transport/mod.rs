@@ -130,6 +130,7 @@ impl Transport {
                     peer_is_up: Notify::new(),
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
                     bulk_down_since: bulk_down_since.clone(),
+                    paused_until: parking_lot::Mutex::new(Instant::now()),
                     inbox: inbox.clone(),
                     has_messages: has_messages.clone(),
                     metrics: metrics.get_link_metrics(peer, channel.name()),
@@ -184,6 +185,16 @@ impl Transport {
         for link in peers.iter().filter_map(|peer| self.get_link(peer, channel)) {
             if !link.queue.push(&frame) {
                 link.metrics.dropped_messages.inc();
+            }
+        }
+    }
+
+    /// Starts to read no frame of the bulk connection of `peer` for `duration`.
+    pub fn pause_bulk_reads(&self, peer: NodeId, duration: Duration) {
+        if let Some(link) = self.get_link(peer, Channel::Bulk) {
+            let now = Instant::now();
+            if std::mem::replace(&mut *link.paused_until.lock(), now + duration) <= now {
+                tracing::info!(%peer, "a peer has exceeded its credit; pausing its bulk connection");
             }
         }
     }

@@ -167,6 +167,21 @@ async fn messages_arrive_in_order_with_their_sender() {
 }
 
 #[tokio::test]
+async fn paused_peer_delivers_control_messages_and_no_batch() {
+    let (receiver, sender) = start_pair().await;
+    receiver
+        .transport
+        .pause_bulk_reads(NodeId(1), 100 * TEST_TIMEOUT);
+    let send = |message| sender.transport.send(NodeId(2).into(), &wrap(message));
+    send(Message::Batch(create_batch(&[7])));
+    for height in 0..20 {
+        send(Message::GetCommit(height));
+        let events = receiver.receive_events(1).await;
+        assert!(matches!(&events[..], [(Event::Message(_, envelope), _)] if !envelope.is_bulk()));
+    }
+}
+
+#[tokio::test]
 async fn only_the_pinned_keys_and_committee_complete_a_handshake() {
     let node = Endpoint::start(2, bind_loopback().await, &[]);
     let committee = create_committee(&KEY_NUMBERS, 1);

@@ -96,6 +96,7 @@ impl Batcher {
             let submissions = group.iter().map(|admitted| admitted.submission.clone());
             let batch =
                 Batch::from_submissions(first.submission.header().kind, submissions.collect());
+            let batch = (environment.mempool).assign_origin(environment.context, batch);
             self.publish_batch(environment, position, group, batch);
         }
     }
@@ -201,6 +202,7 @@ impl Batcher {
             Some(batch),
         ) = (job, screened.batch)
         {
+            let batch = (environment.mempool).assign_origin(environment.context, batch);
             if !environment.mempool.contains(&batch.id()) {
                 (environment.execution).add_screened_bids(batch.id(), screened.kept_bids);
             }

@@ -388,6 +388,10 @@ impl Ingress {
                     || self.batcher.get_omission(id).is_some()
             });
             (self.admission).check_quota(context, lane_count, carrier, refused_count)?;
+            if !mempool.has_spare_quota(context, context.node, false) {
+                let message = "this node has published most of its max_origin_bytes in this round";
+                return Err(ApiError::new(ErrorCode::Overloaded, message));
+            }
             if !mempool.has_disk_capacity(context) {
                 return Err(ApiError::new(
                     ErrorCode::Overloaded,

@@ -114,6 +114,7 @@ impl EntryNode {
         let (mut node, _) = Harness::start_voting();
         let round = node.create_round();
         node.replica.checkpointer.round = Some(round.clone());
+        node.replica.context.set_manifest(round.manifest());
         node.replica.ledger.stage = Stage::Open(Deadline {
             kind: ItemKind::Bid,
             time: CLOSE_TIME,
@@ -367,10 +368,7 @@ fn deadline_applies_to_the_time_at_which_the_request_was_read() {
 fn query_gets_missing_at_once_unless_the_batch_is_announced_and_arrives() {
     let mut entry = EntryNode::start();
     let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
-    let batch = Arc::new(Batch::from_submissions(
-        ItemKind::Bid,
-        vec![submission.clone()],
-    ));
+    let batch = entry.node.sign_batch(2, submission.clone());
     entry.query_submission(&submission, Some(batch.id()));
     assert_eq!(entry.take_states(), [StorageState::Missing]);
 
@@ -687,5 +685,147 @@ fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
             get_delay(&certifier, &node),
             expected_s.map(Duration::from_secs)
         );
+    }
+}
+
+const ORIGIN_QUOTA_ITEMS: u32 = 8;
+
+impl EntryNode {
+    fn start_with_origin_quota() -> Self {
+        let mut entry = Self::start();
+        entry.node.replica.context.config.limits.max_origin_bytes =
+            u64::from(ORIGIN_QUOTA_ITEMS) << 10;
+        entry
+    }
+
+    fn create_lane_submission(&self, lane: u32) -> Submission {
+        self.sign_items(0, &[self.create_bid(0, lane, true)])
+    }
+}
+
+#[test]
+fn six_peers_get_only_their_quotas_stored_whoever_relays_them() {
+    let mut entry = EntryNode::start_with_origin_quota();
+    for lane in 0..120 {
+        let batch = (entry.node).sign_batch(2 + lane as u8 % 6, entry.create_lane_submission(lane));
+        entry.node.acknowledge(2..=7, batch.id());
+        entry
+            .node
+            .receive(2 + lane as u8 % 20, Message::Batch(batch));
+    }
+    assert_eq!(
+        entry.list_stored_batches().count(),
+        6 * ORIGIN_QUOTA_ITEMS as usize
+    );
+}
+
+#[test]
+fn batch_needs_its_origins_signature_unless_the_format_has_none() {
+    for has_origins in [true, false] {
+        let mut entry = EntryNode::start();
+        entry.node.replica.context.has_batch_origins = has_origins;
+        let submission = entry.create_lane_submission(0);
+        let signed = entry.node.sign_batch(3, submission.clone());
+        let mut bytes = signed.bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        let forged = Batch::parse(bytes.into()).unwrap();
+        assert_eq!(forged.id(), signed.id());
+        let submissions = vec![submission, entry.create_lane_submission(1)];
+        let unsigned = Batch::from_submissions(ItemKind::Bid, submissions);
+        for (batch, expected) in [
+            (Arc::new(forged), false),
+            (Arc::new(unsigned), !has_origins),
+            (signed, has_origins),
+        ] {
+            entry.node.receive(2, Message::Batch(batch.clone()));
+            assert_eq!(entry.node.has_stored(batch.id()), expected);
+        }
+    }
+}
+
+/// After a split, each side has published the submissions of the clients that tried both.
+#[test]
+fn entry_nodes_give_a_single_submission_the_same_batch() {
+    let mut entry = EntryNode::start();
+    let submission = entry.create_lane_submission(0);
+    entry.send_request(Request::Submit(submission.clone()), 0);
+    entry.finish_jobs();
+    let ids = Vec::from_iter(entry.list_stored_batches().map(|batch| batch.id()));
+    let expected = Batch::from_submissions(ItemKind::Bid, vec![submission]);
+    assert_eq!(ids, [expected.id()]);
+}
+
+#[test]
+fn batch_without_an_origin_needs_a_carriers_signature_and_allowance() {
+    let mut entry = EntryNode::start();
+    let is_stored = |entry: &mut EntryNode, submission| {
+        let batch = Arc::new(Batch::from_submissions(ItemKind::Bid, vec![submission]));
+        entry.node.acknowledge(2..=7, batch.id());
+        entry.node.receive(2, Message::Batch(batch.clone()));
+        entry.node.advance_time(10);
+        entry.node.has_stored(batch.id())
+    };
+    let sign_items = |entry: &EntryNode, carrier, number: u32| {
+        let create_item = |lane| Item {
+            lane: LaneIndex(lane),
+            bytes: number.to_le_bytes().to_vec().into(),
+        };
+        entry.sign_items(carrier, &Vec::from_iter((0..256).map(create_item)))
+    };
+    let submission = sign_items(&entry, 0, 0);
+    let partial = submission.retain_items((0..256).map(|index| index > 0));
+    let mut bytes = submission.bytes().to_vec();
+    let item_offset = submission.list_item_offsets().next().unwrap();
+    bytes[item_offset] ^= 1;
+    let forged = Submission::parse(bytes.into()).unwrap();
+    for refused in [sign_items(&entry, 3, 0), partial.unwrap(), forged] {
+        assert!(!is_stored(&mut entry, refused));
+    }
+    // Each submission costs 256 KiB, and each of the 21 nodes has 4 MiB.
+    let is_accepted = |number: &u32| {
+        let submission = sign_items(&entry, 0, *number);
+        is_stored(&mut entry, submission)
+    };
+    assert_eq!((0..400).filter(is_accepted).count(), 21 * 16);
+    let other = sign_items(&entry, 1, 0);
+    assert!(is_stored(&mut entry, other));
+
+    // Beyond its allowance, an entry node pays for the carrier's submissions itself.
+    entry.send_request(Request::Submit(entry.create_lane_submission(0)), 0);
+    entry.finish_jobs();
+    let batch = entry.list_stored_batches().last().unwrap();
+    assert_eq!(batch.origin(), Some(NodeId(1)));
+}
+
+#[test]
+fn entry_node_declines_submissions_before_its_peers_would_refuse_its_batches() {
+    let mut entry = EntryNode::start_with_origin_quota();
+    for lane in 0..ORIGIN_QUOTA_ITEMS / 4 * 3 {
+        let batch = entry.node.sign_batch(1, entry.create_lane_submission(lane));
+        entry.node.receive(2, Message::Batch(batch));
+    }
+    assert_eq!(
+        entry.submit_malformed_bids(1, 1),
+        Some(ErrorCode::Overloaded)
+    );
+}
+
+/// Other nodes may refuse the batch in which a malicious origin gave the submission to this one.
+#[test]
+fn resend_is_published_if_its_first_origin_is_near_its_quota() {
+    for (stored_count, expected_count) in [(1, 0), (ORIGIN_QUOTA_ITEMS, 1)] {
+        let mut entry = EntryNode::start_with_origin_quota();
+        for lane in 0..stored_count {
+            let batch = entry.node.sign_batch(2, entry.create_lane_submission(lane));
+            entry.node.receive(2, Message::Batch(batch));
+            entry.node.advance_time(10);
+        }
+        assert_eq!(entry.take_batches().len(), stored_count as usize);
+        entry.send_request(
+            Request::Submit(entry.create_lane_submission(stored_count - 1)),
+            0,
+        );
+        entry.finish_jobs();
+        assert_eq!(entry.take_batches().len(), expected_count);
     }
 }

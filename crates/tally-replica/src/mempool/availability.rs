@@ -12,6 +12,7 @@ use std::time::Duration;
 use tally_protocol::{Digest, ItemKind, NodeId, NodeSet};
 
 use super::certificate::{PartialCertificate, SharedAcknowledgement};
+use super::quota::Owner;
 use crate::BatchId;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -25,8 +26,8 @@ struct Unordered {
     origin: Option<NodeId>,
     /// Whether an earlier run found the announcement in time.
     was_timely: bool,
-    /// The signer of a record that has arrived and was not stored.
-    record_signer: Option<NodeId>,
+    /// The owner of a batch that has arrived and was not stored.
+    owner: Option<Owner>,
     certificate: PartialCertificate,
     /// The key in [`Availability::orderable`].
     orderable_key: Option<(bool, u64)>,
@@ -103,15 +104,15 @@ impl Availability {
         self.unordered.get(id)?.origin
     }
 
-    /// Notes who has signed record `id`, which its id does not show.
-    pub(super) fn set_record_signer(&mut self, id: &BatchId, signer: NodeId) {
+    /// Notes who pays for batch `id`, which its id does not show.
+    pub(super) fn set_owner(&mut self, id: &BatchId, owner: Owner) {
         if let Some(entry) = self.unordered.get_mut(id) {
-            entry.record_signer = Some(signer);
+            entry.owner = Some(owner);
         }
     }
 
-    pub(super) fn get_record_signer(&self, id: &BatchId) -> Option<NodeId> {
-        self.unordered.get(id)?.record_signer
+    pub(super) fn get_owner(&self, id: &BatchId) -> Option<Owner> {
+        self.unordered.get(id)?.owner
     }
 
     /// Returns the acknowledgements of `id`, if it is unordered.

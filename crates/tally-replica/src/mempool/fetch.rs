@@ -290,6 +290,14 @@ impl Fetcher {
         self.batches.insert(id, batch);
     }
 
+    /// Returns whether this node has recently requested batch `id` from `peer`.
+    pub fn was_requested(&self, peer: NodeId, id: &BatchId) -> bool {
+        self.sources.get(&peer).is_some_and(|source| {
+            let mut requests = source.requests.iter().chain(&source.expired_requests);
+            requests.any(|request| request.id == *id)
+        })
+    }
+
     /// Returns whether the window counts all of `batch` as requested from `peer`.
     pub fn is_in_window(&self, peer: NodeId, batch: &Batch) -> bool {
         let mut requests = self

@@ -12,6 +12,8 @@ const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
 /// Returns a node during bidding, which hears all of its peers.
 fn start_node() -> Harness {
     let mut node = Harness::new(Limits::default(), StoredState::default());
+    // Flow control does not depend on who has signed a batch.
+    node.replica.context.has_batch_origins = false;
     node.replica.ledger.stage = Stage::Open(Deadline {
         kind: ItemKind::Bid,
         time: CLOSE_TIME,
@@ -127,6 +129,30 @@ fn backlog_is_requested_once_and_in_the_order_of_its_delays() {
     requests.extend(take_requests(&mut node));
     assert_eq!(requests, [3, 4, 2, 1].map(|index| (2, batches[index].id())));
     assert!(get_credit(&node) > 0);
+}
+
+#[test]
+fn only_a_peer_that_keeps_pushing_without_credit_is_paused() {
+    let mut node = start_node();
+    for number in 0..5 {
+        node.receive(
+            2 + number as u8,
+            Message::Batch(create_batch(&node, number, 256)),
+        );
+    }
+    assert_eq!(get_credit(&node), 0);
+    for number in 10..30 {
+        let requested = offer_batch(&mut node, 7, number, 0);
+        (node.replica.mempool).expedite_batch(&node.replica.context, requested.id());
+        run_for(&mut node, 50);
+        node.receive(7, Message::Batch(requested));
+    }
+    for (peer, numbers) in [(8, 30..33), (9, 40..50)] {
+        for number in numbers {
+            node.receive(peer, Message::Batch(create_batch(&node, number, 1)));
+        }
+    }
+    assert_eq!(node.paused_peers, NodeId(9).into());
 }
 
 #[test]

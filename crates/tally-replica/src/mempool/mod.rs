@@ -19,6 +19,7 @@
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
 //! | `relay` | When other nodes' acknowledgements are passed on |
 //! | `fetch`, `window` | When a missing batch is requested, and from whom; the credit for pushes |
+//! | `credit` | Which peers push beyond that credit |
 //! | `queue_detector` | Whether this node's link has a queue |
 //! | `announcements` | Which missing batches stay in time across a restart |
 //! | `certificate_log` | Which weak certificates outlast a restart |
@@ -29,6 +30,7 @@ mod announcements;
 mod availability;
 mod certificate;
 mod certificate_log;
+mod credit;
 mod fetch;
 #[cfg(test)]
 mod flow_tests;
@@ -53,9 +55,10 @@ use self::announcements::AnnouncementLog;
 use self::availability::Availability;
 use self::certificate::SharedAcknowledgement;
 use self::certificate_log::{CertificateLog, load_acknowledgements};
+use self::credit::CreditEnforcer;
 use self::fetch::Fetcher;
 use self::push::Pusher;
-use self::quota::{Account, Quotas};
+use self::quota::{Account, Owner, Quotas, has_carrier_signature};
 pub(crate) use self::relay::Relay;
 use self::store::Store;
 use crate::clock::find_nth_highest;
@@ -89,6 +92,7 @@ pub(crate) struct Mempool {
     announcement_log: AnnouncementLog,
     certificate_log: CertificateLog,
     pusher: Pusher,
+    credit_enforcer: CreditEnforcer,
     quotas: Quotas,
     fetcher: Fetcher,
 }
@@ -113,6 +117,7 @@ impl Mempool {
         for id in stored.iter().filter(|id| !self.availability.is_settled(id)) {
             self.acknowledger.add_synced(*id, Duration::ZERO);
         }
+        self.quotas.load_totals(announcements);
         let is_missing = |id: &_| !self.store.contains(id) && !self.availability.is_settled(id);
         for (origin, id) in self
             .announcement_log
@@ -199,6 +204,13 @@ impl Mempool {
         }
     }
 
+    /// Returns [`Self::get_credit`], and enforces it from now on.
+    pub fn grant_credit(&mut self, context: &Context, peers: &Peers) -> u32 {
+        let credit = self.get_credit(context, peers);
+        self.credit_enforcer.set_credit(credit as usize);
+        credit
+    }
+
     /// Returns whether the disk keeps up with the writes.
     pub fn has_disk_capacity(&self, context: &Context) -> bool {
         self.store.unsynced_bytes() < context.limits().max_unsynced_bytes / 2
@@ -210,6 +222,14 @@ impl Mempool {
         let account = Account::select(&batch, context.node, false);
         self.store_batch(context, account, batch.clone());
         Some(batch)
+    }
+
+    /// Returns a new `batch` of submissions with this node as its origin, if it needs one.
+    pub fn assign_origin(&self, context: &Context, batch: Batch) -> Batch {
+        match context.has_batch_origins && !self.quotas.is_within_allowance(&batch) {
+            true => batch.sign_origin(context.round, |statement| context.sign(statement)),
+            false => batch,
+        }
     }
 
     /// Stores an own batch of submissions, and pushes or offers it. `delay` is [`Offer::delay_ms`].
@@ -253,6 +273,9 @@ impl Mempool {
         // Requests stop while the disk is behind, so their replies exceed its limit by one window at most.
         let has_write_capacity = self.store.unsynced_bytes() < context.limits().max_unsynced_bytes
             || self.fetcher.is_in_window(sender, &batch);
+        if id.kind.is_some() && !self.fetcher.was_requested(sender, &id) {
+            (self.credit_enforcer).handle_push(context, sender, batch.bytes().len());
+        }
         let is_relayed = self.fetcher.handle_arrival(context, peers, sender, &batch);
         let account = Account::select(&batch, sender, is_relayed);
         let limits = context.limits();
@@ -260,21 +283,30 @@ impl Mempool {
             return;
         }
         let is_timely = self.availability.is_timely(view, &id);
+        let owner = Owner::select(&batch);
+        let is_within_quotas = || {
+            self.quotas.has_capacity(limits, view, account)
+                && self.quotas.has_owner_capacity(context, &id, owner)
+                && has_carrier_signature(context, &batch)
+        };
         let is_admissible = has_write_capacity
             && (self.is_required_or_certified(context, &id)
                 || self.availability.is_ordered(&id)
-                || is_timely && self.quotas.has_capacity(limits, view, account));
+                || is_timely && is_within_quotas());
         if is_timely && !is_admissible {
             self.dropped_kind = id.kind.or(self.dropped_kind);
         }
-        let is_authentic = |record: &Arc<Signed<Record>>| {
-            record.statement.round == context.round && record.verify(context.committee()).is_ok()
-        };
-        if is_admissible && batch.record().is_none_or(is_authentic) {
+        if is_admissible && batch.is_authentic(context.committee(), context.round) {
             self.store_batch(context, account, batch);
-        } else if let Some(record) = batch.record() {
-            self.availability.set_record_signer(&id, record.signer);
+        } else {
+            self.availability.set_owner(&id, owner);
         }
+    }
+
+    /// Returns whether `origin` has used under three quarters of its quota for records, or submissions.
+    /// Peers then store its batches, also if further ones reach them first.
+    pub fn has_spare_quota(&self, context: &Context, origin: NodeId, is_record: bool) -> bool {
+        self.quotas.get_total(origin, is_record) < context.limits().max_origin_bytes / 4 * 3
     }
 
     fn store_batch(&mut self, context: &mut Context, account: Account, batch: Arc<Batch>) {
@@ -283,6 +315,7 @@ impl Mempool {
             self.quotas.charge_batch(account, &batch);
             self.availability.insert(id);
         }
+        self.quotas.charge_owner(context, &batch);
         self.required.remove(&id);
         self.fetcher.remove_batch(&id);
         self.store.write_batch(context, batch);
@@ -599,16 +632,18 @@ impl Mempool {
             return;
         }
         let would_store = |context: &Context, id: &BatchId, peer, is_offered: bool| {
+            let owner = self.availability.get_owner(id);
             let account = match id.kind {
                 Some(_) => Some(Account::select_for_items(peer, !is_offered)),
-                None => self
-                    .availability
-                    .get_record_signer(id)
-                    .map(Account::Records),
+                None => match owner {
+                    Some(Owner::Node(signer)) => Some(Account::Records(signer)),
+                    _ => None,
+                },
             };
             self.required.contains(id)
                 || self.availability.has_weak_certificate(context, id)
                 || self.availability.is_timely(view, id)
+                    && owner.is_none_or(|owner| self.quotas.has_owner_capacity(context, id, owner))
                     && account.is_none_or(|account| {
                         self.quotas.has_capacity(context.limits(), view, account)
                     })

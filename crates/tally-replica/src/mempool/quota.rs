@@ -1,11 +1,17 @@
-//! Bounds on what one node can make another store or remember before 7 nodes acknowledge it.
+//! Bounds on what one node can make another store or remember.
+//!
+//! A batch counts against its sender until 7 nodes have acknowledged it, and against its [`Owner`] for the
+//! whole round. The first honest node that stores a batch checks both, so a certificate evades neither.
 
 use std::collections::{BTreeMap, HashMap};
 
-use tally_protocol::NodeId;
+use bytes::Bytes;
+use tally_protocol::encoding::{decode_versioned, encode_versioned};
+use tally_protocol::{NodeId, PublicKey, Submission};
 
 use crate::close_view::CloseView;
-use crate::{Batch, BatchId, Limits};
+use crate::context::Context;
+use crate::{Batch, BatchId, Limits, Write};
 
 /// The number of one peer's acknowledgements that are always kept for batches that are neither stored
 /// here nor weakly certified. An origin makes about 20 batches a second, so this is minutes of backlog.
@@ -15,8 +21,53 @@ pub(super) const MAX_UNKNOWN_BATCHES: usize = 8192;
 const MAX_RECORDS_PER_SIGNER: u64 = 4096;
 /// Bookkeeping makes a tiny record or item cost more than its bytes.
 const MIN_ENTRY_SIZE: usize = 1024;
+/// The totals are stored whenever one has grown by this fraction of its limit, which a restart can forget.
+const TOTAL_WRITE_DIVISOR: u64 = 256;
 
-/// Whose quota a batch counts against. Nothing that a malicious node makes an honest one store and
+/// The bytes of one carrier that one node publishes without an origin: about 1,100 bids.
+const CARRIER_ALLOWANCE: usize = 4 << 20;
+
+/// Who pays for a batch. Its id determines that, so all nodes agree.
+#[derive(Clone, Copy)]
+pub(super) enum Owner {
+    /// The signer of a record, or the origin of submissions.
+    Node(NodeId),
+    /// The signer of the only submission, which is complete. No node can derive another such batch from
+    /// it, and all that publish it give it one id, so it crosses each link once.
+    Carrier(PublicKey),
+    /// Nobody, which only a round of format 3 allows.
+    Absent,
+}
+
+impl Owner {
+    pub fn select(batch: &Batch) -> Self {
+        match (batch.origin(), batch.submissions()) {
+            (Some(node), _) => Self::Node(node),
+            (None, [submission]) if submission.is_complete() => {
+                Self::Carrier(submission.header().carrier)
+            }
+            (None, _) => Self::Absent,
+        }
+    }
+}
+
+/// Returns whether a carrier that would pay for `batch` has signed it for this round.
+pub(super) fn has_carrier_signature(context: &Context, batch: &Batch) -> bool {
+    let is_signed = |submission: &Submission| {
+        let header = submission.header();
+        header.round == context.round && header.verify(context.committee(), submission.signature())
+    };
+    !context.has_batch_origins
+        || batch.origin().is_some()
+        || batch.submissions().iter().all(is_signed)
+}
+
+/// The records, if `true`, or else the submissions that one node has signed.
+type TotalKey = (NodeId, bool);
+/// A record in the file of announcements, whose other records have no such start.
+type TotalsRecord = ([u32; 2], BTreeMap<TotalKey, u64>);
+
+/// Whose quota an uncertified batch counts against. Nothing that a malicious node makes an honest one store and
 /// pass on may use up the quota for the honest node's own bids or records.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Account {
@@ -50,42 +101,102 @@ struct Charge {
     amount: usize,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    uncertified_bytes: usize,
-    total_bytes: u64,
-    batch_count: u64,
-}
-
 #[derive(Default)]
 pub(super) struct Quotas {
-    usages: BTreeMap<Account, Usage>,
+    uncertified_bytes: BTreeMap<Account, usize>,
+    total_bytes: BTreeMap<TotalKey, u64>,
+    record_counts: BTreeMap<NodeId, u64>,
+    carrier_bytes: HashMap<PublicKey, usize>,
     charges: HashMap<BatchId, Charge>,
     unknown_batches: BTreeMap<NodeId, Vec<BatchId>>,
 }
 
+fn get_cost(batch: &Batch) -> usize {
+    (batch.size_without_hints()).max(MIN_ENTRY_SIZE * batch.item_count().max(1))
+}
+
 impl Quotas {
+    /// Takes the latest totals among the `records` of earlier runs.
+    pub fn load_totals(&mut self, records: &[Bytes]) {
+        let decode_record = |bytes: &Bytes| decode_versioned::<TotalsRecord>(bytes).ok();
+        let mut records = records.iter().rev().filter_map(decode_record);
+        if let Some((_, totals)) = records.find(|(prefix, _)| *prefix == [0, 0]) {
+            self.total_bytes = totals;
+        }
+    }
+
+    /// Returns the cost of the stored records, or submissions, of `origin` in this round.
+    pub fn get_total(&self, origin: NodeId, is_record: bool) -> u64 {
+        self.total_bytes
+            .get(&(origin, is_record))
+            .copied()
+            .unwrap_or(0)
+    }
+
+    /// Returns whether `owner` may store batch `id` in this round without a certificate.
+    pub fn has_owner_capacity(&self, context: &Context, id: &BatchId, owner: Owner) -> bool {
+        let (limits, is_record) = (context.limits(), id.kind.is_none());
+        if !is_record && !context.has_batch_origins {
+            return !matches!(owner, Owner::Node(_));
+        }
+        let origin = match owner {
+            Owner::Node(origin) => origin,
+            // Every node can use the allowance before it hears of the others' batches.
+            Owner::Carrier(key) => {
+                let limit = context.committee().nodes().len() * CARRIER_ALLOWANCE;
+                return context.carrier_keys.contains(&key) && self.get_carrier_total(&key) < limit;
+            }
+            Owner::Absent => return false,
+        };
+        let record_count = self.record_counts.get(&origin).copied().unwrap_or(0);
+        self.get_total(origin, is_record) < limits.max_origin_bytes
+            && (record_count < MAX_RECORDS_PER_SIGNER || !is_record)
+    }
+
+    fn get_carrier_total(&self, key: &PublicKey) -> usize {
+        self.carrier_bytes.get(key).copied().unwrap_or(0)
+    }
+
+    /// Returns whether this node may publish `batch` at its carrier's expense.
+    pub fn is_within_allowance(&self, batch: &Batch) -> bool {
+        matches!(Owner::select(batch), Owner::Carrier(key)
+            if self.get_carrier_total(&key) + get_cost(batch) <= CARRIER_ALLOWANCE)
+    }
+
+    /// Counts a `batch` that is being stored, whatever its acknowledgements, against its owner.
+    pub fn charge_owner(&mut self, context: &mut Context, batch: &Batch) {
+        let (origin, is_record) = match Owner::select(batch) {
+            Owner::Node(origin) => (origin, batch.record().is_some()),
+            Owner::Carrier(key) if context.carrier_keys.contains(&key) => {
+                return *self.carrier_bytes.entry(key).or_default() += get_cost(batch);
+            }
+            Owner::Carrier(_) | Owner::Absent => return,
+        };
+        *self.record_counts.entry(origin).or_default() += u64::from(is_record);
+        let step = (context.limits().max_origin_bytes / TOTAL_WRITE_DIVISOR).max(1);
+        let total = self.total_bytes.entry((origin, is_record)).or_default();
+        let step_count = *total / step;
+        *total += get_cost(batch) as u64;
+        if *total / step > step_count {
+            let record: TotalsRecord = ([0, 0], self.total_bytes.clone());
+            context.write(Write::Announcements(encode_versioned(&record).into()));
+        }
+    }
+
     /// Returns whether `account` may store another batch.
     ///
     /// Nodes can fill their quotas with different batches of an origin, so that none gets a weak
-    /// certificate. So once admission has ended, only the total limits the submissions.
+    /// certificate. So once admission has ended, only the origin's total limits the submissions.
     pub fn has_capacity(&self, limits: &Limits, view: &CloseView, account: Account) -> bool {
         let is_record = matches!(account, Account::Records(_));
-        let usage = self.usages.get(&account).copied().unwrap_or_default();
-        (usage.uncertified_bytes < limits.max_uncertified_bytes
-            || !is_record && view.admission.is_none())
-            && usage.total_bytes < limits.max_origin_bytes
-            && (usage.batch_count < MAX_RECORDS_PER_SIGNER || !is_record)
+        let byte_count = self.uncertified_bytes.get(&account).copied().unwrap_or(0);
+        byte_count < limits.max_uncertified_bytes || !is_record && view.admission.is_none()
     }
 
     pub fn charge_batch(&mut self, account: Account, batch: &Batch) {
         self.release(&batch.id());
-        let min_amount = MIN_ENTRY_SIZE * batch.item_count().max(1);
-        let amount = batch.bytes().len().max(min_amount);
-        let usage = self.usages.entry(account).or_default();
-        usage.uncertified_bytes += amount;
-        usage.total_bytes += amount as u64;
-        usage.batch_count += 1;
+        let amount = get_cost(batch).max(batch.bytes().len());
+        *self.uncertified_bytes.entry(account).or_default() += amount;
         self.charges.insert(batch.id(), Charge { account, amount });
     }
 
@@ -110,7 +221,7 @@ impl Quotas {
     /// Stops counting batch `id` as uncertified.
     pub fn release(&mut self, id: &BatchId) {
         if let Some(Charge { account, amount }) = self.charges.remove(id) {
-            self.usages.entry(account).or_default().uncertified_bytes -= amount;
+            *self.uncertified_bytes.entry(account).or_default() -= amount;
         }
     }
 }
@@ -133,15 +244,18 @@ mod tests {
     #[test]
     fn fetched_empty_items_use_up_only_the_quota_for_fetches() {
         let limits = Limits {
-            max_origin_bytes: 100 << 10,
+            max_uncertified_bytes: 100 << 10,
             ..Limits::default()
         };
         let (mut quotas, batch) = (Quotas::default(), create_batch(100));
         let [sent, fetched] =
             [false, true].map(|is_fetched| Account::select(&batch, NodeId(2), is_fetched));
         quotas.charge_batch(fetched, &batch);
-        quotas.release(&batch.id());
-        assert!(!quotas.has_capacity(&limits, &CloseView::default(), fetched));
-        assert!(quotas.has_capacity(&limits, &CloseView::default(), sent));
+        let view = CloseView {
+            admission: Some((ItemKind::Bid, std::time::Duration::MAX)),
+            ..CloseView::default()
+        };
+        assert!(!quotas.has_capacity(&limits, &view, fetched));
+        assert!(quotas.has_capacity(&limits, &view, sent));
     }
 }

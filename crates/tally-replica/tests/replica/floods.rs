@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Motion, NodeSet, Proposal, Record, RecordBody, SignedProposal};
-use tally_replica::{Batch, Limits, Message, StoredState, Write};
+use tally_replica::{Batch, Block, Limits, Message, StoredState, VoteKind, Write};
 
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
 
@@ -120,25 +120,47 @@ fn burst_of_commit_requests_gets_the_first_and_the_latest_answered() {
 }
 
 /// The node's own acknowledgement completes each weak certificate, which frees the sender's quota.
+/// A batch that had a certificate on arrival counts against its origin too.
 #[test]
-#[should_panic(expected = "known issue: six nodes get any number of bytes stored")]
-fn known_issue_six_peers_exceed_their_quotas() {
-    const QUOTA: usize = 10_000;
+fn certificates_do_not_renew_an_origins_quota() {
+    const QUOTA: u64 = 50_000;
     let limits = Limits {
-        max_uncertified_bytes: QUOTA,
+        max_origin_bytes: QUOTA,
         ..Limits::default()
     };
-    let mut node = Harness::new(limits, StoredState::default());
-    let mut stored_size = 0;
-    for size in QUOTA / 2..QUOTA / 2 + 100 {
-        let batch = node.create_batch(2, size);
-        node.acknowledge(2..=7, batch.id());
-        node.receive(2, Message::Batch(batch.clone()));
+    let mut node = Harness::new(limits.clone(), StoredState::default());
+    let is_stored = |node: &mut Harness, origin, last_signer, size| {
+        let batch = node.create_batch(origin, size);
+        node.acknowledge(2..=last_signer, batch.id());
+        node.receive(origin, Message::Batch(batch.clone()));
         node.advance_time(100);
-        stored_size += size * usize::from(node.has_stored(batch.id()));
-    }
+        node.has_stored(batch.id())
+    };
+    assert!((5_000..5_010).all(|size| is_stored(&mut node, 2, 8, size)));
+    assert!(!is_stored(&mut node, 2, 7, 4_000));
+
+    let get_record = |write: &Write| match write {
+        Write::Announcements(bytes) => Some(bytes.clone()),
+        _ => None,
+    };
+    let stored = StoredState {
+        announcements: node.writes.iter().filter_map(get_record).collect(),
+        ..StoredState::default()
+    };
+    let mut restarted = Harness::new(limits, stored);
+    assert!(!is_stored(&mut restarted, 2, 7, 4_000));
+    assert!(is_stored(&mut restarted, 3, 7, 4_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a leader can pad a block with repeated ids")]
+fn known_issue_ignored_ids_of_blocks_stay_in_memory() {
+    let (mut node, parent) = Harness::start_voting();
+    let id = node.create_batch(2, 1).id();
+    node.acknowledge(2..=15, id);
+    let block = node.propose(6, 3, parent, vec![id; Block::MAX_BATCHES]);
     assert!(
-        stored_size <= 6 * QUOTA,
-        "known issue: six nodes get any number of bytes stored: {stored_size}"
+        node.get_votes(3, VoteKind::Prevote) != [Some(block)],
+        "known issue: a leader can pad a block with repeated ids"
     );
 }

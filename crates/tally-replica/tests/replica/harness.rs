@@ -41,6 +41,7 @@ pub struct Harness {
     pub sent_stored: Vec<(NodeId, BatchId, bool)>,
     /// The jobs that the replica has started. Only a test finishes them.
     pub jobs: Vec<Job>,
+    pub paused_peers: NodeSet,
     pub responses: Vec<Result<Answers, ApiError>>,
 }
 
@@ -82,6 +83,7 @@ impl Harness {
             addressed: Vec::new(),
             sent_stored: Vec::new(),
             jobs: Vec::new(),
+            paused_peers: NodeSet::default(),
             responses: Vec::new(),
         };
         harness.poll();
@@ -112,6 +114,7 @@ impl Harness {
                         with_hints,
                     } => self.sent_stored.push((peer, id, with_hints)),
                     Action::Write(write) => self.writes.push(write),
+                    Action::PauseBulkReads { peer, .. } => _ = self.paused_peers.insert(peer),
                     Action::Run(job) => self.jobs.push(job),
                     Action::Respond(_, response) => self.responses.push(response),
                     _ => {}
@@ -187,10 +190,13 @@ impl Harness {
             ROUND,
             &items,
         );
-        Arc::new(Batch::from_submissions(
-            ItemKind::Bid,
-            vec![submission.expect("one item is within the limits")],
-        ))
+        self.sign_batch(2, submission.expect("one item is within the limits"))
+    }
+
+    /// Returns `submission` as a batch of node `origin`.
+    pub fn sign_batch(&self, origin: u8, submission: Submission) -> Arc<Batch> {
+        let batch = Batch::from_submissions(submission.header().kind, vec![submission]);
+        Arc::new(batch.sign_origin(ROUND, |statement| self.sign(origin, statement)))
     }
 
     pub fn has_stored(&self, id: BatchId) -> bool {

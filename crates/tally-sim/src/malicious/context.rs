@@ -88,11 +88,20 @@ impl Context<'_> {
             self.round,
             &[item],
         );
-        Batch::from_submissions(ItemKind::Bid, submission.into_iter().collect())
+        self.sign_batch(Batch::from_submissions(
+            ItemKind::Bid,
+            submission.into_iter().collect(),
+        ))
     }
 
-    /// Sends and acknowledges `batch`.
+    /// Returns `batch` with this node as its origin.
+    pub(super) fn sign_batch(&self, batch: Batch) -> Batch {
+        batch.sign_origin(self.round, |statement| self.sign(statement))
+    }
+
+    /// Signs, sends and acknowledges `batch`.
     pub(super) fn publish_batch(&mut self, recipients: NodeSet, batch: Batch) {
+        let batch = self.sign_batch(batch);
         let id = batch.id();
         self.send_forgery(recipients, Message::Batch(Arc::new(batch)));
         self.acknowledge_batches(recipients, vec![id]);

@@ -18,6 +18,7 @@ impl Behaviour for LateBidInjection {
     fn answer_request(&mut self, context: &mut Context, request: &Request) -> Option<Answers> {
         if let Request::Submit(submission) = request {
             let batch = Batch::from_submissions(submission.header().kind, vec![submission.clone()]);
+            let batch = context.sign_batch(batch);
             self.injected_batches.insert(batch.id());
             context.publish_batch(context.peers(), batch);
         }

@@ -1,50 +1,27 @@
 //! Overwrites random bytes of its messages with extreme values, signs the result where it can, and
 //! replays old messages. This looks for panics and stalls that no specific attack aims at.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use tally_protocol::{ItemKind, NodeSet, Timestamp};
+use tally_protocol::NodeSet;
 use tally_replica::{Batch, ConsensusMessage, Envelope, Message};
 
 use super::{Behaviour, Context};
 
 const MAX_REPLAYED_MESSAGES: usize = 64;
-/// A mutated batch is mutated again whenever it is served, so their number grows exponentially. With more
-/// than `MAX_FLOODED_PEERS`, reaching the quotas takes too long to simulate. A node then mutates this many
-/// batches of each kind at any rate, and further ones at `MUTATION_INTERVAL`.
-const UNPACED_MUTATION_COUNT: usize = 256;
-const MUTATION_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_FLOODED_PEERS: usize = 9;
 
 #[derive(Default)]
 pub(super) struct MutatedMessages {
     sent_messages: Vec<Message>,
-    /// For each kind of batch, the number of mutations and the time of the last.
-    batch_mutations: BTreeMap<Option<ItemKind>, (usize, Timestamp)>,
 }
 
 impl Behaviour for MutatedMessages {
     fn send_message(&mut self, context: &mut Context, recipients: NodeSet, message: Message) {
-        let mutations = match &message {
-            Message::Batch(batch) if context.peers().len() > MAX_FLOODED_PEERS => {
-                Some(self.batch_mutations.entry(batch.id().kind).or_default())
-            }
-            _ => None,
-        };
-        let is_exempt = mutations.as_deref().is_some_and(|(count, time)| {
-            *count >= UNPACED_MUTATION_COUNT && context.wall_time < *time + MUTATION_INTERVAL
-        });
-        if !is_exempt
-            && context.random.random_bool(0.3)
+        if context.random.random_bool(0.3)
             && let Some(mutated) = mutate_message(context, message.clone())
         {
-            if let Some((count, time)) = mutations {
-                (*count, *time) = (*count + 1, context.wall_time);
-            }
             let mutated = sign_again(context, mutated);
             context.send_forgery(recipients, mutated);
         }
@@ -93,12 +70,12 @@ fn sign_again(context: &Context, message: Message) -> Message {
         Message::Acknowledge(signed) => {
             Message::Acknowledge(Arc::new(context.sign(signed.statement.clone())))
         }
-        Message::Batch(batch) => match batch.record() {
-            Some(record) => Message::Batch(Arc::new(Batch::from_record(
-                context.sign(record.statement.clone()),
-            ))),
-            None => Message::Batch(batch),
-        },
+        Message::Batch(batch) => Message::Batch(Arc::new(match batch.record() {
+            Some(record) => Batch::from_record(context.sign(record.statement.clone())),
+            None => {
+                context.sign_batch(Batch::parse(batch.bytes().clone()).expect("it was decoded"))
+            }
+        })),
         message => message,
     }
 }
