@@ -17,10 +17,9 @@ A model found these while testing `carrier preview`. Each exited with 0.
 which they can only refuse (`text_box_never_sets_the_currency_of_a_lane`). The check of other worksheets was also off if the table listed the lane without a price, and a statement needed the word `in`
 (`other_worksheet_is_checked_for_unpriced_lanes_and_short_statements`).
 
-**Still open:** a row's note with further words or a condition, and `per mile` outside the column's title (`known_issue_note_with_further_words_is_refused`). The same tester saw needless errors for
-the title `Bids and decoys`, `J` under `Rep`, `Per Mike do not bid below 1500`, and a worksheet of dropped lanes with miles.
+The same tester's other finds led to the rules for [unknown words](bug-exclusions-in-unknown-words.md) and [ambiguous separators](bug-ambiguous-separators-were-guessed.md).
 
-**Not covered:** `Currency` and `CAD` in two cells of another worksheet, a column that is narrower than the default, a rounding rule in an `x14` extension, and carriers or lanes on a worksheet without the header.
+**Not covered:** a column that is narrower than the default, a rounding rule in an `x14` extension, and carriers or lanes on a worksheet without the header.
 
 Tests: `priced_row_that_is_marked_as_a_decoy_is_refused`, `rate_per_mile_is_not_read_as_thousands`, `digits_that_a_rule_or_the_width_can_hide_are_refused`,
 `other_worksheet_or_text_box_cannot_hide_a_price_or_a_currency`, `exclusion_can_name_only_a_period_or_start_with_its_source`, `row_with_a_point_for_its_delimiter_is_refused`.

@@ -14,6 +14,6 @@ Matching single words refuses `Fuel included: N` and `Quote no.`, so the whole p
 
 The words are English, so `nein` under `Mitfahren` was bid. Now a column with an unknown title is an error if its answers differ between rows and one of them is in another language. A lane sheet is exempt, since it publishes such a column as a detail. `differing_answers_in_another_language_need_a_known_title` shows it.
 
-**Still open:** an unknown title above `x` marks or English answers, and a subtitle in another language. These have the form of `Bonded` and `Southeast`, so only a dictionary could tell them apart. `known_issue_marks_under_an_unknown_title_are_refused` shows it.
+Marks and answers under other unknown titles [are now refused too](bug-exclusions-in-unknown-words.md).
 
 Tests: those of `tests/sheets/exclusions.rs`.

@@ -63,6 +63,11 @@ impl<'a> Row<'a> {
         self.row.number
     }
 
+    /// The number of fields in a CSV record, including blank ones.
+    pub(crate) fn field_count(&self) -> u32 {
+        self.row.field_count
+    }
+
     /// Returns whether the row or `column` is hidden, which includes rows that a filter leaves out.
     pub(crate) fn is_hidden(&self, column: Column) -> bool {
         self.row.is_hidden

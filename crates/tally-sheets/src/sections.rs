@@ -62,6 +62,16 @@ fn is_period(text: &str, words: &str) -> bool {
         .any(|part| split_words(part).all(is_known) && has_word(part, words) && !is_number(part))
 }
 
+/// Returns whether `text` is only a time before now, such as `Two weeks ago` or `Yesterday's rates`.
+fn is_relative_past(text: &str) -> bool {
+    has_word(text, "ago yesterday earlier before")
+        && is_period(
+            text,
+            "ago yesterday earlier before a one two three four days months years",
+        )
+        && !(has_word(text, "before") && has_digit(text))
+}
+
 /// Returns whether a part of `text` names other amounts than prices, as `Operating costs per lane` does.
 fn has_other_amounts(text: &str) -> bool {
     split_parts(text).any(|part| {
@@ -296,6 +306,7 @@ impl<'a> Sections<'a> {
         if !ids.is_empty()
             && !self.exclusion.has_excluding_clause(&phrase)
             && !self.is_conditional_exclusion(&phrase)
+            && !self.exclusion.has_excluding_statement(&phrase)
         {
             ids.clear();
         }
@@ -324,7 +335,9 @@ impl<'a> Sections<'a> {
 
     /// Returns whether `text` starts another table, and whether it excludes rows.
     fn classify_heading(&self, text: &str, is_title: bool, can_name_amounts: bool) -> (bool, bool) {
-        let is_past = is_past_period(text) || is_period(text, PAST_WORDS);
+        let is_past = is_past_period(text)
+            || is_period(text, PAST_WORDS)
+            || !is_title && is_relative_past(text);
         if is_title {
             return (
                 is_past,
@@ -335,7 +348,12 @@ impl<'a> Sections<'a> {
             is_past || (can_name_amounts && has_other_amounts(text)),
             self.exclusion.classify_phrase(text) == Some(false)
                 || (self.exclusion.has_excluding_clause(text) && !is_legend(text))
-                || self.is_conditional_exclusion(text),
+                || self.is_conditional_exclusion(text)
+                || ((self.exclusion.has_excluding_statement(text)
+                    || self.exclusion.is_withholding_subtitle(text))
+                    && !has_word(text, LEGEND_WORDS)
+                    && !has_word(text, ENTRY_WORDS)
+                    && !is_legend(text)),
         )
     }
 

@@ -88,16 +88,24 @@ impl StatedCurrencies {
         let list_cells = |grid: &'a Grid| grid.rows.iter().flat_map(|row| &row.cells);
         let term_grids =
             (table.other_grids.iter()).filter(|grid| !list_cells(grid).any(Cell::is_amount));
-        let texts = term_grids.flat_map(list_cells).filter_map(Cell::as_text);
+        // A label and its value, such as `Currency` and `CAD`, are one statement.
+        let texts = term_grids
+            .flat_map(|grid| &grid.rows)
+            .flat_map(|row| match &row.cells[..] {
+                [label, value] => vec![format!(
+                    "{}: {}",
+                    label.as_text().unwrap_or_default(),
+                    value.as_text().unwrap_or_default()
+                )],
+                cells => (cells.iter().filter_map(Cell::as_text).map(str::to_owned)).collect(),
+            });
         // Such a text may be about something else. It can refuse a price, but must not set a lane's currency.
         let is_price_sheet = amount_columns
             .iter()
             .any(|column| column.name == crate::prices::PRICE.name);
-        for text in
-            (table.box_texts.iter().map(String::as_str).chain(texts)).take(MAX_OUTSIDE_TEXT_COUNT)
-        {
-            if is_price_sheet && (has_word(text, AMOUNT_WORDS) || has_word(text, "currency")) {
-                stated.add_text(text, false, None);
+        for text in (table.box_texts.iter().cloned().chain(texts)).take(MAX_OUTSIDE_TEXT_COUNT) {
+            if is_price_sheet && (has_word(&text, AMOUNT_WORDS) || has_word(&text, "currency")) {
+                stated.add_text(&text, false, None);
             }
         }
         stated.in_header = std::mem::take(&mut stated.pending);

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use super::marks::has_known_subject;
 use super::titles::{NOUN_WORDS, Polarity, has_unit};
 use super::{
-    Exclusion, FOREIGN_NO_WORDS, FOREIGN_YES_WORDS, NEGATIONS, NO_WORDS, YES_WORDS,
-    has_other_subject, is_among,
+    Exclusion, FOREIGN_NO_WORDS, FOREIGN_YES_WORDS, NEGATIONS, NO_WORDS, YES_WORDS, is_among,
 };
 use crate::grid::{Cell, CellFault, Content};
 use crate::header::Header;
@@ -114,7 +114,7 @@ fn find_foreign_column<'a>(table: &Table, headers: &[&'a Header]) -> Option<&'a 
 }
 
 /// Returns whether `cell` holds only a dash or a word such as `n/a`.
-fn is_placeholder(cell: &Cell) -> bool {
+pub(super) fn is_placeholder(cell: &Cell) -> bool {
     cell.as_text().is_some_and(|text| {
         text.trim_matches(['-', '–', '—']).is_empty() || is_among(text, "na none null never")
     })
@@ -216,7 +216,7 @@ impl<'a> ExclusionChecker<'a> {
             !(exclusion.has_details
                 || flag_columns.contains_key(&header.column_index)
                 || header.is_reference()
-                || has_other_subject(&header.title))
+                || has_known_subject(&header.title))
         });
         let is_total = |row: &Row| row.list_texts().next().is_some_and(is_total_label);
         for cell in table
@@ -245,6 +245,11 @@ impl<'a> ExclusionChecker<'a> {
             flag_columns,
             foreign_column: find_foreign_column(table, &headers),
         }
+    }
+
+    /// Returns whether the title of a column says what its answers do to a row.
+    pub fn has_flag_column(&self, column_index: u32) -> bool {
+        self.flag_columns.contains_key(&column_index)
     }
 
     /// In a column of answers, a row counts only if its own clearly lets it.
@@ -299,7 +304,8 @@ impl<'a> ExclusionChecker<'a> {
         text.contains(char::is_alphabetic)
             && ((self.exclusion.is_outdated(text) && is_about_row())
                 || ((self.exclusion.is_specific(text) || is_about_row())
-                    && self.exclusion.has_excluding_clause(text)))
+                    && self.exclusion.has_excluding_clause(text))
+                || (is_about_row() && self.exclusion.has_excluding_statement(text)))
     }
 
     fn create_error(&self, row: Row, header: Option<&Header>, column_index: u32) -> SheetError {

@@ -5,11 +5,14 @@
 //! `Lanes we will not bid` decide about rows, and `Fuel included` does not.
 
 mod columns;
+mod marks;
+mod statements;
 mod titles;
 
 use std::sync::{LazyLock, OnceLock};
 
 pub(crate) use self::columns::ExclusionChecker;
+pub(crate) use self::marks::MarkFinder;
 use crate::currency::OTHER_CHARGE_WORDS;
 use crate::words::{WordMap, has_digit, has_word, is_listed, normalize_name, split_words};
 
@@ -17,7 +20,7 @@ const FILLER_WORDS: &str = "lane lanes row rows carrier carriers route routes th
 /// The word `t` is the end of `don't`.
 const NEGATIONS: &str = "no not non never dont cannot t unable";
 const INCLUDING_WORDS: &str = "include included including incl inclusion active use used using keep enable enabled select selected valid approve approved confirm confirmed ok go want wanted needed opt scope inclure incluir actif activo aktiv";
-const EXCLUDING_WORDS: &str = "exclude excluded exclusion exclusions excl inactive skip skipped omit omitted ignore ignored remove removed delete deleted dropped withdraw withdrawn cancel cancelled canceled void disable disabled hold paused suspend suspended leaveout optout draft backup exclure excluir";
+const EXCLUDING_WORDS: &str = "exclude excluded exclusion exclusions excl inactive skip skipped omit omitted ignore ignored remove removed delete deleted dropped withdraw withdrawn cancel cancelled canceled void disable disabled hold paused suspend suspended leaveout leaveoff takeout takeoff holdoff holdback withhold withheld disregard scratch scratched unused parked outscope optout draft backup exclure excluir";
 /// These words can also introduce what a price leaves out, as in `Excl. VAT`.
 const LABEL_WORDS: &str = "excl exclusion exclusions";
 const OTHER_SUBJECT_WORDS: &str = "hazmat team tarp tarps trailer reefer liftgate weekend weekends loading unloading assist stops";
@@ -38,6 +41,10 @@ pub(crate) struct Exclusion {
     excluding_words: &'static str,
     /// Words that exclude a row anywhere in a value.
     decisive_words: &'static str,
+    /// Words that exclude a row anywhere in a note, unless they are negated or have another subject.
+    unambiguous_words: &'static str,
+    /// Verbs whose negation does so.
+    negatable_words: &'static str,
     /// Only a phrase with one of these parts is about the row in a column or after a clause with
     /// another subject. `Fuel: not included` is not.
     specific_stems: &'static str,
@@ -59,18 +66,20 @@ pub(crate) struct Exclusion {
 
 /// A row with a price is no decoy, so that word contradicts it too.
 pub(crate) static PRICE_EXCLUSION: Exclusion = create_price_exclusion(
-    "decline declined declining dnb pass passed rejected nocapacity decoy decoys",
+    "decline declined declining dnb pass passed reject rejected nocapacity decoy decoys",
 );
 pub(crate) static DECOY_EXCLUSION: Exclusion =
-    create_price_exclusion("decline declined declining dnb pass passed rejected nocapacity");
+    create_price_exclusion("decline declined declining dnb pass passed reject rejected nocapacity");
 
 const fn create_price_exclusion(excluding_words: &'static str) -> Exclusion {
     Exclusion {
         including_words: "bid bids bidding quote quoted quoting offer offered offering submit submitted submitting send participate participating interest interested accept accepted serve served participation available cover anbieten bieten teilnehmen ofertar cotizar participar offrir soumissionner participer",
         excluding_words,
         decisive_words: "",
+        unambiguous_words: "decoy decoys dnb skip skipping skipped withdraw withdrawn withdrawing omit disregard ignore placeholder dummy",
+        negatable_words: "bid bidding quote quoting submit submitting send sending offer offering participate participating interested cover haul serve service submission",
         specific_stems: "bid dnb quot submit declin withdraw skip cancel decoy",
-        outdated_words: "old outdated obsolete superseded expired stale",
+        outdated_words: "old outdated obsolete superseded expired stale wrong incorrect",
         instruction_words: "hold",
         party_words: "customer shipper",
         direction_words: "",
@@ -81,9 +90,11 @@ const fn create_price_exclusion(excluding_words: &'static str) -> Exclusion {
 }
 
 pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
-    including_words: "publish published post listed offer offered tendered bid bidding open",
+    including_words: "publish published post listed offer offered tendered bid bids bidding open",
     excluding_words: "closed discontinued postponed retired",
     decisive_words: "",
+    unambiguous_words: "withdrawn discontinued",
+    negatable_words: "publish published publication tender tendered",
     specific_stems: "cancel active withdraw delete publish skip hold",
     outdated_words: "",
     instruction_words: "hold closed",
@@ -98,6 +109,8 @@ pub(crate) static CARRIER_EXCLUSION: Exclusion = Exclusion {
     including_words: "eligible allow allowed permitted bid bidding authorized authorised qualified compliant",
     excluding_words: "dnu outservice outofservice drop pending closed rejected block",
     decisive_words: "suspended suspendu suspendido inactive inactif inactivo blocked banned barred blacklisted disabled deactivated revoked terminated ineligible expired lapsed",
+    unambiguous_words: "dnu",
+    negatable_words: "use",
     specific_stems: "hold dnu notuse active approved service pending paused removed closed rejected bid",
     outdated_words: "",
     instruction_words: "",
@@ -115,7 +128,7 @@ fn is_among(text: &str, names: &str) -> bool {
         .any(|name| normalize_name(text).eq(name.chars()))
 }
 
-fn has_other_subject(text: &str) -> bool {
+pub(crate) fn has_other_subject(text: &str) -> bool {
     has_word(text, OTHER_CHARGE_WORDS) || has_word(text, OTHER_SUBJECT_WORDS)
 }
 
@@ -168,6 +181,9 @@ impl Exclusion {
     /// Returns whether the whole of `phrase` includes rows, or `None` if it is about something else.
     pub fn classify_phrase(&self, phrase: &str) -> Option<bool> {
         let (mut words, mut negation_index, mut previous) = (Vec::new(), None, "");
+        if statements::lists_bids_and_decoys(phrase) {
+            return None;
+        }
         let mut rest = split_words(phrase).take(MAX_WORD_COUNT).peekable();
         while let Some(word) = rest.next() {
             // In `Quote no.` and `Bid no 17`, the word stands for `number`. In `Bid: no` it does not.
@@ -231,6 +247,9 @@ impl Exclusion {
     }
 
     fn is_excluding_clause(&self, clause: &str) -> bool {
+        if statements::has_price_limit(clause) {
+            return false;
+        }
         // `Per Mike do not bid` starts with its source.
         let has_source = split_words(clause)
             .take(2)
@@ -265,6 +284,9 @@ impl Exclusion {
     /// Returns whether a clause of `text` excludes rows, as in `Southeast (do not bid)` or
     /// `not bidding until March`.
     pub fn has_excluding_clause(&self, text: &str) -> bool {
+        if statements::lists_bids_and_decoys(text) {
+            return false;
+        }
         let mut clauses = text
             .split(['(', ')', '[', ']', ',', ';', ':', '.', '–', '—', '\n'])
             .flat_map(|part| part.split(" - "))

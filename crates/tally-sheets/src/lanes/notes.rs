@@ -10,6 +10,17 @@ use crate::stated_currency::StatedCurrencies;
 use crate::table::is_total_label;
 use crate::{Currency, Errors, Row, Table};
 
+/// Returns whether the origin and the destination of `row` are two texts.
+fn has_route(row: Row) -> bool {
+    [ORIGIN, DESTINATION].into_iter().all(|column| {
+        (row.find_cell(column)).is_some_and(|cell| {
+            !cell.is_merged_left
+                && !cell.is_amount()
+                && cell.as_text().is_some_and(|text| !text.ends_with(':'))
+        })
+    })
+}
+
 /// Returns whether `row` has most of a lane in the table's columns.
 fn has_aligned_lane(row: Row) -> bool {
     let find_cell = |column| row.find_cell(column).filter(|cell| !cell.is_merged_left);
@@ -22,11 +33,15 @@ fn has_aligned_lane(row: Row) -> bool {
         .filter_map(find_cell);
     // In a title, labels alternate with their values.
     let is_title = matches!([ORIGIN, DESTINATION].map(find_cell), [Some(first), Some(second)] if is_number(&first) != is_number(&second));
-    !is_title && texts.count() >= 2 && numbers.filter(is_number).count() >= 2
+    let (text_count, number_count) = (texts.count(), numbers.filter(is_number).count());
+    !is_title
+        && text_count >= 2
+        && (number_count >= 2 || has_route(row) && text_count == 3 && number_count == 1)
 }
 
 /// Returns whether `row` has the values of a lane in any columns, or with another delimiter.
 fn has_lane_values(row: Row, is_id: impl Fn(&str) -> bool) -> bool {
+    const MAX_WORD_COUNT: usize = 40;
     let mut fields = list_fields(row.list_cells());
     fields.retain(|field| !field.text.is_empty());
     let are_amounts = Vec::from_iter(fields.iter().map(|field| is_amount(&field.text)));
@@ -39,7 +54,11 @@ fn has_lane_values(row: Row, is_id: impl Fn(&str) -> bool) -> bool {
         .iter()
         .take_while(|field| field.offset == 0 && field.column_index == fields[0].column_index)
         .any(|field| is_id(&field.text));
-    is_record || (has_id && fields.len() > 1)
+    let is_spaced = |text: &str| {
+        let mut words = text.split_whitespace().take(MAX_WORD_COUNT);
+        words.next().is_some_and(&is_id) && words.filter(|word| is_amount(word)).count() >= 3
+    };
+    is_record || (has_id && fields.len() > 1) || fields.iter().any(|field| is_spaced(&field.text))
 }
 
 /// Returns the text before the first digit, if it is the same in all ids of `table`.
@@ -61,7 +80,8 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
         let is_total = row
             .list_texts()
             .next()
-            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text));
+            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text))
+            && !has_route(row);
         if row.number() != table.header_number()
             && !is_total
             && (has_aligned_lane(row) || has_lane_values(row, is_id))

@@ -5,6 +5,7 @@ mod comparison;
 mod download;
 mod echo;
 mod finder;
+mod notation;
 mod notes;
 mod route;
 
@@ -18,9 +19,10 @@ pub use self::download::{write_lane_sheet, write_lanes};
 use self::echo::{ECHOED_COLUMNS, EchoChecker};
 use self::finder::LaneFinder;
 pub use self::finder::is_lane_id;
+use self::notation::{CentsFinder, choose_separator, states_rate_per_distance};
 use self::notes::{NoteReader, Notes};
 use crate::currency::Relevance;
-use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, PRICE_EXCLUSION};
+use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, MarkFinder, PRICE_EXCLUSION};
 use crate::grid::{Cell, CellFault};
 use crate::lane_columns::{CURRENCY, LANE};
 use crate::money::{parse_amount, split_currency};
@@ -145,15 +147,6 @@ fn is_no_bid(text: &str) -> bool {
         || (name.starts_with("nobid") && !has_digit(text))
 }
 
-/// Returns the only separator with which `text` is a price on the grid of `lane`.
-fn choose_separator(manifest: &Manifest, lane: LaneIndex, text: &str) -> Option<DecimalSeparator> {
-    let mut separators = DecimalSeparator::ALL.into_iter().filter(|separator| {
-        parse_amount(text, Some(*separator))
-            .is_ok_and(|amount| create_offer(manifest, lane, Some(amount.price)).is_ok())
-    });
-    separators.next().filter(|_| separators.next().is_none())
-}
-
 fn check_currency(lane: &Lane, actual: Option<&Currency>) -> Result<(), OfferError> {
     let expected = Currency::from_mark(&lane.currency);
     match actual.filter(|actual| !lane.currency.is_empty() && actual.unify(&expected).is_none()) {
@@ -222,12 +215,16 @@ pub fn read_offers(
         manifest,
         separator: separator.or_else(|| table.detect_separator(&[PRICE])),
         is_per_distance: (table.get_header(PRICE))
-            .is_some_and(|header| echo::classify_basis(&header.title) == Some(true)),
+            .is_some_and(|header| echo::classify_basis(&header.title) == Some(true))
+            || (table.title_rows().chain(notes.rows.iter().copied()))
+                .flat_map(|row| row.list_texts())
+                .any(states_rate_per_distance),
         assumed_currency: None,
         notes: &notes,
         echo_checker: &echo_checker,
     };
-    let mut priced_lanes = HashSet::new();
+    let (mut priced_lanes, mut marks) = (HashSet::new(), MarkFinder::default());
+    let cents_finder = CentsFinder::new(&table);
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
         if errors.is_full() {
@@ -265,8 +262,13 @@ pub fn read_offers(
         }
         if has_price {
             priced_lanes.insert(lane);
+            if !is_decoy(row) {
+                let is_understood = |index| exclusions.has_flag_column(index);
+                marks.add_row(row, echo_checker.list_own_cells(row), is_understood);
+            }
             let mut read_offer = || {
                 echo_checker.check_row(row, terms)?;
+                cents_finder.check_row(manifest, row, lane)?;
                 let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));
                 (own_exclusions.unwrap_or(&exclusions))
                     .check_cells(row, echo_checker.list_own_cells(row))?;
@@ -277,6 +279,7 @@ pub fn read_offers(
     }
     // If the wrong column was read, the errors in its cells would mislead.
     alternatives.finish()?;
+    errors.record(marks.finish());
     note_reader.check_ignored_cells(&notes, &offers, &mut errors);
     note_reader.check_shifted_prices(&echo_checker, &mut errors);
     errors.record(note_reader.check_other_worksheets(|lane| priced_lanes.contains(&lane)));
@@ -303,7 +306,7 @@ fn is_decoy(row: Row) -> bool {
 struct PriceReader<'a> {
     manifest: &'a Manifest,
     separator: Option<DecimalSeparator>,
-    /// Whether the price column's title says so.
+    /// Whether the price column's title, a title or a note says so.
     is_per_distance: bool,
     /// The currency of the earlier prices on lanes for which the exchange named none.
     assumed_currency: Option<Currency>,
@@ -347,7 +350,9 @@ impl PriceReader<'_> {
         );
         // A rate per mile often has three decimal places, so the grid must not turn it into thousands.
         let is_plausible = |separator: &DecimalSeparator| {
-            !self.is_per_distance
+            let mut remarks =
+                (self.echo_checker.list_own_cells(row)).filter_map(|(_, cell)| cell.as_text());
+            !(self.is_per_distance || remarks.any(states_rate_per_distance))
                 || text.is_some_and(|text| {
                     text.contains(',') == (*separator == DecimalSeparator::Comma)
                 })

@@ -404,12 +404,39 @@ fn bracketed_line_directly_below_a_subtitle_does_not_end_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a title in another language above marks is not recognized")]
-fn known_issue_marks_under_an_unknown_title_are_refused() {
-    assert_eq!(read_column("Bonded", ["x", ""]), Ok(2));
+fn marks_or_answers_on_some_priced_rows_need_a_known_subject() {
+    for (title, marks) in [
+        ("Mitfahren", ["x", ""]),
+        ("Shortlist", ["", "X"]),
+        ("Take it?", ["✓", "-"]),
+        ("Green light", ["✅", "❌"]),
+        ("", ["x", ""]),
+        ("Mitfahren", ["Y", "N"]),
+        ("Proceed?", ["yes", ""]),
+        ("Suppress", ["FALSE", "TRUE"]),
+    ] {
+        assert_error_contains(read_column(title, marks), "marks only some of the priced");
+        assert_eq!(read_column(&format!("{title} reference"), marks), Ok(2));
+    }
+    for title in ["Bonded", "Backhaul", "Team drivers", "Round trip?", "Drop"] {
+        assert_eq!(read_column(title, ["x", ""]), Ok(2), "{title}");
+        assert_eq!(read_column(title, ["Y", "N"]), Ok(2), "{title}");
+    }
+    assert_eq!(read_column("Mitfahren", ["x", "x"]), Ok(2));
+    assert_eq!(read_column("Dock", ["X", "B"]), Ok(2));
+    assert_eq!(read_column("Rep", ["J", ""]), Ok(2));
+    let unpriced = "lane,price,Mitfahren\nCHI-DAL,1850,x\nATL-MIA,,";
+    assert_eq!(count_bids(unpriced), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an exclusion in unknown words is not recognized")]
+fn known_issue_exclusion_in_unknown_words_is_refused() {
+    assert_eq!(read_column("Notes", ["", "over the pass"]), Ok(2));
     assert!(
-        read_column("Mitfahren", ["x", ""]).is_err(),
-        "known issue: a title in another language above marks is not recognized"
+        read_note_rows("Wishful thinking").is_err()
+            && read_column("Notes", ["", "over my dead body"]).is_err(),
+        "known issue: an exclusion in unknown words is not recognized"
     );
 }
 
@@ -445,16 +472,84 @@ fn exclusion_can_name_only_a_period_or_start_with_its_source() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a note that contradicts its row's price is ignored")]
-fn known_issue_note_with_further_words_is_refused() {
-    let rows = [
-        "1850,just a decoy",
-        "1850,skip if no reefer",
-        "$1.850,per mile",
-    ];
-    assert!(
-        rows.iter()
-            .all(|row| count_bids(format!("lane,price,notes\nCHI-DAL,{row}")).is_err()),
-        "known issue: a note that contradicts its row's price is ignored"
+fn exclusion_is_found_among_further_words() {
+    for text in [
+        "just a decoy",
+        "decoy price",
+        "skip if no reefer",
+        "Joe says skip",
+        "probably better to skip for now",
+        "we are not going to bid here",
+        "boss said don't quote it",
+        "no bid unless we get a backhaul",
+        "withdrawn after the call with Ann",
+        "please disregard the rate",
+        "cannot cover in March",
+        "on hold if the truck is sold",
+        "can't do this lane",
+        "not this one",
+        "remove before sending",
+        "placeholder price",
+    ] {
+        assert_error_contains(read_column("Notes", ["", text]).map(|_| text), "cell C3");
+        assert_error_contains(read_note_rows(text).map(|_| text), "below the title");
+    }
+    for text in [
+        "not a decoy",
+        "don't skip",
+        "drivers skip the scale house",
+        "skip tolls via I-80",
+        "no bid last week",
+        "no minimum bid",
+        "Per Mike do not bid below 1500",
+        "don't quote less than $1700",
+        "TONU 150 if cancelled",
+        "cannot cover weekends",
+        "hold at 34F if produce",
+        "don't lose this one",
+        "no deadhead on this lane",
+        "call Skip",
+        "does not cover empty miles",
+        "cannot haul over 44000 lbs",
+        "not interested in backhauls",
+    ] {
+        assert_eq!(read_column("Notes", ["", text]), Ok(2), "{text}");
+    }
+    assert_eq!(read_column("Contact", ["Skip Miller", ""]), Ok(2));
+    assert_error_contains(
+        count_lanes("HEADER,Notes\nL1,x,y,900,5,1,Ann said not to publish before Monday"),
+        "cell G2",
     );
+    assert_error_contains(
+        count_carriers("id,key,Notes\nMC-1,KEY,safety says do not use them again"),
+        "cell C2",
+    );
+}
+
+#[test]
+fn heading_that_names_bids_and_decoys_excludes_nothing() {
+    for text in ["Bids and decoys", "Prices & decoys", "Bids, with decoys"] {
+        let title = format!("{text}\nlane;price\nCHI-DAL;1850");
+        assert_eq!(count_bids(title), Ok(1), "{text}");
+        let subtitle = format!("lane;price\n{text}\nCHI-DAL;1850");
+        assert_eq!(count_bids(subtitle), Ok(1), "{text}");
+    }
+}
+
+#[test]
+fn subtitle_that_denies_or_defers_needs_a_known_subject() {
+    for text in [
+        "Not for submission",
+        "No thanks",
+        "Nicht anbieten",
+        "FYI only",
+        "Pending approval",
+        "Two weeks ago",
+        "Out of scope",
+    ] {
+        assert_error_contains(read_note_rows(text).map(|_| text), "below the title");
+    }
+    for text in ["No touch freight", "Not hazmat", "Non-stop", "Information"] {
+        assert_eq!(read_note_rows(text), Ok(2), "{text}");
+    }
 }

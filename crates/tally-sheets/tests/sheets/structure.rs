@@ -4,6 +4,8 @@ use rust_xlsxwriter::Format;
 use tally_protocol::Price;
 use tally_sheets::{LaneOptions, read_lanes, read_receipts, read_roster, write_lanes};
 
+use tally_protocol::LaneIndex;
+
 use crate::fixture::*;
 
 #[test]
@@ -464,8 +466,107 @@ fn decimal_comma_before_a_further_note_is_refused() {
 
 #[test]
 fn rate_per_mile_is_not_read_as_thousands() {
-    assert_eq!(count_bids("lane,Rate\nCHI-DAL,$1.850"), Ok(1));
-    assert_error_contains(count_bids("lane,Rate per mile\nCHI-DAL,$1.850"), "cell B2");
+    for text in [
+        "lane,Rate per mile\nCHI-DAL,$1.850",
+        "lane,Rate per mile\nCHI-DAL,1.850",
+        "lane,Rate\nCHI-DAL,$1.850",
+        "lane,Rate\nCHI-DAL,US$ 1.850",
+        "All rates per mile\nlane,Rate\nCHI-DAL,1.850",
+        "lane,Rate\nCHI-DAL,1.850\n\nPrices are in $/mi",
+        "lane,Rate,unit\nCHI-DAL,1.850,per mile",
+        "lane;Rate;basis\nCHI-DAL;1,850;USD/km",
+    ] {
+        assert_error_contains(count_bids(text).map(|_| text), "is ambiguous");
+    }
+    for text in [
+        "lane;Rate\nCHI-DAL;1.850",
+        "lane;Rate\nCHI-DAL;1.850 $",
+        "lane;Rate\nCHI-DAL;$1,850",
+        "lane;Rate\nCHI-DAL;$1.850,00",
+        "lane;Rate;notes\nCHI-DAL;1.850;650 km",
+        "lane;Rate;notes\nCHI-DAL;1,850;about $2.10 per mile",
+        "Fuel is billed per mile\nlane;Rate\nCHI-DAL;1,850",
+        "lane;Rate;Cost per mile\nCHI-DAL;1,850;2",
+    ] {
+        assert_eq!(count_bids(text), Ok(1), "{text}");
+    }
+    let mut manifest = create_manifest(&["A"]);
+    assert!(tally_sheets::parse_offer(&manifest, LaneIndex(0), "$1.850", None).is_err());
+    manifest.lanes[0].currency = "CLP".to_owned();
+    assert!(tally_sheets::parse_offer(&manifest, LaneIndex(0), "$1.850", None).is_ok());
+}
+
+#[test]
+fn number_after_a_price_is_refused_if_other_rows_suggest_cents() {
+    let read_rows = |first, second| {
+        count_bids(format!(
+            "lane,price,trucks,notes\nCHI-DAL,{first}\nATL-MIA,{second}"
+        ))
+    };
+    for (first, second) in [
+        ("1850,50", "1900,2"),
+        ("1850,50", "1900,75"),
+        ("1850,37", "1900,12\nDEN-SEA,2000"),
+        ("1850,05", "1900,12"),
+        ("$1850,99,3", "1900,2,"),
+    ] {
+        assert_error_contains(read_rows(first, second), "cell C2: this number may be");
+    }
+    for (first, second) in [
+        ("1850.00,50", "1900,2"),
+        ("1850,50", "1900,12"),
+        ("1850,12", "1900,2"),
+        ("1850,2", "1900,3"),
+        ("1850,50,van", "1900,2,van"),
+        ("1853,50", "1900,2"),
+    ] {
+        assert_eq!(read_rows(first, second), Ok(2), "{first} {second}");
+    }
+}
+
+#[test]
+fn number_after_a_price_is_refused_in_a_column_of_text_or_on_a_fine_grid() {
+    for rows in ["CHI-DAL,1850,5\nATL-MIA,1900,Joe", "CHI-DAL,1850,50"] {
+        assert_error_contains(count_bids(format!("lane,price,contact\n{rows}")), "cell C2");
+    }
+    let mut manifest = create_manifest(&["A"]);
+    let lane = &mut manifest.lanes[0];
+    (lane.min_price, lane.price_step) = ("1".parse().unwrap(), "0.01".parse().unwrap());
+    let result = tally_sheets::read_offers(&manifest, b"lane,price,trucks\nA,2,45", None);
+    assert_error_contains(result, "cell C2");
+}
+
+#[test]
+fn record_is_not_ignored_for_its_separator_or_a_missing_value() {
+    for row in [
+        "ATL-MIA1900",
+        "ATL-MIA，1900",
+        "ATL-MIA->1900",
+        "ATL-MIA_1900",
+    ] {
+        let result = count_bids(format!("lane,price\nCHI-DAL,1850\n{row}"));
+        assert_error_contains(result.map(|_| row), "cell A3");
+    }
+    for template in [
+        "A1,x,y,900,,\nHEADER\nL1,x,y,900,5,1",
+        "HEADER\nL1,x,y,900,5,1\nL2 Reno Tulsa 900 5 1",
+        "HEADER\nL1,x,y,900,5,1\nTotal Foods,x,z,900,,",
+    ] {
+        assert_error_contains(
+            count_lanes(template).map(|_| template),
+            "the values of a lane",
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unquoted decimal comma is taken for a delimiter")]
+fn known_issue_decimal_comma_without_other_evidence_is_refused() {
+    assert!(
+        count_bids("lane,price,trucks\nCHI-DAL,1850,5\nATL-MIA,1900,2").is_err()
+            && count_bids("lane,price,trucks\nCHI-DAL,1850,50").is_err(),
+        "known issue: an unquoted decimal comma is taken for a delimiter"
+    );
 }
 
 #[test]

@@ -275,12 +275,30 @@ fn other_worksheet_is_checked_for_unpriced_lanes_and_short_statements() -> TestR
     for (row, expected) in [
         (["DEN-SEA", "2000"], "row 1 of worksheet"),
         (["All rates CAD", ""], "another worksheet names"),
+        (["Currency", "CAD"], "another worksheet names"),
     ] {
         let mut workbook = rust_xlsxwriter::Workbook::new();
         let table = [["lane", "price"], ["CHI-DAL", "1850"], ["DEN-SEA", ""]];
         workbook.add_worksheet().write_row_matrix(0, 0, table)?;
         workbook.add_worksheet().write_row(0, 0, row)?;
         assert_error_contains(count_bids(workbook.save_to_buffer()?), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price() -> TestResult {
+    for name in ["Not bidding", "Dropped lanes"] {
+        let read_workbook = |lane_id| -> TestResult<_> {
+            let mut workbook = rust_xlsxwriter::Workbook::new();
+            let table = [["lane", "price"], ["CHI-DAL", "1850"]];
+            workbook.add_worksheet().write_row_matrix(0, 0, table)?;
+            let other = workbook.add_worksheet().set_name(name)?;
+            other.write_row_matrix(0, 0, [["Lane", "Miles"], [lane_id, "1320"]])?;
+            Ok(count_bids(workbook.save_to_buffer()?))
+        };
+        assert_eq!(read_workbook("DEN-SEA")?, Ok(1));
+        assert_error_contains(read_workbook("CHI-DAL")?, "seems to exclude");
     }
     Ok(())
 }

@@ -29,7 +29,7 @@ pub(super) struct NoteReader<'a> {
 /// What the notes of a sheet say about its priced rows.
 pub(super) struct Notes<'a> {
     /// The rows below the header that are no lanes, in ascending order.
-    rows: Vec<Row<'a>>,
+    pub rows: Vec<Row<'a>>,
     pub sections: Sections<'a>,
     /// The same for decoys, if the sheet has any.
     pub decoy_sections: Option<Sections<'a>>,

@@ -5,6 +5,7 @@ use std::collections::{HashMap, HashSet};
 use tally_protocol::{LaneIndex, Price};
 
 use super::{NoteReader, Notes};
+use crate::exclusion::PRICE_EXCLUSION;
 use crate::grid::{Cell, GridRow};
 use crate::header::Header;
 use crate::identifiers::split_tokens;
@@ -12,7 +13,7 @@ use crate::ignored::{Field, create_ignored_error, list_fields};
 use crate::money::{is_amount, list_readings};
 use crate::prices::echo::{EchoChecker, find_route_difference};
 use crate::prices::{DECOY, LANE, Offer, PRICE, create_offer, has_price};
-use crate::words::{is_listed, is_year, normalize_name};
+use crate::words::{has_word, is_listed, is_year, normalize_name};
 use crate::{Errors, Row, SheetError};
 
 /// How many lanes of one ignored row are compared with its amounts.
@@ -58,6 +59,17 @@ impl NoteReader<'_> {
             let mut others = fields[..index].iter().chain(&fields[index + 1..]);
             if is_id && others.any(|other| is_price(lane, &other.text, is_number)) {
                 return Some((lane, *column_index));
+            }
+        }
+        // An id and a price can be joined by any characters, or by none.
+        for field in fields {
+            let is_numeric = |character: char| character.is_ascii_digit() || character == '.';
+            let prefix = field.text.trim_end_matches(is_numeric);
+            let id = prefix.trim_end_matches(|character: char| !character.is_alphanumeric());
+            if let Some(lane) = self.find_in_prose(id)
+                && is_price(lane, &field.text[prefix.len()..], true)
+            {
+                return Some((lane, field.column_index));
             }
         }
         let tokens = fields
@@ -187,7 +199,7 @@ impl NoteReader<'_> {
     }
 
     /// Refuses another worksheet that has a valid price and only lanes that are not `is_in_table`.
-    /// One that shares a lane is a table of costs or distances.
+    /// One that shares a lane is a table of costs or distances, unless its name excludes its lanes.
     pub fn check_other_worksheets(
         &self,
         is_in_table: impl Fn(LaneIndex) -> bool,
@@ -203,7 +215,16 @@ impl NoteReader<'_> {
                 let mut prices = fields.iter().flat_map(|field| list_readings(&field.text));
                 prices.any(|price| create_offer(self.manifest, *lane, Some(price)).is_ok())
             };
-            if !Header::from_title(&grid.name).is_reference()
+            if PRICE_EXCLUSION.classify_sheet_title(&grid.name) == Some(false)
+                && !has_word(&grid.name, "decoy decoys exclusions")
+            {
+                if let Some((row, _)) = rows.find(|(_, lane)| is_in_table(*lane)) {
+                    return Err(SheetError::new(format!(
+                        "row {} of worksheet {:?} seems to exclude a lane that has a price; clear the price, or delete that row",
+                        row.number, grid.name
+                    )));
+                }
+            } else if !Header::from_title(&grid.name).is_reference()
                 && !rows.clone().any(|(_, lane)| is_in_table(lane))
                 && let Some((row, _)) = rows.find(has_valid_price)
             {

@@ -1,0 +1,88 @@
+//! Finds a column that can select rows by marks or answers, whatever its title says.
+
+use std::collections::BTreeMap;
+
+use super::columns::is_placeholder;
+use super::has_other_subject;
+use crate::grid::{Cell, Content};
+use crate::header::Header;
+use crate::words::{has_word, is_listed};
+use crate::{Row, SheetError};
+
+const MARKS: &str = "x y yes true ✓ ✔ ☑ ☒ ✅ √";
+const CROSSES: &str = "n no false ✗ ✘ ✖ ❌ ☐";
+/// A title with one of these words names a property of a lane or a price, or a person.
+const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook load unload preload preloaded pickup delivery dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip trip solo teams driver drivers flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered owner new existing won held hauled current core key strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed spot contract customer shipper rep dispatcher contact manager initials";
+
+/// Returns whether the reader knows that `title` is about something other than a selection of rows.
+pub(super) fn has_known_subject(title: &str) -> bool {
+    has_other_subject(title)
+        || has_word(title, PROPERTY_WORDS)
+        || has_word(title, "all") && has_word(title, "in")
+}
+
+/// Counts the marks in the unused columns of the priced rows.
+#[derive(Default)]
+pub(crate) struct MarkFinder<'a> {
+    row_count: usize,
+    /// By column index. It is `None` for a column that has other values or a known subject.
+    columns: BTreeMap<u32, Option<MarkColumn<'a>>>,
+}
+
+struct MarkColumn<'a> {
+    header: Option<&'a Header>,
+    mark_count: usize,
+    cross_count: usize,
+    first_row_number: u32,
+}
+
+impl<'a> MarkFinder<'a> {
+    /// Adds the unused `cells` of `row`. The columns for which `is_understood` holds are checked elsewhere.
+    pub fn add_row(
+        &mut self,
+        row: Row,
+        cells: impl Iterator<Item = (Option<&'a Header>, &'a Cell)>,
+        is_understood: impl Fn(u32) -> bool,
+    ) {
+        self.row_count += 1;
+        for (header, cell) in cells.filter(|(_, cell)| !is_placeholder(cell)) {
+            let entry = self.columns.entry(cell.column_index).or_insert_with(|| {
+                let is_known = is_understood(cell.column_index)
+                    || header.is_some_and(|header| {
+                        header.is_remark() || has_known_subject(&header.title)
+                    });
+                (!is_known).then_some(MarkColumn {
+                    header,
+                    mark_count: 0,
+                    cross_count: 0,
+                    first_row_number: row.number(),
+                })
+            });
+            let text = match cell.content {
+                Content::Boolean(true) => "true",
+                Content::Boolean(false) => "false",
+                _ => (cell.as_text().unwrap_or_default()).trim_end_matches('\u{fe0f}'),
+            };
+            match entry {
+                Some(column) if is_listed(text, MARKS) => column.mark_count += 1,
+                Some(column) if is_listed(text, CROSSES) => column.cross_count += 1,
+                _ => *entry = None,
+            }
+        }
+    }
+
+    /// Fails if a column of marks divides the rows.
+    pub fn finish(self) -> Result<(), SheetError> {
+        for (index, column) in self.columns {
+            if let Some(column) = column
+                && column.mark_count.max(column.cross_count) < self.row_count
+            {
+                let message = "this column marks only some of the priced rows, or has yes and no, so it may include or exclude them; title it \"Include\" or \"Exclude\", or add \"reference\" to its title if it does neither";
+                let row_number =
+                    (column.header).map_or(column.first_row_number, |header| header.row_number);
+                return Err(SheetError::at_cell(row_number, index, message));
+            }
+        }
+        Ok(())
+    }
+}

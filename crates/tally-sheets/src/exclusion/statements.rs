@@ -1,0 +1,142 @@
+//! Finds an exclusion in a note that also has words which the reader does not know.
+
+use super::marks::has_known_subject;
+use super::{Exclusion, MAX_WORD_COUNT, has_other_subject, is_filler, is_negation};
+use crate::words::{has_digit, has_word, is_listed, split_words};
+
+const CONDITION_WORDS: &str = "if unless when while until because since";
+/// These words can stand between a negation and its verb: `not going to bid`.
+const AUXILIARY_WORDS: &str =
+    "want wanted going able plan planning intend worth really actually even ever need";
+/// The negation of one of these words asks for the row: `don't lose this one`.
+const DESIRED_WORDS: &str = "lose miss forget change edit touch lower raise round";
+const LEADING_NEGATIONS: &str = "not no nicht kein keine ne pas nie nao não niet";
+/// A subtitle of these words defers its rows.
+const PROVISIONAL_WORDS: &str = "maybe later pending tentative undecided";
+/// With `only`, these words say that the rows are not to be sent.
+const PRIVATE_WORDS: &str = "fyi internal information informational";
+/// The negation of one of these words states a term: `No minimum`.
+const TERM_WORDS: &str =
+    "minimum minimums change changes notes comments limit limits restrictions volume";
+/// With one of these words, a clause is about an earlier round, a driver's conduct or some days.
+const OTHER_CONTEXT_WORDS: &str = "last previous previously ago formerly driver drivers scale gps app email emails paperwork invoice invoices holidays nights saturdays sundays";
+
+/// Returns whether `text` is only a list such as `Bids and decoys`.
+pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
+    const BID_WORDS: &str = "bids prices rates quotes offers";
+    has_word(text, "decoys")
+        && has_word(text, BID_WORDS)
+        && (has_word(text, "and with plus incl including") || text.contains(['&', '+', '/']))
+        && split_words(text).all(|word| {
+            is_filler(word)
+                || is_listed(word, BID_WORDS)
+                || is_listed(word, "decoys real plus incl including")
+        })
+}
+
+/// Returns whether `clause` names a lowest price, as `do not bid below 1500` does.
+pub(super) fn has_price_limit(clause: &str) -> bool {
+    let mut words = split_words(clause)
+        .take(MAX_WORD_COUNT)
+        .skip_while(|word| !is_listed(word, "below under less lower"))
+        .skip(1);
+    (words.find(|word| !is_listed(word, "than usd cad eur"))).is_some_and(has_digit)
+}
+
+impl Exclusion {
+    /// Returns whether `words[index]` excludes the row, by itself or with a negation before it.
+    fn is_excluding_word(&self, words: &[&str], index: usize) -> bool {
+        let (word, mut earlier) = (words[index], words[..index].iter().rev());
+        let previous = earlier.find(|word| !is_filler(word) && !is_listed(word, AUXILIARY_WORDS));
+        if previous.is_some_and(|word| is_negation(word)) {
+            // `does not cover empty miles` has another object than the row.
+            let rest = &words[index + 1..];
+            let has_other_object = rest.first().is_some_and(|next| {
+                !is_filler(next) && !is_listed(next, "before after there anything again")
+            }) || !is_listed(word, "bid bidding")
+                && has_known_subject(&rest.join(" "));
+            return is_listed(word, self.negatable_words) && !has_other_object;
+        }
+        let is_name = word == "Skip" && index > 0;
+        // These words do not contradict a row whose price is `decoy`.
+        let describes_decoy = is_listed(word, "decoy decoys placeholder dummy")
+            && self.classify_word("decoy").is_none();
+        is_listed(word, self.unambiguous_words) && !is_name && !describes_decoy
+    }
+
+    /// Returns whether `words` deny the row itself, with any verb: `can't do this lane`.
+    fn is_denial(&self, words: &[&str]) -> bool {
+        let has_any = |list| words.iter().any(|word| is_listed(word, list));
+        let is_about_row = has_any("this these")
+            && (words.last())
+                .is_some_and(|last| is_listed(last, "this these one lane lanes row rows"))
+            && !has_any("on for in at with about to of");
+        let is_double_negation = || {
+            let mut decisions = words.iter().map(|word| self.classify_word(word));
+            has_any(DESIRED_WORDS) || decisions.any(|decision| decision == Some(false))
+        };
+        is_about_row
+            && !self.has_details
+            && (is_listed(words[0], "drop")
+                || has_any("not t cannot unable dont wont cant") && !is_double_negation())
+    }
+
+    fn is_excluding_statement(&self, clause: &str) -> bool {
+        let words = split_words(clause).take(MAX_WORD_COUNT);
+        let words = Vec::from_iter(words.take_while(|word| !is_listed(word, CONDITION_WORDS)));
+        let is_command = || match words[..] {
+            [verb, next, ..] if is_listed(next, "before after for from") => {
+                is_listed(verb, "remove delete exclude")
+            }
+            _ => false,
+        };
+        let phrase = words.join(" ");
+        let is_conditional = || {
+            has_word(clause, CONDITION_WORDS)
+                && has_word(&phrase, "hold exclude excluded remove delete pass")
+                && self.is_excluding_clause(&phrase)
+        };
+        ((0..words.len()).any(|index| self.is_excluding_word(&words, index))
+            || self.is_denial(&words)
+            || is_command()
+            || is_conditional())
+            && !has_other_subject(&phrase)
+            && !has_word(&phrase, OTHER_CONTEXT_WORDS)
+            && !has_price_limit(&phrase)
+    }
+
+    /// Returns whether `text` is a short subtitle that denies or defers its rows, and has no subject such as
+    /// `hazmat` that this could be about: `Not for submission`, `Nicht anbieten`, `FYI only`.
+    pub fn is_withholding_subtitle(&self, text: &str) -> bool {
+        const MAX_SUBTITLE_WORD_COUNT: usize = 4;
+        let words = Vec::from_iter(split_words(text).take(MAX_SUBTITLE_WORD_COUNT + 1));
+        if !(1..=MAX_SUBTITLE_WORD_COUNT).contains(&words.len()) || has_digit(text) {
+            return false;
+        }
+        let is_negative = words.len() > 1
+            && is_listed(words[0], LEADING_NEGATIONS)
+            && (words.iter()).all(|word| self.classify_word(word) != Some(false));
+        let is_provisional = (has_word(text, PROVISIONAL_WORDS)
+            || has_word(text, PRIVATE_WORDS) && has_word(text, "only"))
+            && words.iter().all(|word| {
+                let lists = [
+                    PROVISIONAL_WORDS,
+                    PRIVATE_WORDS,
+                    "use approval review decision",
+                ];
+                is_filler(word) || lists.iter().any(|list| is_listed(word, list))
+            });
+        (is_negative || is_provisional) && !has_known_subject(text) && !has_word(text, TERM_WORDS)
+    }
+
+    /// Returns whether a clause of the note `text` has a word that can only exclude its row, whatever
+    /// surrounds it: `just a decoy`, `Joe says skip if no reefer`. The reader cannot evaluate a condition.
+    pub fn has_excluding_statement(&self, text: &str) -> bool {
+        let clauses = text.split(['(', ')', '[', ']', ',', ';', '.', '–', '—', '\n']);
+        !lists_bids_and_decoys(text)
+            && (clauses
+                .flat_map(|part| part.split(" - "))
+                .take(MAX_WORD_COUNT))
+            .any(|clause| self.is_excluding_statement(clause))
+    }
+}

@@ -1,0 +1,29 @@
+# Rows that unknown words excluded were bid
+
+**Open in part.** A model found `just a decoy` and `skip if no reefer` with `carrier preview`. Another then wrote 559 new sheets, and got 102 unexpected results. Of 68 titles above a `Y` and an `N`,
+32 were ignored, such as `Proceed?`, `Ready` and `Suppress`. So were subtitles such as `Not for submission`. Each exited with 0.
+
+**Cause.** The reader ignored whatever it did not understand, and it understood a phrase only if it knew every word.
+
+**Fix.** Where the structure shows that a cell can select rows, the reader must now know that it does not.
+
+| Structure | An error unless |
+|---|---|
+| A column whose marks or answers differ between priced rows | Its title names a known subject, or has `reference` |
+| A short subtitle that starts with a negation, or only defers | It names a known subject |
+| A note with a word that can only exclude, a negated `bid`, or a denial of `this lane` | Its clause is about a charge, an earlier round or a lowest price |
+| A worksheet whose name excludes, and that lists a priced lane | |
+
+An ignored row is also an error if any characters join an id and a valid price, or if it has a lane's route and one of its numbers.
+
+**Cost.** A column of answers about an unlisted subject needs `reference` in its title. A roster keeps the old rule: its columns are about any subject, and a status can be corrected.
+
+**Needless errors** that the first model saw are gone: `Bids and decoys`, `J` under `Rep`, `do not bid below 1500`, and a worksheet of dropped lanes with miles.
+
+**Tests.** `marks_or_answers_on_some_priced_rows_need_a_known_subject`, `exclusion_is_found_among_further_words`, `subtitle_that_denies_or_defers_needs_a_known_subject`,
+`heading_that_names_bids_and_decoys_excludes_nothing`, `worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price`, `record_is_not_ignored_for_its_separator_or_a_missing_value`.
+
+**No reader can find the rest.** The notes `over the pass` and `over my dead body` have one structure, and so have the subtitles `Southeast` and `Wishful thinking`. Only their meaning differs.
+Places, customers and remarks are open sets, so a list of harmless ones would refuse most ordinary sheets. The preview shows each such row as a bid.
+
+**Expected failure:** `known_issue_exclusion_in_unknown_words_is_refused`.
