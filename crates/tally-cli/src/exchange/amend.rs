@@ -81,7 +81,7 @@ impl ReasonArguments {
     }
 }
 
-/// End an outage hold, so that the bids received so far are decrypted. This cannot be undone
+/// End an outage hold, so that the bids received so far are decrypted. Bidding cannot be reopened afterwards
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tally exchange release --round 12")]
 pub struct ReleaseArguments {

@@ -21,9 +21,9 @@ use std::time::Duration;
 use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
-    CertifiedRound, Conclusion, Digest, ItemKind, LaneIndex, Manifest, Motion, NodeId, NodeSet,
-    Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed, Timestamp,
-    VerifiedRound, is_valid_withdrawal,
+    CertifiedRound, Conclusion, Digest, Format, ItemKind, LaneIndex, Manifest, Motion, NodeId,
+    NodeSet, Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed,
+    Timestamp, VerifiedRound, is_valid_withdrawal,
 };
 
 pub(crate) use self::endorsements::Endorsements;
@@ -225,6 +225,17 @@ impl Ledger {
                     .is_none_or(|terms| !is_valid_withdrawal(&terms.manifest, lanes)) =>
             {
                 Err("the withdrawal does not name lanes of the round's manifest in ascending order")
+            }
+            // Nodes of 0.3.0 lack these two rules, and apply the logs of version 3 rounds too.
+            (Motion::Release { .. }, Some(terms))
+                if terms.manifest.format >= Format::V4 && self.hold.is_released =>
+            {
+                Err("the outage hold has already ended")
+            }
+            (Motion::Extend { .. }, Some(terms))
+                if terms.manifest.format >= Format::V4 && self.proposals.has_adopted_release() =>
+            {
+                Err("the exchange has released the round")
             }
             (Motion::Extend { .. }, None) => Err("the round has no manifest to extend"),
             (Motion::Extend { close_time }, Some(terms)) if *close_time <= terms.close_time => {

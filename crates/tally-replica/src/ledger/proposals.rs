@@ -44,6 +44,12 @@ impl Proposals {
             .find(|proposal| proposal.digest == *digest)
     }
 
+    pub(super) fn has_adopted_release(&self) -> bool {
+        self.iter().any(|proposal| {
+            proposal.is_adopted && matches!(proposal.motion, Motion::Release { .. })
+        })
+    }
+
     /// Returns why the round considers no further proposal of the kind of `motion`.
     pub fn check_capacity(&self, motion: &Motion) -> Result<(), &'static str> {
         let same_kind = (self.0.iter())

@@ -1,9 +1,11 @@
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tally_protocol::api::ErrorCode;
+use tally_protocol::{Format, Proposal, SignedProposal, Statement};
 
 use super::*;
-use crate::harness::{Harness, ROUND, create_digest};
+use crate::harness::{Harness, ROUND, create_digest, derive_key};
 use crate::{Event, Heartbeat, Limits, Message, Request, RequestId, StoredState, UptimeReport};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
@@ -63,6 +65,111 @@ fn seals_that_were_in_transit_do_not_end_a_hold() {
         assert_eq!(ledger.hold.decision, HoldDecision::Held);
         assert_eq!(ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
     }
+}
+
+const EXTENDED_CLOSE_TIME: Timestamp = Timestamp(2_000_000);
+const EXTENSION: Motion = Motion::Extend {
+    close_time: EXTENDED_CLOSE_TIME,
+};
+const RELEASE: Motion = Motion::Release {
+    close_time: CLOSE_TIME,
+};
+
+/// A ledger whose log holds the close, and has an [`EXTENSION`] and a [`RELEASE`] without approvals.
+struct HeldRound {
+    harness: Harness,
+    ledger: Ledger,
+    record_count: u32,
+}
+
+impl HeldRound {
+    fn new(format: Format) -> Self {
+        let mut ledger = create_open_ledger();
+        let terms = ledger.terms.as_mut().expect("the round is open");
+        Arc::make_mut(&mut terms.manifest).format = format;
+        let mut round = Self {
+            harness: Harness::start_voting().0,
+            ledger,
+            record_count: 0,
+        };
+        let close_time = CLOSE_TIME;
+        round.order_records(1..=8, RecordBody::Hold { close_time });
+        for motion in [EXTENSION, RELEASE] {
+            let proposal = create_proposal(motion);
+            let signed = SignedProposal::new(&round.harness.committee, &derive_key(0), proposal);
+            round.order_records(1..=1, RecordBody::Propose(signed));
+        }
+        round
+    }
+
+    fn order_records(&mut self, signers: RangeInclusive<u8>, body: RecordBody) {
+        for signer in signers {
+            self.record_count += 1;
+            let (round, body) = (ROUND, body.clone());
+            let record = Arc::new(self.harness.sign(signer, Record { round, body }));
+            let (kind, digest) = (None, create_digest(self.record_count));
+            let (id, context) = (BatchId { kind, digest }, &mut self.harness.replica.context);
+            self.ledger.extensions.add_id(id);
+            self.ledger.queue.push_back(Entry::Record(id));
+            self.ledger.add_record(context, id, &record);
+            self.ledger.apply_entries(context);
+        }
+    }
+
+    /// Orders a quorum's approvals of `motion`, and returns whether the ledger has adopted it.
+    fn approve_motion(&mut self, motion: Motion) -> bool {
+        let digest = create_proposal(motion).get_digest(&self.harness.committee);
+        self.order_records(1..=14, RecordBody::Approve(digest));
+        let proposal = self.ledger.proposals.get(&digest).expect("it is proposed");
+        let status = self.ledger.get_proposal_status(proposal);
+        assert_ne!(status.is_adopted, status.is_expired);
+        assert_eq!(
+            status.is_adopted,
+            self.ledger.events.proposals.contains(&digest)
+        );
+        status.is_adopted
+    }
+}
+
+fn create_proposal(motion: Motion) -> Proposal {
+    let round = ROUND;
+    Proposal { round, motion }
+}
+
+#[test]
+fn only_the_first_of_a_release_and_an_extension_is_adopted() {
+    for ([first, second], expected_extension) in [
+        ([RELEASE, EXTENSION], None),
+        ([EXTENSION, RELEASE], Some(EXTENDED_CLOSE_TIME)),
+    ] {
+        let mut round = HeldRound::new(Format::V4);
+        assert!(round.approve_motion(first));
+        assert!(!round.approve_motion(second));
+        assert!((round.ledger).is_bidding_until(expected_extension.unwrap_or(CLOSE_TIME)));
+        // A node that replays its log admits bids until this time.
+        assert_eq!(round.ledger.extensions.close_time, expected_extension);
+    }
+}
+
+#[test]
+fn release_is_not_adopted_once_the_hold_has_expired() {
+    for (signer_count, expected) in [(6, true), (7, false)] {
+        let (mut round, close_time) = (HeldRound::new(Format::V4), CLOSE_TIME);
+        round.order_records(1..=signer_count, RecordBody::HoldExpired { close_time });
+        assert_eq!(round.approve_motion(RELEASE), expected);
+    }
+}
+
+/// Nodes of 0.3.0 apply the same log, and must reach the same state.
+#[test]
+#[should_panic(expected = "known issue: a version 3 round is extended after its release")]
+fn known_issue_version_3_round_is_extended_after_its_release() {
+    let mut round = HeldRound::new(Format::V3);
+    assert!(round.approve_motion(RELEASE));
+    assert!(
+        !round.approve_motion(EXTENSION),
+        "known issue: a version 3 round is extended after its release"
+    );
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub(crate) struct LogModel {
     expiry_signers: NodeSet,
     is_held: bool,
     is_released: bool,
+    /// Whether a release, and not its expiry, has ended the hold. No extension follows that.
+    has_adopted_release: bool,
     pub(crate) is_closed: bool,
     /// The height of the last block whose bids count.
     pub(crate) last_open_height: u64,
@@ -189,20 +191,24 @@ impl LogModel {
                 self.manifest = Some(manifest);
             }
             Motion::Extend { close_time }
-                if self.close_time.is_some_and(|current| current < close_time) =>
+                if self.close_time.is_some_and(|current| current < close_time)
+                    && !self.has_adopted_release =>
             {
                 (self.close_time, self.seals) = (Some(close_time), NodeSet::default());
                 (self.hold_voters, self.expiry_signers) = Default::default();
                 (self.is_held, self.is_released) = (false, false);
             }
-            Motion::Release { close_time } => {
-                self.is_released |= Some(close_time) == self.close_time
+            Motion::Release { close_time }
+                if Some(close_time) == self.close_time && !self.is_released =>
+            {
+                (self.is_released, self.has_adopted_release) = (true, true);
             }
             Motion::WithdrawLanes { lanes, .. } => self.withdrawn_lanes.extend(lanes),
             Motion::Cancel { .. } => self.is_cancelled = true,
             Motion::Open(_)
             | Motion::Void { .. }
             | Motion::LateVoid { .. }
+            | Motion::Release { .. }
             | Motion::Extend { .. } => {}
         }
     }
