@@ -62,6 +62,7 @@ pub fn audit_archive(
         round: round.map(Arc::new),
         close_time: transcript.close_time,
         extension_count: transcript.extension_count,
+        adopted_proposals: transcript.adopted_proposals.clone(),
         seal_time: transcript.seal_time,
         holds: transcript.holds.clone(),
         has_certified_events: false,

@@ -25,6 +25,7 @@ pub(crate) struct Transcript {
     pub(crate) withdrawn_lanes: BTreeSet<LaneIndex>,
     pub(crate) seal_time: Option<Timestamp>,
     pub(crate) holds: Vec<OutageHold>,
+    pub(crate) adopted_proposals: BTreeSet<Digest>,
     /// The digest of the proposals and holds, if the round's version certifies it.
     pub(crate) events: Option<Digest>,
     pub(crate) disqualified_dealers: NodeSet,
@@ -311,6 +312,7 @@ impl<'a> RecordState<'a> {
             proposals: self.proposals.iter().map(|(digest, _)| *digest).collect(),
             held_closes: holds.iter().map(|hold| hold.close_time).collect(),
         };
+        let adopted_proposals = events.proposals.clone();
         let events =
             (self.manifest.as_ref()).and_then(|manifest| events.get_digest(manifest.format));
         Ok(Transcript {
@@ -323,6 +325,7 @@ impl<'a> RecordState<'a> {
                 .as_ref()
                 .and_then(|manifest| self.close.get_seal_time(self.committee, manifest)),
             holds,
+            adopted_proposals,
             events,
             withdrawn_lanes: self.withdrawn_lanes,
             disqualified_dealers: self.disqualified_dealers,

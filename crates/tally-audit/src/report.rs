@@ -1,11 +1,12 @@
 //! What a passed audit establishes.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::Serialize;
 use tally_protocol::{
     Cancellation, Certificate, Checkpoint, Claim, DeclarationSummary, Declarations, DeclaredTotal,
-    NodeSet, PublishedResult, RoundId, Timestamp, VerifiedRound,
+    Digest, NodeSet, PublishedResult, RoundId, Timestamp, VerifiedRound,
 };
 
 use crate::{CountedBids, CountedCiphertexts, OutageHold};
@@ -35,6 +36,8 @@ pub struct Report {
     pub close_time: Option<Timestamp>,
     /// The number of adopted extensions.
     pub extension_count: usize,
+    /// The digests of the adopted proposals.
+    pub adopted_proposals: BTreeSet<Digest>,
     /// The median time of the seals. A cancelled round has none, nor has a version 1 round.
     pub seal_time: Option<Timestamp>,
     /// The outage holds, oldest first.

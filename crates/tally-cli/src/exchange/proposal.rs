@@ -1,5 +1,7 @@
 //! Signs a proposal, sends it, and follows the nodes' answers until it is decided.
 
+use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
@@ -12,6 +14,7 @@ use tally_protocol::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::archive::{ExpectedArchive, download_archive};
 use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::files::CommitteeArgument;
@@ -25,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
 /// The same for a manifest, which takes longer to replicate and is not urgent.
 const MANIFEST_RESEND_INTERVAL: Duration = Duration::from_secs(10);
+/// The pause after a failed download of an ended round's archive.
+const ARCHIVE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The options of every command that proposes something.
 #[derive(clap::Args)]
@@ -146,44 +151,65 @@ impl Proposer {
         })
     }
 
+    /// Returns the certified ending of `round`, if a node has it.
+    async fn find_ending(&self, round: RoundId) -> Option<RoundEnding> {
+        let decode = |bytes: &[u8]| decode_ending(self.client.committee(), round, bytes);
+        (self.client.get_document(round, "ending", None, decode))
+            .await
+            .ok()
+    }
+
+    /// Returns the digests of the proposals that the ended `round` has adopted, from its public archive.
+    async fn fetch_adopted_proposals(
+        &self,
+        round: RoundId,
+        output: &Output,
+    ) -> anyhow::Result<BTreeSet<Digest>> {
+        let directory = tempfile::tempdir()?;
+        let path = directory.path().join("round.archive");
+        let expected = ExpectedArchive {
+            committee: self.client.committee(),
+            round,
+            requires_checkpoint: true,
+            is_full: false,
+        };
+        let check_copy = |path: &Path| expected.check_file(path, output);
+        let download = download_archive(&self.client, round, None, None, &path, output, check_copy);
+        Ok(download.await?.1.adopted_proposals)
+    }
+
     /// Decides `proposal` by the certified documents of its ended round, and returns the close of a completed
     /// one too. A round can end, and take its proposals with it, between two polls.
-    async fn decide_by_ending(&self, proposal: &Proposal) -> Option<(Decision, Option<Timestamp>)> {
-        let (client, round) = (&self.client, proposal.round);
-        let decode = |bytes: &[u8]| decode_ending(client.committee(), round, bytes);
-        let final_close = match client
-            .get_document(round, "ending", None, decode)
-            .await
-            .ok()?
-        {
-            RoundEnding::Completed { close_time } => close_time,
-            RoundEnding::Cancelled { cancellation, .. } => {
-                let is_adopted =
-                    Cancellation::from_motion(&proposal.motion).is_some_and(|proposed| {
-                        cancellation.kind == proposed.kind && cancellation.reason == proposed.reason
-                    });
-                return Some((Decision::from_ended_round(is_adopted), None));
-            }
+    async fn decide_by_ending(
+        &self,
+        proposal: &Proposal,
+        ending: RoundEnding,
+        output: &Output,
+    ) -> anyhow::Result<(Decision, Option<Timestamp>)> {
+        let (final_close, cancellation) = match ending {
+            RoundEnding::Completed { close_time } => (Some(close_time), None),
+            RoundEnding::Cancelled { cancellation, .. } => (None, Some(cancellation)),
         };
-        let is_adopted = match &proposal.motion {
-            Motion::Extend { close_time } if *close_time < final_close => {
-                return Some((Decision::Superseded, Some(final_close)));
-            }
-            Motion::Extend { close_time } | Motion::Release { close_time } => {
-                *close_time == final_close
-            }
-            Motion::Open(manifest) => {
-                let certified = client.get_round(round).await.ok()?;
-                certified.manifest().get_digest() == manifest.get_digest()
-            }
-            Motion::WithdrawLanes { lanes, .. } => {
-                let terms = client.get_terms(round).await.ok()?;
-                let summaries = client.get_lane_summaries(&terms).await.ok()?;
-                (lanes.iter()).all(|lane| summaries[lane.0 as usize].is_withdrawn)
-            }
-            Motion::Cancel { .. } | Motion::Void { .. } | Motion::LateVoid { .. } => false,
-        };
-        Some((Decision::from_ended_round(is_adopted), Some(final_close)))
+        if let Some(proposed) = Cancellation::from_motion(&proposal.motion) {
+            let is_adopted = cancellation.is_some_and(|adopted| {
+                adopted.kind == proposed.kind && adopted.reason == proposed.reason
+            });
+            return Ok((Decision::from_ended_round(is_adopted), final_close));
+        }
+        let round = proposal.round;
+        let digests = self.fetch_adopted_proposals(round, output).await;
+        let digests = digests.map_err(|error| {
+            ExitStatus::Unavailable.attach(error.context(format!(
+                "round {round} has ended, and only its archive tells whether it had adopted the proposal"
+            )))
+        })?;
+        let is_adopted = digests.contains(&proposal.get_digest(self.client.committee()));
+        let decision =
+            match is_adopted && is_undone(&proposal.motion, final_close, cancellation.is_some()) {
+                true => Decision::Superseded,
+                false => Decision::from_ended_round(is_adopted),
+            };
+        Ok((decision, final_close))
     }
 
     /// Sends `proposal`, which has no further effect if the nodes already have it.
@@ -213,9 +239,10 @@ impl Proposer {
         let first_node = self.client.post_proposal(&signed, |_| 0).await;
         if let Err(error) = &first_node
             && error.code() == Some(ErrorCode::RoundEnded)
-            && let Some(outcome) = self.decide_by_ending(&signed.proposal).await
+            && let Some(ending) = self.find_ending(round).await
         {
-            (report.decision, report.close_time) = outcome;
+            (report.decision, report.close_time) =
+                (self.decide_by_ending(&signed.proposal, ending, output)).await?;
             return Ok(report);
         }
         let mut entry_nodes = vec![first_node.map_err(explain_refusal)?];
@@ -229,9 +256,16 @@ impl Proposer {
             report.decision = decide_proposal(committee, &statuses, &signed.proposal, digest);
             if report.decision == Decision::Pending
                 && statuses.iter().any(|status| status.round > round)
-                && let Some(outcome) = self.decide_by_ending(&signed.proposal).await
+                && let Some(ending) = self.find_ending(round).await
             {
-                (report.decision, report.close_time) = outcome;
+                match (self.decide_by_ending(&signed.proposal, ending, output)).await {
+                    Ok(outcome) => (report.decision, report.close_time) = outcome,
+                    Err(error) if start_time.elapsed() >= self.timeout => return Err(error),
+                    Err(_) => {
+                        sleep(ARCHIVE_RETRY_INTERVAL).await;
+                        continue;
+                    }
+                }
             }
             if report.decision != Decision::Pending || start_time.elapsed() >= self.timeout {
                 let is_adopted = report.decision == Decision::Adopted;
@@ -324,6 +358,18 @@ fn find_close_time(
         .nth(committee.weak_quorum() - 1)
 }
 
+/// Returns whether the adopted `motion` has lost its effect in a round that closes at `current_close`.
+fn is_undone(motion: &Motion, current_close: Option<Timestamp>, is_cancelled: bool) -> bool {
+    match motion {
+        Motion::Extend { close_time } | Motion::Release { close_time }
+            if current_close > Some(*close_time) =>
+        {
+            true
+        }
+        _ => is_cancelled && Cancellation::from_motion(motion).is_none(),
+    }
+}
+
 /// Statuses are unsigned, so each conclusion needs enough of them to include an honest node's.
 fn decide_proposal(
     committee: &Committee,
@@ -331,7 +377,6 @@ fn decide_proposal(
     Proposal { motion, .. }: &Proposal,
     digest: Digest,
 ) -> Decision {
-    let is_cancellation = Cancellation::from_motion(motion).is_some();
     let has_weak_quorum = |predicate: &dyn Fn(&NodeStatus) -> bool| {
         statuses.iter().filter(|status| predicate(status)).count() >= committee.weak_quorum()
     };
@@ -343,13 +388,8 @@ fn decide_proposal(
     };
     let spare_count = committee.node_count() - committee.threshold();
     let is_adopted = |status: &NodeStatus| is_proposal(status, &|proposal| proposal.is_adopted);
-    let is_undone = |status: &NodeStatus| match motion {
-        Motion::Extend { close_time } | Motion::Release { close_time }
-            if status.close_time > Some(*close_time) =>
-        {
-            true
-        }
-        _ => !is_cancellation && status.phase == Phase::Cancelled,
+    let is_undone = |status: &NodeStatus| {
+        is_undone(motion, status.close_time, status.phase == Phase::Cancelled)
     };
     if has_weak_quorum(&|status| is_adopted(status) && is_undone(status)) {
         Decision::Superseded

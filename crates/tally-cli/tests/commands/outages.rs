@@ -98,21 +98,49 @@ fn exchange_extends_a_held_round() {
     assert!(audit["seal_time"].as_u64() > extended["close_time"].as_u64());
 }
 
+/// Makes the polls and resends that follow the next proposal fail until round 1 has ended.
+fn hide_statuses_until_the_end(workspace: &Workspace, proxies: &Proxies) {
+    let checkpoints = [1, 2, 3, 4].map(|node| format!("keys-{node}/last-checkpoint"));
+    let checkpoints = checkpoints.map(|name| workspace.get_path(&name));
+    let (mut is_proposed, mut is_polling) = (false, false);
+    proxies.intercept_requests(move |_, uri| {
+        let is_proposal = uri.path().ends_with("/proposals");
+        let is_status = uri.path() == "/v1/status";
+        is_proposed |= is_proposal;
+        is_polling |= is_proposed && is_status;
+        let has_ended = checkpoints.iter().all(|path| path.exists());
+        (is_polling && !has_ended && (is_status || is_proposal))
+            .then(|| StatusCode::BAD_GATEWAY.into_response())
+    });
+}
+
+#[test]
+fn release_that_no_node_approved_before_the_hold_expired_is_reported_as_expired() {
+    let mut workspace = prepare_workspace();
+    let proxies = Proxies::start_committee(&mut workspace);
+    let close_time = create_round(
+        &workspace,
+        "--close +40s --claim-period 1s --outage-hold 30s",
+    );
+    for node in 1..=4 {
+        let mut config = workspace.load_config(node);
+        config.policy.require_operator_approval = true;
+        workspace.write_file(&format!("node-{node}.toml"), config.to_toml().unwrap());
+    }
+    cause_hold(&mut workspace, &close_time);
+    hide_statuses_until_the_end(&workspace, &proxies);
+    let report = workspace.run_json("exchange release --round 1 --timeout 5m", 1);
+    assert_eq!(report["proposal"]["decision"], "expired");
+    assert_archived_hold(&workspace, &close_time, "expired");
+}
+
 #[test]
 fn release_is_reported_as_adopted_if_the_round_ends_between_two_polls() {
     let mut workspace = prepare_workspace();
     let proxies = Proxies::start_committee(&mut workspace);
     let close_time = create_round(&workspace, "--close +40s --claim-period 1s");
     cause_hold(&mut workspace, &close_time);
-    let checkpoints = [1, 2, 3, 4].map(|node| format!("keys-{node}/last-checkpoint"));
-    let checkpoints = checkpoints.map(|name| workspace.get_path(&name));
-    let mut is_proposed = false;
-    proxies.intercept_requests(move |_, uri| {
-        is_proposed |= uri.path().ends_with("/proposals");
-        let has_ended = checkpoints.iter().all(|path| path.exists());
-        (is_proposed && !has_ended && uri.path() == "/v1/status")
-            .then(|| StatusCode::BAD_GATEWAY.into_response())
-    });
+    hide_statuses_until_the_end(&workspace, &proxies);
     let report = workspace.run_json("exchange release --round 1", 0);
     assert_eq!(report["proposal"]["decision"], "adopted");
 }
