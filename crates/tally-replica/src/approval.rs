@@ -108,7 +108,12 @@ impl Approval {
                 _ if is_late_amendment && close.hold() == Hold::Undecided => continue,
                 _ if is_unheld && !may_be_delayed => reject(Objection::PAST_CLOSE),
                 _ if is_unheld && !self.delayed.is_timely(context, proposal) => continue,
-                _ if !is_past_close && matches!(motion, Motion::Release { .. }) => continue,
+                // A release ends the voting on the hold, so an early one would keep an outage out of the archive.
+                _ if matches!(motion, Motion::Release { .. })
+                    && (!is_past_close || close.hold() == Hold::Undecided) =>
+                {
+                    continue;
+                }
                 _ if self.operator_approvals.contains(&digest) => {
                     (Some(RecordBody::Approve(digest)), Review::Approved)
                 }

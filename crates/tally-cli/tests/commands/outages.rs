@@ -7,8 +7,13 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde_json::{Value, json};
+use tally_client::Client;
 use tally_node::get_wall_time;
+use tally_protocol::key_file::read_key_file;
+use tally_protocol::{Committee, Motion, Proposal, RoundId, SignedProposal, Timestamp};
+use tokio::runtime::Runtime;
 
+use crate::operators::wait_until;
 use crate::proxy::Proxies;
 use crate::workspace::Workspace;
 
@@ -163,6 +168,27 @@ fn exchange_releases_a_held_round() {
         assert_archived_hold(&workspace, &close_time, "released")["bid_count"],
         1
     );
+}
+
+#[test]
+fn release_that_precedes_the_decision_leaves_the_hold_in_the_archive() {
+    let (mut workspace, close_time) = open_round("--close +40s");
+    (1..=4).for_each(|node| workspace.stop_node(node));
+    sleep_past(&close_time);
+    (1..=2).for_each(|node| workspace.restart_node(node));
+    // The command waits for a quorum, and then races the decision.
+    let runtime = Runtime::new().unwrap();
+    let committee = Committee::from_toml(&workspace.read_text("committee.toml")).unwrap();
+    let key = read_key_file(&workspace.get_path("exchange.key")).unwrap();
+    let motion = Motion::Release {
+        close_time: Timestamp(close_time.as_u64().unwrap()),
+    };
+    let round = RoundId(1);
+    let signed = SignedProposal::new(&committee, &key, Proposal { round, motion });
+    let client = runtime.block_on(async { Client::new(committee).unwrap() });
+    wait_until(|| runtime.block_on(client.post_proposal(&signed, |_| 0)).ok());
+    workspace.restart_node(3);
+    assert_archived_hold(&workspace, &close_time, "released");
 }
 
 #[test]
