@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{anyhow, ensure};
 use tally_client::RoundStatus;
 use tally_protocol::api::Phase;
-use tally_protocol::{Cancellation, Manifest, Motion, Proposal, RoundId, Timestamp};
+use tally_protocol::{Cancellation, Manifest, Motion, Proposal, RoundEnding, RoundId, Timestamp};
 
 use super::proposal::{Decision, ProposalArguments, Proposer};
 use crate::exit::ExitStatus;
@@ -92,35 +92,37 @@ pub struct ReleaseArguments {
     proposal: ProposalArguments,
 }
 
-/// Returns the current round, which must be `expected` if that is given.
-pub(super) async fn get_expected_round(
+fn create_round_error(round: RoundId, status: &RoundStatus) -> anyhow::Error {
+    let current = status.round;
+    ExitStatus::Failed.attach(anyhow!(
+        "--round is {round}, but the committee is in round {current}"
+    ))
+}
+
+/// Returns the round `selected` or else the current one, and the committee's status. That is of a later
+/// round if a repeated command finds that its round has ended.
+pub(super) async fn select_round(
     proposer: &Proposer,
-    expected: Option<RoundId>,
-) -> anyhow::Result<RoundStatus> {
+    selected: Option<RoundId>,
+) -> anyhow::Result<(RoundId, RoundStatus)> {
     let status = proposer.client.get_current_round().await?;
-    match expected {
-        Some(round) if round != status.round => {
-            let error = anyhow!(
-                "--round is {round}, but the committee is in round {}",
-                status.round
-            );
-            Err(ExitStatus::Failed.attach(error))
-        }
-        _ => Ok(status),
+    match selected.unwrap_or(status.round) {
+        round if round > status.round => Err(create_round_error(round, &status)),
+        round => Ok((round, status)),
     }
 }
 
 pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        let status = get_expected_round(&proposer, arguments.round.map(RoundId)).await?;
-        let round = status.round;
-        let Some(current_close) = status.close_time else {
-            return Err(ExitStatus::Failed.attach(anyhow!("round {round} is not created yet")));
+        let (round, status) = select_round(&proposer, arguments.round.map(RoundId)).await?;
+        let current_close = status.close_time.filter(|_| round == status.round);
+        let close_time = match (arguments.close, current_close) {
+            (Some(close_time), _) if round < status.round => close_time,
+            (_, Some(time)) => (arguments.close).unwrap_or(time + arguments.by.unwrap_or_default()),
+            _ if round < status.round => return Err(create_round_error(round, &status)),
+            _ => return Err(ExitStatus::Failed.attach(anyhow!("round {round} is not created yet"))),
         };
-        let close_time = arguments
-            .close
-            .unwrap_or(current_close + arguments.by.unwrap_or_default());
         let report = proposer
             .propose(
                 Proposal {
@@ -131,7 +133,7 @@ pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Resu
             )
             .await?;
         let close_time = match report.decision {
-            Decision::Superseded => report.close_time.unwrap_or(current_close),
+            Decision::Superseded => report.close_time.or(current_close).unwrap_or(close_time),
             _ => close_time,
         };
         output.print_result(
@@ -165,10 +167,7 @@ fn end_round(
     let (round, reason) = arguments.check()?;
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        // A repeated command finds that its round has ended, and then reports how.
-        if proposer.client.get_current_round().await?.round < round {
-            get_expected_round(&proposer, Some(round)).await?;
-        }
+        select_round(&proposer, Some(round)).await?;
         let motion = create_motion(reason);
         let needs_operators = motion.is_void();
         let effect = Cancellation::from_motion(&motion).map(|ending| ending.describe());
@@ -190,19 +189,29 @@ fn end_round(
 pub fn release_round(arguments: ReleaseArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
-        let status = get_expected_round(&proposer, arguments.round.map(RoundId)).await?;
-        let round = status.round;
-        let Some(close_time) = status.close_time.filter(|_| status.phase == Phase::Closing) else {
-            let error = anyhow!(
-                "round {round} is not in an outage hold: it {}",
-                describe_phase(&status)
-            );
-            return Err(ExitStatus::Failed.attach(error));
+        let (round, status) = select_round(&proposer, arguments.round.map(RoundId)).await?;
+        let may_be_repeated = arguments.round.is_some() && status.phase > Phase::Closing;
+        let close_time = match status.close_time {
+            _ if round < status.round => match proposer.find_ending(round).await? {
+                Some(RoundEnding::Completed { close_time }) => close_time,
+                _ => return Err(ExitStatus::Failed.attach(anyhow!("round {round} was cancelled"))),
+            },
+            Some(close_time) if status.phase == Phase::Closing || may_be_repeated => close_time,
+            _ => {
+                let error = anyhow!(
+                    "round {round} is not in an outage hold: it {}",
+                    describe_phase(&status)
+                );
+                return Err(ExitStatus::Failed.attach(error));
+            }
         };
         let motion = Motion::Release { close_time };
         let report = proposer.propose(Proposal { round, motion }, output).await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
-            let effect = format!("Round {round} is released. Its totals are being decrypted.");
+            let effect = match (status.round, status.phase) == (round, Phase::Closing) {
+                true => format!("Round {round} is released. Its totals are being decrypted."),
+                false => format!("Round {round} was released."),
+            };
             report.format_text(proposer.client.committee(), &effect)
         });
         Ok(report.exit_status())

@@ -151,12 +151,13 @@ impl Proposer {
         })
     }
 
-    /// Returns the certified ending of `round`, if a node has it.
-    async fn find_ending(&self, round: RoundId) -> Option<RoundEnding> {
+    /// Returns the certified ending of `round`, or `None` if the nodes say that it has none, as an abandoned round.
+    pub async fn find_ending(&self, round: RoundId) -> Result<Option<RoundEnding>, ClientError> {
         let decode = |bytes: &[u8]| decode_ending(self.client.committee(), round, bytes);
-        (self.client.get_document(round, "ending", None, decode))
-            .await
-            .ok()
+        match (self.client.get_document(round, "ending", None, decode)).await {
+            Err(error) if error.is_final(self.client.committee()) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Returns the digests of the proposals that the ended `round` has adopted, from its public archive.
@@ -239,7 +240,7 @@ impl Proposer {
         let first_node = self.client.post_proposal(&signed, |_| 0).await;
         if let Err(error) = &first_node
             && error.code() == Some(ErrorCode::RoundEnded)
-            && let Some(ending) = self.find_ending(round).await
+            && let Some(ending) = self.find_ending(round).await?
         {
             (report.decision, report.close_time) =
                 (self.decide_by_ending(&signed.proposal, ending, output)).await?;
@@ -256,7 +257,7 @@ impl Proposer {
             report.decision = decide_proposal(committee, &statuses, &signed.proposal, digest);
             if report.decision == Decision::Pending
                 && statuses.iter().any(|status| status.round > round)
-                && let Some(ending) = self.find_ending(round).await
+                && let Ok(Some(ending)) = self.find_ending(round).await
             {
                 match (self.decide_by_ending(&signed.proposal, ending, output)).await {
                     Ok(outcome) => (report.decision, report.close_time) = outcome,

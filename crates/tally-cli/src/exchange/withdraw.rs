@@ -4,7 +4,7 @@ use anyhow::anyhow;
 use tally_protocol::api::Phase;
 use tally_protocol::{Motion, Proposal};
 
-use super::amend::{ReasonArguments, get_expected_round};
+use super::amend::{ReasonArguments, select_round};
 use super::proposal::Proposer;
 use crate::exit::ExitStatus;
 use crate::network::block_on;
@@ -28,8 +28,8 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     let (round, reason) = arguments.options.check()?;
     block_on(async {
         let proposer = Proposer::new(&arguments.options.proposal)?;
-        let status = get_expected_round(&proposer, Some(round)).await?;
-        if status.phase < Phase::Bidding {
+        let (_, status) = select_round(&proposer, Some(round)).await?;
+        if (status.round, status.phase) < (round, Phase::Bidding) {
             let error = anyhow!("round {round} {}", describe_phase(&status));
             return Err(ExitStatus::Unavailable.attach(error));
         }

@@ -192,6 +192,36 @@ fn release_that_precedes_the_decision_leaves_the_hold_in_the_archive() {
 }
 
 #[test]
+fn repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round() {
+    let workspace = &mut start_committee();
+    workspace.write_file(
+        "lanes.csv",
+        workspace.read_text("lanes.csv") + "M,x,y,100,10,2\n",
+    );
+    create_round(workspace, "--close +40s --claim-period 15s");
+    let close_time = (get_wall_time().0 / 1_000 + 42) * 1_000;
+    let close = jiff::Timestamp::from_millisecond(close_time as i64).unwrap();
+    let lines = [
+        &format!("exchange extend --round 1 --close {close}"),
+        "exchange withdraw-lane M --round 1 --reason Grid",
+        "exchange release --round 1",
+    ];
+    (lines[..2].iter()).for_each(|line| _ = workspace.run_command(line, 0));
+    cause_hold(workspace, &json!(close_time));
+    workspace.run_command(lines[2], 0);
+    for step in ["result --wait 2m", "archive --require-checkpoint --wait 2m"] {
+        workspace.run_command(&format!("round {step} --round 1"), 0);
+        for line in lines {
+            let report = workspace.run_json(line, 0);
+            assert_eq!(report["proposal"]["decision"], "adopted", "{line}");
+        }
+    }
+    // Its lane is withdrawn, but by another proposal.
+    let report = workspace.run_json("exchange withdraw-lane M --round 1 --reason Other", 1);
+    assert_eq!(report["proposal"]["decision"], "expired");
+}
+
+#[test]
 fn exchange_cancels_a_held_round() {
     let (mut workspace, close_time) = open_round("--close +40s");
     cause_hold(&mut workspace, &close_time);

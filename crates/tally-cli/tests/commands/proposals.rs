@@ -105,6 +105,8 @@ fn proposal_that_another_has_overtaken_is_not_reported_as_pending_or_adopted() {
     workspace.assert_output(&cancel("Certified"), 0, "Round 1 was cancelled");
     workspace.assert_output(&cancel("Unused"), 1, "can no longer take effect");
     let line = "exchange extend --round 1 --close 2100-01-02T00:00Z";
+    workspace.assert_output(line, 1, "can no longer take effect");
+    let line = "exchange extend --round 1 --by 1h";
     workspace.assert_output(line, 1, "the committee is in round 2");
 }
 
