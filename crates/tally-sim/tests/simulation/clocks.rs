@@ -2,7 +2,7 @@
 
 use tally_protocol::NodeId;
 use tally_sim::Milestone::{Close, Open, Shares};
-use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Scenario, select_nodes};
+use tally_sim::{Fault, FaultEnd, MaliciousBehaviour, Promise, Scenario, select_nodes};
 
 use crate::{create_full_committee, end_at, run_scenario, run_to_result};
 
@@ -155,6 +155,33 @@ fn clock_that_is_corrected_in_a_split_declines_no_timely_bid() {
     for (seed_count, correction_ms) in [(4, -11_000), (32, -4_000)] {
         for seed in 0..seed_count {
             run_scenario(&create_scenario(seed, correction_ms));
+        }
+    }
+}
+
+/// The cut-off nodes see the same as if all clocks had been right, and theirs had then stepped back.
+#[test]
+#[should_panic(expected = "known issue: a corrected clock keeps the committee's lead in a split")]
+fn known_issue_clock_keeps_a_lead_that_the_whole_committee_shared() {
+    for seed in 0..32 {
+        let mut scenario = Scenario::new(seed, 4, 3)
+            .with_fault(
+                Open.offset_by(0),
+                FaultEnd::At(Close.offset_by(-4_000)),
+                Fault::ClockStep(select_nodes(1..=4), 900),
+            )
+            .with_fault(
+                Close.offset_by(-9_000),
+                FaultEnd::After(18_000),
+                Fault::Partition(select_nodes(3..=4)),
+            );
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.carrier_count) = (15_000, 20);
+        if let Err(violation) = scenario.run() {
+            assert_eq!(violation.promise, Promise::P7, "{violation}");
+            panic!(
+                "known issue: a corrected clock keeps the committee's lead in a split: {violation}"
+            );
         }
     }
 }
