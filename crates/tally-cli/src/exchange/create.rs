@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tally_crypto::bid::BidLayout;
+use tally_crypto::bid::award::LaneBounds;
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode;
 use tally_protocol::{
-    AwardRule, BidderList, Manifest, Motion, Proposal, SignedProposal, Timestamp,
+    AwardRule, BidderList, Manifest, Motion, Notice, Proposal, SignedProposal, Timestamp,
     derive_award_secret, get_wall_time,
 };
 use tally_sheets::{
@@ -30,6 +31,8 @@ use crate::time::{format_deadline, format_duration, parse_duration, parse_time};
 const PREVIEW_LANE_COUNT: usize = 20;
 /// A proposal also has a version, a round, a tag and a signature.
 const MAX_MANIFEST_SIZE: usize = SignedProposal::MAX_SIZE - (1 + 8 + 1 + 64);
+/// A notice shares an upload or a peer's reply with others, and neither may exceed the size of a proposal.
+const MAX_NOTICE_SIZE: usize = SignedProposal::MAX_SIZE - Notice::MAX_UPLOAD_SIZE;
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Propose the next round, and wait until it takes bids
@@ -175,7 +178,23 @@ fn build_manifest(arguments: &Arguments, output: &Output) -> anyhow::Result<(Man
         "the lanes and the roster take {size} bytes, and nodes accept {limit}; \
          shorten the texts, use --omit-column, or split the round"
     );
+    let (size, limit) = (get_max_notice_size(&manifest), MAX_NOTICE_SIZE);
+    ensure!(
+        size <= limit,
+        "a carrier that declares on every lane can get a notice of {size} bytes, and nodes transfer {limit}; \
+         split the round, or use --award-rule draw"
+    );
     Ok((manifest, roster_size - carrier_count))
+}
+
+/// Returns the size of the notice of a carrier that declares on every lane, if every carrier's bid qualifies.
+fn get_max_notice_size(manifest: &Manifest) -> usize {
+    let (supply, scheme) = (
+        manifest.carriers.len() as u32,
+        manifest.award_rule.answer_scheme(),
+    );
+    let demands = manifest.lanes.iter().map(|lane| lane.demand);
+    (demands.map(|demand| LaneBounds { demand, supply }.get_max_notice_size(scheme))).sum()
 }
 
 /// `close_time` is that of `manifest`, unless the round has been extended.

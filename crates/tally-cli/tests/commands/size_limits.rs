@@ -133,3 +133,23 @@ fn dry_run_refuses_a_manifest_that_no_node_would_read() {
     let line = "exchange create --lanes lanes.csv --close +1h --dry-run";
     workspace.assert_output(line, 2, "nodes accept 50331574");
 }
+
+/// With 128 bids and a demand of 100, a lane adds 1,041 bytes to the notice of each of its declarers.
+#[test]
+fn dry_run_refuses_a_round_whose_largest_notice_nodes_could_not_transfer() {
+    let workspace = prepare_exchange();
+    let enrolled_count = workspace.read_text("roster.csv").lines().count() - 1;
+    (enrolled_count..128).for_each(|index| workspace.enrol_carrier(&format!("C{index}")));
+    for (lane_count, rule, exit_code, expected_text) in [
+        (50_000, "draw", 0, ""),
+        (44_000, "cheapest-first", 0, ""),
+        (50_000, "cheapest-first", 2, "a notice of 52050000 bytes"),
+    ] {
+        let header = "lane_id,origin,destination,min_price,price_step,demand\n";
+        let rows = String::from_iter((0..lane_count).map(|id| format!("L{id},x,y,100,10,100\n")));
+        workspace.write_file("lanes.csv", header.to_owned() + &rows);
+        let line =
+            format!("exchange create --lanes lanes.csv --close +1h --award-rule {rule} --dry-run");
+        workspace.assert_output(&line, exit_code, expected_text);
+    }
+}

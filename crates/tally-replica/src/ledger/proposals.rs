@@ -14,6 +14,16 @@ const MAX_PROPOSALS_PER_KIND: usize = 64;
 const MAX_WITHDRAWALS: usize = 1_000;
 /// The longest reason for declining, in bytes.
 pub(crate) const MAX_OBJECTION_LENGTH: usize = 4 * Manifest::MAX_TEXT_LENGTH;
+/// The bytes that the reasons of one node may take in a status, which has to stay within what clients read.
+const MAX_REASONS_SIZE: usize = 32 << 10;
+/// Replaces the reasons beyond that.
+const OMITTED_REASON: &str = "omitted";
+
+/// Returns an upper bound on the size of `text` in JSON.
+fn get_escaped_size(text: &str) -> usize {
+    let needs_escape = |byte: &u8| matches!(byte, ..b' ' | b'"' | b'\\');
+    text.len() + 5 * text.bytes().filter(needs_escape).count()
+}
 
 pub(crate) struct ProposalState {
     pub digest: Digest,
@@ -86,10 +96,18 @@ impl Proposals {
     }
 
     pub(super) fn add_objection(&mut self, digest: &Digest, node: NodeId, reason: &str) {
-        if let Some(proposal) = self
-            .get_mut(digest)
-            .filter(|_| reason.len() <= MAX_OBJECTION_LENGTH)
-        {
+        if reason.len() > MAX_OBJECTION_LENGTH {
+            return;
+        }
+        let earlier_reasons = self
+            .iter()
+            .filter_map(|proposal| proposal.objections.get(&node));
+        let size: usize = earlier_reasons.map(|reason| get_escaped_size(reason)).sum();
+        let reason = match size < MAX_REASONS_SIZE || reason == Objection::PAST_CLOSE {
+            true => reason,
+            false => OMITTED_REASON,
+        };
+        if let Some(proposal) = self.get_mut(digest) {
             proposal.objections.insert(node, reason.to_owned());
         }
     }

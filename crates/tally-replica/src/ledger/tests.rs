@@ -1,7 +1,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tally_protocol::api::ErrorCode;
+use tally_protocol::api::{ErrorCode, Objection};
 use tally_protocol::{Format, Proposal, SignedProposal, Statement};
 
 use super::*;
@@ -158,6 +158,36 @@ fn release_is_not_adopted_once_the_hold_has_expired() {
         round.order_records(1..=signer_count, RecordBody::HoldExpired { close_time });
         assert_eq!(round.approve_motion(RELEASE), expected);
     }
+}
+
+#[test]
+fn objections_of_one_node_take_a_bounded_part_of_the_status() {
+    let mut proposals = Proposals::default();
+    let escaped_reason = "\u{1}".repeat(MAX_OBJECTION_LENGTH);
+    for index in 0..1_000 {
+        let (lanes, reason) = (vec![LaneIndex(index)], String::new());
+        let (kind, digest) = (None, create_digest(index));
+        let position = (index.into(), BatchId { kind, digest });
+        proposals.add(digest, &Motion::WithdrawLanes { lanes, reason }, position);
+        proposals.get_mut(&digest).expect("it has room").is_adopted = true;
+        proposals.add_objection(&digest, NodeId(1), &escaped_reason);
+    }
+    let last_digest = create_digest(999);
+    proposals.add_objection(&last_digest, NodeId(1), Objection::PAST_CLOSE);
+    proposals.add_objection(&last_digest, NodeId(2), "the policy allows no cancellation");
+    let statuses = Vec::from_iter(proposals.iter().map(ProposalState::get_status));
+    let reasons = statuses.iter().map(|status| &status.objections[0].reason);
+    // JSON has 6 bytes for each of these characters.
+    let size: usize = reasons.map(|reason| 6 * reason.len()).sum();
+    assert!(size < 100_000, "{size}");
+    let last_reasons = statuses[999]
+        .objections
+        .iter()
+        .map(|objection| &objection.reason);
+    assert_eq!(
+        Vec::from_iter(last_reasons),
+        [Objection::PAST_CLOSE, "the policy allows no cancellation"]
+    );
 }
 
 /// Nodes of 0.3.0 apply the same log, and must reach the same state.

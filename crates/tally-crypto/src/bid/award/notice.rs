@@ -11,7 +11,9 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 use super::equality::{PROOF_SIZE, prove_equality, verify_equality};
 use super::loss::{prove_loss, verify_loss};
 use super::win::{get_win_proof_size, prove_win, verify_win};
-use super::{Answer, AnswerCounts, AwardKey, AwardSecret, Ciphertext, Decision, LaneBounds};
+use super::{
+    Answer, AnswerCounts, AnswerScheme, AwardKey, AwardSecret, Ciphertext, Decision, LaneBounds,
+};
 use crate::bid::BidSecret;
 use crate::encoding::parse_point;
 use crate::transcript::Transcript;
@@ -51,6 +53,13 @@ pub enum NoticeFault {
     /// The notice is an award to a yes, without a valid proof that it ranks within the demand.
     #[error("the notice awards the lane without proving that the bid ranks within the demand")]
     UnprovenAward,
+}
+
+impl LaneBounds {
+    /// Returns the size in bytes of a sealed notice with win proofs. No lower `supply` gives a longer one.
+    pub fn get_max_notice_size(self, scheme: AnswerScheme) -> usize {
+        1 + (self.get_proof_size(scheme)).max(get_win_proof_size(self, scheme))
+    }
 }
 
 impl AwardKey {
