@@ -39,6 +39,18 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[cfg(feature = "node")]
 const NODE_PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 
+/// Makes a node return its free pages at once if it `has_memory_pressure`, and otherwise keep them.
+#[cfg(feature = "node")]
+fn set_purge_delay(has_memory_pressure: bool) {
+    let mut delay_ms = NODE_PURGE_DELAY_MS;
+    if has_memory_pressure {
+        // Without a delay, the allocator no longer looks for the pages that already wait.
+        mimalloc::collect(true);
+        delay_ms = 0;
+    }
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
+}
+
 const DEMO_EXAMPLE: &str = if cfg!(feature = "testnet") {
     "  tally demo\n"
 } else {
@@ -94,7 +106,7 @@ fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Committee(arguments) => committee::run(arguments, output),
         #[cfg(feature = "node")]
         Command::Node(arguments) => {
-            mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, NODE_PURGE_DELAY_MS);
+            set_purge_delay(false);
             operator::node::run(*arguments, output)
         }
         #[cfg(feature = "node")]

@@ -178,6 +178,8 @@ pub struct Node {
     inbox: Arc<Inbox>,
     replica_thread: Option<JoinHandle<Result<()>>>,
     api_tls: Option<Arc<ApiCertificate>>,
+    http_metrics: HttpMetrics,
+    max_buffered_bytes: usize,
     _peer_thread: PeerThread,
     runtime: Runtime,
 }
@@ -261,7 +263,7 @@ impl Node {
             transport.clone(),
             storage.clone(),
         )?;
-        let (policy, limits) = (config.policy, config.limits);
+        let (policy, limits, http_metrics) = (config.policy, config.limits, metrics.http.clone());
         let host = Host {
             config: tally_replica::Config {
                 committee: committee.without_chain(),
@@ -287,9 +289,35 @@ impl Node {
             inbox,
             replica_thread,
             api_tls,
+            http_metrics,
+            max_buffered_bytes: config.api.max_buffered_bytes,
             _peer_thread: peer_thread,
             runtime,
         })
+    }
+
+    /// Calls `handler` with `true` when clients hold over half of `max_buffered_bytes`, and with `false`
+    /// a minute after they last did. Meanwhile the allocator should keep no free pages, since buffers of
+    /// another size may not reuse them.
+    pub fn set_memory_pressure_handler(&self, handler: fn(bool)) {
+        const INTERVAL: Duration = Duration::from_millis(100);
+        const RECOVERY_INTERVAL_COUNT: u32 = 600;
+        let gauge = self.http_metrics.buffered_bytes.clone();
+        let threshold = (self.max_buffered_bytes / 2) as i64;
+        self.runtime.spawn(async move {
+            let mut remaining_count = 0_u32;
+            loop {
+                tokio::time::sleep(INTERVAL).await;
+                let had_pressure = remaining_count > 0;
+                remaining_count = match gauge.get() > threshold {
+                    true => RECOVERY_INTERVAL_COUNT,
+                    false => remaining_count.saturating_sub(1),
+                };
+                if had_pressure != (remaining_count > 0) {
+                    drop(tokio::task::spawn_blocking(move || handler(!had_pressure)).await);
+                }
+            }
+        });
     }
 
     /// Keeps SIGHUP from ending the process before [`Self::run_until_stopped`] handles it. Call this

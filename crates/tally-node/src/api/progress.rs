@@ -56,12 +56,13 @@ pub(super) async fn acknowledge_body(
     if !parameters.is_ok_and(|parameters| parameters.acknowledge == Some(true)) {
         return next.run(request).await;
     }
-    // The handler drops the body when it has read it, and that closes the channel.
+    // The handler drops the body when it has read it, and that closes the channel. `map_frame` would
+    // hide the body's length, from which the handler sizes its buffer.
     let (sender, receiver) = oneshot::channel::<()>();
     let request = request.map(|body| {
-        Body::new(body.map_frame(move |frame| {
+        Body::new(body.map_err(move |error| {
             let _sender = &sender;
-            frame
+            error
         }))
     });
     let mut response = next.run(request).boxed();

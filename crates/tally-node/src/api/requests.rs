@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
@@ -14,7 +15,9 @@ use tally_protocol::api::{
     AnswersResponse, ApiError, ErrorCode, MAX_PRECEDING_COUNT, OutcomesRequest, ProposalResponse,
 };
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{Answers, RoundId, SignedProposal, Submission, SubmissionError};
+use tally_protocol::{
+    Answer, Answers, ItemId, Reason, RoundId, SignedProposal, Submission, SubmissionError,
+};
 use tally_replica::Request;
 use tokio::sync::oneshot;
 
@@ -30,6 +33,8 @@ use crate::responder::Responder;
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
 const MAX_QUERY_SIZE: usize = 64 << 10;
+/// The memory of one item in [`Answers`], with its entry in a refusal.
+const ANSWER_SIZE: usize = size_of::<(ItemId, Answer)>() + size_of::<(ItemId, Reason)>();
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -102,6 +107,13 @@ async fn parse_submission(bytes: Bytes) -> HttpResult<Request> {
         })
 }
 
+/// A response is charged by its length until the client has read it, so it keeps no spare capacity.
+fn encode_answers(answers: &Answers) -> Response {
+    let json = serde_json::to_vec(&AnswersResponse::from(answers)).expect("answers are JSON");
+    let body = Bytes::copy_from_slice(&json);
+    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
 impl Api {
     fn queue_request(
         &self,
@@ -128,13 +140,17 @@ impl Api {
 
     async fn answer_request(
         self: &Arc<Self>,
+        connection: &Arc<Connection>,
         request: Request,
         wait: (Duration, bool),
         read_at: Duration,
         reservation: Reservation,
     ) -> HttpResult<Response> {
+        // The replica can answer all waiting requests at once, before any response is charged.
+        let (_, _, ids) = request.get_subject();
+        let _answers_reservation = connection.reserve(ids.len() * ANSWER_SIZE)?;
         if let Some(answers) = self.answer_for_ended_round(&request).await? {
-            return Ok(Json(AnswersResponse::from(&answers)).into_response());
+            return Ok(encode_answers(&answers));
         }
         let receiver = self.queue_request(request, wait, read_at, reservation);
         let answers = receiver.await.map_err(|_| {
@@ -143,7 +159,7 @@ impl Api {
                 "the round ended, or the node is stopping",
             )
         })??;
-        Ok(Json(AnswersResponse::from(&answers)).into_response())
+        Ok(encode_answers(&answers))
     }
 }
 
@@ -181,7 +197,7 @@ pub(super) async fn post_submission(
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
     let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
-    api.answer_request(request, wait, read_at, reservation)
+    api.answer_request(&connection, request, wait, read_at, reservation)
         .await
 }
 
@@ -206,6 +222,8 @@ pub(super) async fn query_outcomes(
     let (bytes, reservation) = connection.read_body(body, MAX_QUERY_SIZE).await?;
     let query: OutcomesRequest = serde_json::from_slice(&bytes)
         .map_err(|error| HttpError::malformed(format!("invalid outcomes request: {error}")))?;
+    // While the query waits, only its ids are charged.
+    drop(bytes);
     if query.ids.len() > Submission::MAX_ITEMS {
         let message = format!(
             "ids has {} entries; the limit is {}",
@@ -215,6 +233,7 @@ pub(super) async fn query_outcomes(
         return Err(HttpError::new(ErrorCode::TooLarge, message));
     }
     api.answer_request(
+        &connection,
         Request::Query { round, query },
         wait,
         get_now().monotonic,

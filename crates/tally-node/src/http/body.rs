@@ -17,7 +17,9 @@ use super::{Connection, HttpError, HttpResult, Reservation};
 const REQUEST_COST: Duration = Duration::from_micros(50);
 /// What a request costs beyond its bodies: its task, headers and stream state.
 pub(super) const REQUEST_OVERHEAD: usize = 8 << 10;
-/// The most that is allocated for a body on the strength of its `Content-Length` alone.
+/// A body's buffer grows to this multiple of the bytes that have arrived, up to `MAX_INITIAL_CAPACITY`,
+/// and then by doubling.
+const INITIAL_GROWTH_FACTOR: usize = 8;
 const MAX_INITIAL_CAPACITY: usize = 128 << 10;
 
 /// Returns `bytes` in a buffer that keeps `guard` until its last clone is dropped.
@@ -81,13 +83,17 @@ impl BodyReader {
         while bytes.len() < size && self.fill_remainder().await? {
             let length = size.min(bytes.len() + self.remainder.len());
             if length > bytes.capacity() {
-                let doubled = MAX_INITIAL_CAPACITY.max(2 * bytes.capacity());
+                let initial = MAX_INITIAL_CAPACITY.min(INITIAL_GROWTH_FACTOR * length);
+                let doubled = initial.max(2 * bytes.capacity());
                 let capacity = doubled.min(size).max(length);
                 reservation.grow(capacity - bytes.capacity())?;
                 bytes.reserve_exact(capacity - bytes.len());
             }
             bytes.extend_from_slice(&self.remainder.split_to(length - bytes.len()));
         }
+        // The replica counts a submission by its length.
+        bytes.shrink_to_fit();
+        reservation.shrink_to(bytes.len());
         Ok((bytes.into(), reservation))
     }
 

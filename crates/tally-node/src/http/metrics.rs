@@ -32,7 +32,7 @@ type LimitCounter = Family<[(&'static str, &'static str); 1], Counter>;
 pub(crate) struct HttpMetrics {
     pub(super) connections: Gauge,
     pub(super) max_connections: Gauge,
-    pub(super) buffered_bytes: Gauge,
+    pub buffered_bytes: Gauge,
     pub(super) handshakes: Counter,
     pub(super) failed_handshakes: Counter,
     pub(super) throttled_operations: Counter,

@@ -110,6 +110,10 @@ impl TestCommittee {
             .unwrap()
     }
 
+    pub fn get_node(&self, index: usize) -> &Node {
+        self.nodes[index].as_ref().unwrap()
+    }
+
     pub fn get_api_url(&self, index: usize, path: &str) -> String {
         format!("{}{path}", self.committee.file().members[index].api_url)
     }

@@ -1,10 +1,11 @@
 //! A single node at its limits of connections and memory.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use tally_protocol::Submission;
 use tally_protocol::api::ErrorCode;
+use tally_protocol::{Answer, ItemId, Reason, Submission};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -14,8 +15,13 @@ use crate::http::{
 };
 
 const BUDGET: usize = 8 << 20;
-/// What [`send_waiting_query`] reserves: 8 KiB, its target, three headers and one id.
-const WAITING_QUERY_SIZE: usize = (8 << 10) + 35 + (8 + 15 + 16 + 3 * 64) + 32;
+/// What [`send_waiting_query`] reserves: 8 KiB, its target, three headers, and one id with its answer.
+const WAITING_QUERY_SIZE: usize = (8 << 10)
+    + 35
+    + (8 + 15 + 16 + 3 * 64)
+    + 32
+    + size_of::<(ItemId, Answer)>()
+    + size_of::<(ItemId, Reason)>();
 const BYTE_EVICTIONS: &str = "tally_api_evictions_total{limit=\"max_buffered_bytes\"}";
 
 async fn get_metric(nodes: &TestCommittee, name: &str) -> usize {
@@ -238,4 +244,21 @@ async fn idle_connection_holds_no_budget_after_an_upload() {
     while stream.read_u8().await.unwrap() != b'}' {}
     wait_for_buffered_bytes(&nodes, |count| count == 0).await;
     assert!(is_pending(stream));
+}
+
+#[tokio::test]
+async fn allocator_is_told_when_clients_hold_half_of_the_budget() {
+    static HAS_PRESSURE: AtomicBool = AtomicBool::new(false);
+    let nodes = start_first_node(|api| {
+        api.max_buffered_bytes = BUDGET;
+        api.client_timeout_ms = 3_600_000;
+    });
+    (nodes.get_node(0))
+        .set_memory_pressure_handler(|value| HAS_PRESSURE.store(value, Ordering::Relaxed));
+    let bytes = [create_post_header(3 << 20), vec![0; (3 << 20) - 1]].concat();
+    let _first = send_raw(&nodes, &bytes).await;
+    wait_for_buffered_bytes(&nodes, |count| count > 3 << 20).await;
+    assert!(!HAS_PRESSURE.load(Ordering::Relaxed));
+    let _second = send_raw(&nodes, &bytes).await;
+    wait_until(async || HAS_PRESSURE.load(Ordering::Relaxed)).await;
 }
