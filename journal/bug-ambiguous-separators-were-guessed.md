@@ -8,7 +8,8 @@
 | `L1,1850,50` under `lane_id,price,trucks` | 1850, and 50 trucks | Only a column of notes was checked for cents. | The cents would change the step, and something suggests them. |
 
 Cents are suggested by a leading zero, a grid with steps below 1, text in the same column, another row that ends with its price, or a column whose numbers of several digits are all usual cents, such as 50 and 75.
-The remedy is a decimal point in the price.
+The remedy is a decimal point in the price, or `--decimal-separator point`. A tester saw needless errors for 75 under `Detention`, and for `$1,850` below `RPM Logistics`.
+So a column of charges or codes is not checked, and no note makes `$1,850` a rate per mile.
 
 **Tests.** `rate_per_mile_is_not_read_as_thousands`, which used to expect 1850 for `$1.850` under `Rate`, and the two `number_after_a_price_is_refused_` tests.
 

@@ -20,7 +20,16 @@ An ignored row is also an error if any characters join an id and a valid price, 
 
 **Needless errors** that the first model saw are gone: `Bids and decoys`, `J` under `Rep`, `do not bid below 1500`, and a worksheet of dropped lanes with miles.
 
-**Tests.** `marks_or_answers_on_some_priced_rows_need_a_known_subject`, `exclusion_is_found_among_further_words`, `subtitle_that_denies_or_defers_needs_a_known_subject`,
+**Regressions of the first version,** which a third model found on real nodes:
+
+| Sheet | Mistake | Now |
+|---|---|---|
+| `Do not bid lanes under 250 miles` was bid | Any number after `under` was a lowest price. | Only a row's note with a bare amount is, and only if the row's price meets it. |
+| `N` under `Approved by manager`, `1` and `0`, or `Yes` and `Maybe` were bid | A generic word was a known subject, and one other value hid the column. | Refused |
+| `NE region`, `No double brokering`, `Didn't win this one`, `No. of bids`, `Total,All,All` and a worksheet `Scratch` were refused | The rules were too wide. | Read |
+
+**Tests.** `lowest_price_in_a_note_is_harmless_only_if_the_row_meets_it`, `generic_word_or_undecided_answer_does_not_hide_a_selection`, `ordinary_text_that_resembles_an_exclusion_or_a_split_price_is_read`,
+`marks_or_answers_on_some_priced_rows_need_a_known_subject`, `exclusion_is_found_among_further_words`, `subtitle_that_denies_or_defers_needs_a_known_subject`,
 `heading_that_names_bids_and_decoys_excludes_nothing`, `worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price`, `record_is_not_ignored_for_its_separator_or_a_missing_value`.
 
 **No reader can find the rest.** The notes `over the pass` and `over my dead body` have one structure, and so have the subtitles `Southeast` and `Wishful thinking`. Only their meaning differs.

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use super::marks::has_known_subject;
+use super::statements::is_met_price_limit;
 use super::titles::{NOUN_WORDS, Polarity, has_unit};
 use super::{
     Exclusion, FOREIGN_NO_WORDS, FOREIGN_YES_WORDS, NEGATIONS, NO_WORDS, YES_WORDS, is_among,
 };
 use crate::grid::{Cell, CellFault, Content};
 use crate::header::Header;
+use crate::money::list_readings;
+use crate::prices::PRICE;
 use crate::table::is_total_label;
 use crate::words::{has_digit, has_word, is_listed, split_words};
 use crate::{Row, SheetError, Table};
@@ -125,6 +128,11 @@ fn parse_number(cell: &Cell) -> Option<f64> {
         Content::Number(value, _) => Some(*value),
         _ => cell.as_text()?.parse().ok(),
     }
+}
+
+/// Returns the highest reading of the price in `row`, if it has one.
+fn get_price(row: Row) -> Option<tally_protocol::Price> {
+    list_readings(&row.get_text(PRICE).ok()?).max()
 }
 
 /// Returns whether `cell` is neither a quantity nor one of several statuses.
@@ -378,10 +386,9 @@ impl<'a> ExclusionChecker<'a> {
             {
                 check_result(row, header, cell)?;
             }
-            if cell
-                .as_text()
-                .is_some_and(|text| self.is_excluding_value(header, text))
-            {
+            if cell.as_text().is_some_and(|text| {
+                self.is_excluding_value(header, text) && !is_met_price_limit(text, get_price(row))
+            }) {
                 return Err(self.create_error(row, header, cell.column_index));
             }
         }

@@ -6,18 +6,31 @@ use super::columns::is_placeholder;
 use super::has_other_subject;
 use crate::grid::{Cell, Content};
 use crate::header::Header;
-use crate::words::{has_word, is_listed};
+use crate::words::{has_word, is_listed, split_words};
 use crate::{Row, SheetError};
 
 const MARKS: &str = "x y yes true ✓ ✔ ☑ ☒ ✅ √";
+/// These values fit a column of answers.
+const UNDECIDED_WORDS: &str = "maybe tbd tbc later pending unsure ? ??";
 const CROSSES: &str = "n no false ✗ ✘ ✖ ❌ ☐";
-/// A title with one of these words names a property of a lane or a price, or a person.
-const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook load unload preload preloaded pickup delivery dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip trip solo teams driver drivers flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered owner new existing won held hauled current core key strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed spot contract customer shipper rep dispatcher contact manager initials";
+/// A title with one of these words names a property of a lane or a price.
+const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook unload preload preloaded dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip solo teams flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered won held hauled strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed";
+/// These words do so only in a title that decides nothing: `Manager`, but not `Manager OK`.
+const GENERIC_WORDS: &str = "load trip driver drivers owner new existing current core key spot contract customer shipper rep dispatcher contact manager initials pickup delivery";
+const DECISION_WORDS: &str = "approve approved approval ok okay accept accepted keep take want use select selected send go run haul";
+/// Under a title with one of these words, 0 and 1 are counts.
+const COUNT_WORDS: &str = "trucks tractors trailers loads count qty quantity number no capacity volume units days hours stops rank tier";
 
 /// Returns whether the reader knows that `title` is about something other than a selection of rows.
 pub(super) fn has_known_subject(title: &str) -> bool {
+    let is_about_party = has_word(title, "approved")
+        && split_words(title)
+            .nth(1)
+            .is_some_and(|word| is_listed(word, "customer shipper"));
     has_other_subject(title)
         || has_word(title, PROPERTY_WORDS)
+        || has_word(title, GENERIC_WORDS) && (!has_word(title, DECISION_WORDS) || is_about_party)
+        || has_word(title, "live") && has_word(title, "load")
         || has_word(title, "all") && has_word(title, "in")
 }
 
@@ -33,7 +46,18 @@ struct MarkColumn<'a> {
     header: Option<&'a Header>,
     mark_count: usize,
     cross_count: usize,
+    /// Whether it has a 0, and whether it has a 1.
+    digit_flags: [bool; 2],
     first_row_number: u32,
+}
+
+impl MarkColumn<'_> {
+    fn divides_rows(&self, row_count: usize) -> bool {
+        let has_counts = (self.header)
+            .is_some_and(|header| header.has_word(COUNT_WORDS) || header.title.contains('#'));
+        (1..row_count).contains(&self.mark_count.max(self.cross_count))
+            || self.digit_flags == [true; 2] && !has_counts
+    }
 }
 
 impl<'a> MarkFinder<'a> {
@@ -55,17 +79,24 @@ impl<'a> MarkFinder<'a> {
                     header,
                     mark_count: 0,
                     cross_count: 0,
+                    digit_flags: [false; 2],
                     first_row_number: row.number(),
                 })
             });
             let text = match cell.content {
                 Content::Boolean(true) => "true",
                 Content::Boolean(false) => "false",
+                Content::Number(0.0, _) => "0",
+                Content::Number(1.0, _) => "1",
                 _ => (cell.as_text().unwrap_or_default()).trim_end_matches('\u{fe0f}'),
             };
             match entry {
                 Some(column) if is_listed(text, MARKS) => column.mark_count += 1,
                 Some(column) if is_listed(text, CROSSES) => column.cross_count += 1,
+                Some(_) if is_listed(text, UNDECIDED_WORDS) => {}
+                Some(column) if matches!(text, "0" | "1") => {
+                    column.digit_flags[usize::from(text == "1")] = true
+                }
                 _ => *entry = None,
             }
         }
@@ -75,7 +106,7 @@ impl<'a> MarkFinder<'a> {
     pub fn finish(self) -> Result<(), SheetError> {
         for (index, column) in self.columns {
             if let Some(column) = column
-                && column.mark_count.max(column.cross_count) < self.row_count
+                && column.divides_rows(self.row_count)
             {
                 let message = "this column marks only some of the priced rows, or has yes and no, so it may include or exclude them; title it \"Include\" or \"Exclude\", or add \"reference\" to its title if it does neither";
                 let row_number =

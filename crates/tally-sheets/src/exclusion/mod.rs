@@ -90,7 +90,7 @@ const fn create_price_exclusion(excluding_words: &'static str) -> Exclusion {
 }
 
 pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
-    including_words: "publish published post listed offer offered tendered bid bids bidding open",
+    including_words: "publish published post listed offer offered tendered bid bidding open",
     excluding_words: "closed discontinued postponed retired",
     decisive_words: "",
     unambiguous_words: "withdrawn discontinued",
@@ -247,9 +247,6 @@ impl Exclusion {
     }
 
     fn is_excluding_clause(&self, clause: &str) -> bool {
-        if statements::has_price_limit(clause) {
-            return false;
-        }
         // `Per Mike do not bid` starts with its source.
         let has_source = split_words(clause)
             .take(2)
@@ -258,6 +255,10 @@ impl Exclusion {
             && split_words(clause)
                 .next()
                 .is_some_and(|word| is_listed(word, "as per"));
+        // In `per Skip`, that is a name.
+        if has_source && clause.trim_end().ends_with("er Skip") {
+            return false;
+        }
         let words = (split_words(clause).take(MAX_WORD_COUNT)).skip_while(|word| {
             has_source && !is_negation(word) && self.classify_word(word).is_none()
         });
@@ -268,7 +269,7 @@ impl Exclusion {
         if let Some(index) = words
             .iter()
             .position(|word| is_listed(word, "bid bidding submit"))
-            && !has_word(clause, "last previous")
+            && !statements::is_history(clause)
         {
             words.truncate(index + 1);
         }

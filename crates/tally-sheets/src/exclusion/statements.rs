@@ -1,7 +1,10 @@
 //! Finds an exclusion in a note that also has words which the reader does not know.
 
+use tally_protocol::Price;
+
 use super::marks::has_known_subject;
 use super::{Exclusion, MAX_WORD_COUNT, has_other_subject, is_filler, is_negation};
+use crate::money::list_readings;
 use crate::words::{has_digit, has_word, is_listed, split_words};
 
 const CONDITION_WORDS: &str = "if unless when while until because since";
@@ -10,7 +13,7 @@ const AUXILIARY_WORDS: &str =
     "want wanted going able plan planning intend worth really actually even ever need";
 /// The negation of one of these words asks for the row: `don't lose this one`.
 const DESIRED_WORDS: &str = "lose miss forget change edit touch lower raise round";
-const LEADING_NEGATIONS: &str = "not no nicht kein keine ne pas nie nao não niet";
+const LEADING_NEGATIONS: &str = "not nicht kein keine nie nao não niet";
 /// A subtitle of these words defers its rows.
 const PROVISIONAL_WORDS: &str = "maybe later pending tentative undecided";
 /// With `only`, these words say that the rows are not to be sent.
@@ -19,7 +22,7 @@ const PRIVATE_WORDS: &str = "fyi internal information informational";
 const TERM_WORDS: &str =
     "minimum minimums change changes notes comments limit limits restrictions volume";
 /// With one of these words, a clause is about an earlier round, a driver's conduct or some days.
-const OTHER_CONTEXT_WORDS: &str = "last previous previously ago formerly driver drivers scale gps app email emails paperwork invoice invoices holidays nights saturdays sundays";
+const OTHER_CONTEXT_WORDS: &str = "previously ago formerly did didn driver drivers scale gps app email emails paperwork invoice invoices holidays nights mondays tuesdays wednesdays thursdays fridays saturdays sundays";
 
 /// Returns whether `text` is only a list such as `Bids and decoys`.
 pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
@@ -34,13 +37,34 @@ pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
         })
 }
 
-/// Returns whether `clause` names a lowest price, as `do not bid below 1500` does.
-pub(super) fn has_price_limit(clause: &str) -> bool {
-    let mut words = split_words(clause)
-        .take(MAX_WORD_COUNT)
-        .skip_while(|word| !is_listed(word, "below under less lower"))
-        .skip(1);
-    (words.find(|word| !is_listed(word, "than usd cad eur"))).is_some_and(has_digit)
+/// Returns whether the note `text` only names a lowest price that the row's `price` meets, as
+/// `do not bid below 1500` and `do not bid lower` do.
+pub(super) fn is_met_price_limit(text: &str, price: Option<Price>) -> bool {
+    let words = Vec::from_iter(text.split_whitespace().take(MAX_WORD_COUNT));
+    let is_comparison = |pair: &[&str]| {
+        is_listed(pair[0], "bid quote submit offer any")
+            && is_listed(pair[1], "below under less lower")
+    };
+    let Some(index) = words.windows(2).position(is_comparison) else {
+        return false;
+    };
+    let is_met = match &words[index + 2..] {
+        [] => is_listed(words[index + 1], "less lower"),
+        rest => {
+            let limit = &rest[usize::from(is_listed(rest[0], "than"))..];
+            let limit = list_readings(limit.join(" ").trim_end_matches(['.', '!'])).max();
+            limit
+                .zip(price)
+                .is_some_and(|(limit, price)| limit <= price)
+        }
+    };
+    is_met && !words[..index].concat().contains([',', ';', '.', '(', '-'])
+}
+
+/// Returns whether `clause` is about earlier rounds, as `never bid this one before` is.
+pub(super) fn is_history(clause: &str) -> bool {
+    has_word(clause, "last previous")
+        || (split_words(clause).next_back()).is_some_and(|word| is_listed(word, "before"))
 }
 
 impl Exclusion {
@@ -52,10 +76,12 @@ impl Exclusion {
             // `does not cover empty miles` has another object than the row.
             let rest = &words[index + 1..];
             let has_other_object = rest.first().is_some_and(|next| {
-                !is_filler(next) && !is_listed(next, "before after there anything again")
+                !is_filler(next)
+                    && !is_listed(next, "before after there anything again below under less")
             }) || !is_listed(word, "bid bidding")
                 && has_known_subject(&rest.join(" "));
-            return is_listed(word, self.negatable_words) && !has_other_object;
+            let is_partial = rest.first().is_some_and(|next| is_listed(next, "all"));
+            return is_listed(word, self.negatable_words) && !has_other_object && !is_partial;
         }
         let is_name = word == "Skip" && index > 0;
         // These words do not contradict a row whose price is `decoy`.
@@ -70,7 +96,7 @@ impl Exclusion {
         let is_about_row = has_any("this these")
             && (words.last())
                 .is_some_and(|last| is_listed(last, "this these one lane lanes row rows"))
-            && !has_any("on for in at with about to of");
+            && !has_any("on for in at with about to of than below above under over");
         let is_double_negation = || {
             let mut decisions = words.iter().map(|word| self.classify_word(word));
             has_any(DESIRED_WORDS) || decisions.any(|decision| decision == Some(false))
@@ -102,7 +128,7 @@ impl Exclusion {
             || is_conditional())
             && !has_other_subject(&phrase)
             && !has_word(&phrase, OTHER_CONTEXT_WORDS)
-            && !has_price_limit(&phrase)
+            && !is_history(&phrase)
     }
 
     /// Returns whether `text` is a short subtitle that denies or defers its rows, and has no subject such as
@@ -113,8 +139,10 @@ impl Exclusion {
         if !(1..=MAX_SUBTITLE_WORD_COUNT).contains(&words.len()) || has_digit(text) {
             return false;
         }
+        // `NE region` and `No double brokering` deny nothing.
         let is_negative = words.len() > 1
-            && is_listed(words[0], LEADING_NEGATIONS)
+            && (is_listed(words[0], LEADING_NEGATIONS)
+                || is_listed(&words[..2].concat(), "nepas nothanks notrucks"))
             && (words.iter()).all(|word| self.classify_word(word) != Some(false));
         let is_provisional = (has_word(text, PROVISIONAL_WORDS)
             || has_word(text, PRIVATE_WORDS) && has_word(text, "only"))

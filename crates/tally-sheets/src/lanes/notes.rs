@@ -8,17 +8,18 @@ use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::money::is_amount;
 use crate::stated_currency::StatedCurrencies;
 use crate::table::is_total_label;
+use crate::words::has_digit;
 use crate::{Currency, Errors, Row, Table};
 
-/// Returns whether the origin and the destination of `row` are two texts.
+/// Returns whether `row` has a code with a digit as its id, and words as its origin and destination.
 fn has_route(row: Row) -> bool {
-    [ORIGIN, DESTINATION].into_iter().all(|column| {
-        (row.find_cell(column)).is_some_and(|cell| {
-            !cell.is_merged_left
-                && !cell.is_amount()
-                && cell.as_text().is_some_and(|text| !text.ends_with(':'))
-        })
-    })
+    let get_text = |column| row.find_cell(column)?.as_text();
+    let is_location = |text: &str| text.contains(char::is_alphabetic) && !text.ends_with(':');
+    get_text(LANE).is_some_and(|id| has_digit(id) && !id.contains(' '))
+        && [ORIGIN, DESTINATION]
+            .map(get_text)
+            .into_iter()
+            .all(|text| text.is_some_and(is_location))
 }
 
 /// Returns whether `row` has most of a lane in the table's columns.
@@ -80,8 +81,7 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
         let is_total = row
             .list_texts()
             .next()
-            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text))
-            && !has_route(row);
+            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text));
         if row.number() != table.header_number()
             && !is_total
             && (has_aligned_lane(row) || has_lane_values(row, is_id))

@@ -215,16 +215,19 @@ pub fn read_offers(
         manifest,
         separator: separator.or_else(|| table.detect_separator(&[PRICE])),
         is_per_distance: (table.get_header(PRICE))
-            .is_some_and(|header| echo::classify_basis(&header.title) == Some(true))
-            || (table.title_rows().chain(notes.rows.iter().copied()))
-                .flat_map(|row| row.list_texts())
-                .any(states_rate_per_distance),
+            .is_some_and(|header| echo::classify_basis(&header.title) == Some(true)),
+        has_distance_note: (table.title_rows().chain(notes.rows.iter().copied()))
+            .flat_map(|row| row.list_texts())
+            .any(states_rate_per_distance),
         assumed_currency: None,
         notes: &notes,
         echo_checker: &echo_checker,
     };
     let (mut priced_lanes, mut marks) = (HashSet::new(), MarkFinder::default());
-    let cents_finder = CentsFinder::new(&table);
+    let cents_finder = match separator {
+        Some(DecimalSeparator::Point) => CentsFinder::default(),
+        _ => CentsFinder::new(&table),
+    };
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
         if errors.is_full() {
@@ -306,8 +309,10 @@ fn is_decoy(row: Row) -> bool {
 struct PriceReader<'a> {
     manifest: &'a Manifest,
     separator: Option<DecimalSeparator>,
-    /// Whether the price column's title, a title or a note says so.
+    /// Whether the price column's title says so.
     is_per_distance: bool,
+    /// Whether a title or a note does.
+    has_distance_note: bool,
     /// The currency of the earlier prices on lanes for which the exchange named none.
     assumed_currency: Option<Currency>,
     notes: &'a Notes<'a>,
@@ -352,7 +357,10 @@ impl PriceReader<'_> {
         let is_plausible = |separator: &DecimalSeparator| {
             let mut remarks =
                 (self.echo_checker.list_own_cells(row)).filter_map(|(_, cell)| cell.as_text());
-            !(self.is_per_distance || remarks.any(states_rate_per_distance))
+            // Nobody writes a rate per mile as `$1,850`.
+            let is_noted = text.is_some_and(|text| !text.starts_with(['$', '£']))
+                && (self.has_distance_note || remarks.any(states_rate_per_distance));
+            !(self.is_per_distance || is_noted)
                 || text.is_some_and(|text| {
                     text.contains(',') == (*separator == DecimalSeparator::Comma)
                 })

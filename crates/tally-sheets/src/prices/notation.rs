@@ -5,13 +5,17 @@ use tally_protocol::{LaneIndex, Manifest};
 use super::{PRICE, create_offer, has_price};
 use crate::exclusion::has_other_subject;
 use crate::grid::Cell;
+use crate::header::Header;
 use crate::money::{parse_amount, split_currency};
-use crate::words::{has_digit, is_listed, split_words};
+use crate::words::{has_digit, has_word, is_listed, split_words};
 use crate::{DecimalSeparator, Row, SheetError, Table};
 
 /// These currencies have the sign `$`, and a point between thousands.
 const POINT_GROUPED_CURRENCIES: &str = "ARS BRL CLP COP UYU";
 const COUNT_WORDS: &str = "truck trucks loads capacity count qty quantity volume units miles km days hours trailer trailers length ft terms priority rank margin pct percent";
+/// Under a title with one of these words, two digits are usual by themselves.
+const CHARGE_OR_CODE_WORDS: &str =
+    "charge charges pay stop wait tonu week wk month zone dock door code";
 /// The cents that prices usually have.
 const USUAL_CENTS: &str = "25 50 75 90 95 99";
 
@@ -38,13 +42,13 @@ pub(super) fn choose_separator(
 /// `$2.10 per mile` and `Fuel per mile` are about other amounts.
 pub(super) fn states_rate_per_distance(text: &str) -> bool {
     const MAX_TEXT_SIZE: usize = 500;
-    if text.len() > MAX_TEXT_SIZE || has_other_subject(text) {
+    if text.len() > MAX_TEXT_SIZE || has_other_subject(text) || has_word(text, "not flat load") {
         return false;
     }
     let text = text.replace('/', " per ");
     let words = Vec::from_iter(split_words(&text));
     (0..words.len()).any(|index| {
-        let is_unit = is_listed(words[index], "rpm")
+        let is_unit = words.len() == 1 && is_listed(words[index], "rpm")
             || is_listed(words[index], "per")
                 && (words.get(index + 1))
                     .is_some_and(|unit| is_listed(unit, "mile mi km kilometre kilometer"));
@@ -81,6 +85,14 @@ impl CentsFinder {
         let Some(index) = header.map(|header| header.column_index + 1) else {
             return finder;
         };
+        let has_own_numbers = |header: &Header| {
+            has_other_subject(&header.title)
+                || header.has_word(CHARGE_OR_CODE_WORDS)
+                || header.title.contains(['%', '$'])
+        };
+        if table.find_other_header(index).is_some_and(has_own_numbers) {
+            return finder;
+        }
         finder.has_quantity_title =
             (table.find_other_header(index)).is_some_and(|header| header.has_word(COUNT_WORDS));
         for row in table.rows().filter(|row| has_price(*row)) {
@@ -111,7 +123,7 @@ impl CentsFinder {
                 create_offer(manifest, lane, Some(amount.price)).ok()?.step
             };
             let has_fine_grid = manifest.get_lane(lane)?.price_step < "1".parse().ok()?;
-            let is_suspect = self.has_text && !self.has_quantity_title
+            let is_suspect = self.has_text && !self.has_quantity_title && !self.has_other_number
                 || cents.len() == 2
                     && (cents.starts_with('0')
                         || has_fine_grid
@@ -125,7 +137,7 @@ impl CentsFinder {
                 .then_some(index)
         };
         find_index().map_or(Ok(()), |index| {
-            let message = "this number may be the price's cents, split off by an unquoted comma; write the price with a decimal point, also if its cents are .00";
+            let message = "this number may be the price's cents, split off by an unquoted comma; write the price with a decimal point, also if its cents are .00, or choose the point with --decimal-separator or the page's number format menu";
             Err(SheetError::at_cell(row.number(), index, message))
         })
     }

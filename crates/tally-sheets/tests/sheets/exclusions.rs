@@ -553,3 +553,77 @@ fn subtitle_that_denies_or_defers_needs_a_known_subject() {
         assert_eq!(read_note_rows(text), Ok(2), "{text}");
     }
 }
+
+#[test]
+fn lowest_price_in_a_note_is_harmless_only_if_the_row_meets_it() {
+    for text in [
+        "Do not bid lanes under 250 miles",
+        "Do not bid under 500 miles",
+        "No bid margin under 5%",
+        "Do not bid below 2000",
+        "don't quote less than $2,000",
+    ] {
+        assert_error_contains(read_column("Notes", ["", text]).map(|_| text), "cell C3");
+    }
+    assert_error_contains(
+        read_note_rows("Not bidding under 300 miles"),
+        "below the title",
+    );
+    assert_eq!(
+        read_column("Notes", ["Do not bid lower", "Do not bid below 1,900."]),
+        Ok(2)
+    );
+}
+
+#[test]
+fn generic_word_or_undecided_answer_does_not_hide_a_selection() {
+    for (title, values) in [
+        ("Approved by manager", ["Y", "N"]),
+        ("Take this load", ["x", ""]),
+        ("Shortlist", ["Yes", "Maybe"]),
+        ("Shortlist", ["1", "0"]),
+    ] {
+        assert_error_contains(read_column(title, values), "marks only some of the priced");
+    }
+    for (title, values) in [
+        ("Live load OK", ["Y", "N"]),
+        ("Trucks", ["1", "0"]),
+        ("Dock", ["1", ""]),
+        ("Start", ["TBD", ""]),
+    ] {
+        assert_eq!(read_column(title, values), Ok(2), "{title}");
+    }
+}
+
+#[test]
+fn ordinary_text_that_resembles_an_exclusion_or_a_split_price_is_read() {
+    for text in [
+        "Can't do better than this",
+        "Didn't win this one",
+        "Never bid this one before",
+        "No service on Mondays",
+        "Cannot cover all 5 loads",
+        "per Skip",
+    ] {
+        assert_eq!(read_column("Notes", ["", text]), Ok(2), "{text}");
+    }
+    for text in ["NE region", "No. California", "No double brokering"] {
+        assert_eq!(read_note_rows(text), Ok(2), "{text}");
+    }
+    for text in [
+        "lane,price,Detention\nCHI-DAL,1850,75\nATL-MIA,1900,75",
+        "lane,price,Week\nCHI-DAL,1850,02\nATL-MIA,1900,02",
+        "Rates are per load, not per mile\nlane;price\nCHI-DAL;1,850\nATL-MIA;1900",
+        "RPM Logistics\nlane;price\nCHI-DAL;1,850\nATL-MIA;1900",
+    ] {
+        assert_eq!(count_bids(text), Ok(2), "{text}");
+    }
+    for template in [
+        "HEADER,No. of bids\nL1,x,y,900,5,1,4",
+        "HEADER,Notes\nL1,x,y,900,5,1,Never tendered before",
+        "HEADER\nL1,x,y,900,5,1\nTotal,All,All,,,4",
+        "Freight Exchange,Weekly tender,Week,2\nHEADER\nL1,x,y,900,5,1",
+    ] {
+        assert_eq!(count_lanes(template), Ok(1), "{template}");
+    }
+}

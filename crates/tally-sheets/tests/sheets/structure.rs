@@ -550,7 +550,6 @@ fn record_is_not_ignored_for_its_separator_or_a_missing_value() {
     for template in [
         "A1,x,y,900,,\nHEADER\nL1,x,y,900,5,1",
         "HEADER\nL1,x,y,900,5,1\nL2 Reno Tulsa 900 5 1",
-        "HEADER\nL1,x,y,900,5,1\nTotal Foods,x,z,900,,",
     ] {
         assert_error_contains(
             count_lanes(template).map(|_| template),

@@ -216,7 +216,11 @@ impl NoteReader<'_> {
                 prices.any(|price| create_offer(self.manifest, *lane, Some(price)).is_ok())
             };
             if PRICE_EXCLUSION.classify_sheet_title(&grid.name) == Some(false)
-                && !has_word(&grid.name, "decoy decoys exclusions")
+                && has_word(
+                    &grid.name,
+                    "bid bids bidding quoting lane lanes declined dnb",
+                )
+                && !has_word(&grid.name, "decoy decoys scratch")
             {
                 if let Some((row, _)) = rows.find(|(_, lane)| is_in_table(*lane)) {
                     return Err(SheetError::new(format!(
