@@ -28,13 +28,14 @@ If not, requests take only what keeps the uplink busy. A late heartbeat shows a 
 
 Two rows are one submission below `08fd9ab`, since two requests are cut off instead of one.
 
-**Cost.** A fast uplink idles for up to one round trip. At a busy node behind nginx, four requests must do until the first acknowledgement: in the model, with a round trip of 260 ms,
-545 of 1,500 bids counted there that all counted before.
+**Cost.** A fast uplink idles for up to one round trip. This fix had [regressions](bug-pipeline-guessed-the-path.md), and now applies only behind a proxy.
 
 **Still open.** A buffering proxy loses a request that the close cuts off. That is all but one submission if the uplink cannot carry 256 KiB in time, or the node is busy.
-Another model showed the same after a traffic shaper's burst, a stall of 150 ms, or with a round trip of 200 ms, since the rest then goes at once.
-With the burst, 99 and 143 of 600 bids counted that barely fitted, against 412 and 600 before this fix.
+Another model showed the same after a stall of 150 ms, or with a round trip of 200 ms, since the rest then goes at once.
 Smaller requests would wait for acknowledgements, and so make uploads late that fit.
 
 **Tests.** `larger_truncated_upload_has_as_many_accepted_bids` and `truncated_upload_to_a_busy_node_loses_one_submission_of_each_request` in the client's model,
 and the expected failure `known_issue_buffering_proxy_loses_a_truncated_upload_to_a_busy_node`.
+
+The model changed with this fix: `frame_count` splits only uploads, where it had split heartbeat requests and queries too. On the changed model, the client from before the fix
+still fails the first test behind a buffering proxy, with 50 accepted bids where 750 are required. It passes that test's other two paths.

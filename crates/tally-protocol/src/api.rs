@@ -276,6 +276,10 @@ define_json! {
         /// Whether the node has lost the key with which it would sign a successor.
         #[serde(default)]
         pub lacks_succession_key: bool,
+        /// Whether this request came over HTTP/2 and through no known proxy. One request then carries
+        /// an upload at the full rate, and the node reads its submissions as they arrive.
+        #[serde(default)]
+        pub is_direct_connection: bool,
     }
 
     /// The reply to a proposal that the node has passed to the log.

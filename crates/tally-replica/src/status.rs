@@ -78,6 +78,7 @@ impl Replica {
             missing_awards: Vec::new(),
             is_disk_stalled: false,
             lacks_succession_key: false,
+            is_direct_connection: false,
             alarms: (self.get_halt_alarm().into_iter())
                 .chain(self.share_monitor.get_alarm(context))
                 .collect(),

@@ -5,8 +5,9 @@
 //! of its last submission. The others wait until it is acknowledged, or leaves the window. In the second
 //! case they ask another node, so only those that have not arrived are uploaded again.
 //!
-//! Submissions cannot be taken back from a request, and the right number and size of requests depend on
-//! the uplink. So while the node replies without delay, requests take only what keeps the uplink busy.
+//! On a direct connection one request takes everything, so the deadline cuts off one submission. A proxy
+//! may limit the rate of each request, or lose all of one that is cut off. Behind one there are several,
+//! and while the node replies without delay they take only what keeps the uplink busy.
 
 use std::time::Duration;
 
@@ -24,8 +25,7 @@ const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 /// The default flow control window of HTTP/2. A proxy may pass only this much of a request in a round trip.
 const STREAM_WINDOW: f64 = 65_535.0;
 const MAX_STREAM_COUNT: usize = 32;
-/// The same before the first acknowledgement, unless a submission is known to take `SLOW_SUBMISSION_TIME`.
-const MAX_INITIAL_STREAM_COUNT: usize = 4;
+/// After a submission that took this long, there are only `MIN_STREAM_COUNT` until a rate is known.
 const SLOW_SUBMISSION_TIME: Duration = Duration::from_millis(250);
 /// The deadline cuts off one submission of each request. So there is at most one request for this many
 /// bytes that the uplink can carry until then.
@@ -36,8 +36,10 @@ const MIN_STREAM_COUNT: usize = 2;
 const INITIAL_SIZE: usize = 7 * SUBMISSION_SIZE;
 /// With fewer round trips to the deadline, the first acknowledgement is not awaited.
 const MIN_ROUND_TRIP_COUNT: u32 = 3;
-/// The same at a busy node.
-const MAX_REPLY_TIME: Duration = Duration::from_millis(1_500);
+/// With fewer, an upload that seems to fit awaits no further one.
+const MIN_STAGING_ROUND_TRIP_COUNT: u32 = 16;
+/// The requests in flight allow for this multiple of the rate that ends the upload at the deadline.
+const RATE_MARGIN: f64 = 1.3;
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
@@ -51,7 +53,7 @@ pub(super) struct Pipeline {
 
 impl Pipeline {
     /// Uploads the first of the deliveries with these `indices`, unless the window has room for them.
-    /// They are dealt to enough requests to pass a proxy in half of the time that is left, if the
+    /// They are dealt to enough requests to pass a proxy in at most half of the time that is left, if the
     /// uplink is fast enough for those. `request_count` pipelined requests are in flight.
     pub fn start_uploads(
         context: &mut Context,
@@ -134,6 +136,7 @@ struct Limits {
 impl Limits {
     /// Returns `None` if the `request_count` requests in flight suffice.
     fn compute(context: &mut Context, request_count: usize) -> Option<Self> {
+        let is_direct = context.state.uplink.is_direct(context.health);
         let is_prompt = !context.poll_deadline(context.state.uplink.get_prompt_end(context.health));
         let (uplink, time_left) = (&context.state.uplink, context.get_time_left()?);
         let (flight_size, round_trip) = (uplink.get_flight_size(), uplink.round_trip);
@@ -148,19 +151,28 @@ impl Limits {
             Some(_) if can_finish => MAX_STREAM_COUNT,
             Some(capacity) => capacity / MIN_STREAM_SIZE,
             None if context.health.upload_delay > SLOW_SUBMISSION_TIME => MIN_STREAM_COUNT,
-            None => MAX_INITIAL_STREAM_COUNT,
+            None => MAX_STREAM_COUNT,
         };
         let stream_count =
             (max_count.clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT)).saturating_sub(request_count);
-        let mut duration = time_left;
+        // A busy node needs some of the time left to read the requests.
+        let mut duration = time_left / if is_prompt { 2 } else { 3 };
+        let is_worth_staging = uplink.queued_size > INITIAL_SIZE
+            && time_left > round_trip * MIN_STAGING_ROUND_TRIP_COUNT;
         let size = match uplink.estimated_rate {
-            // A submission that shared the uplink with a request has shown only half of its rate.
-            Some(_) if is_prompt && request_count > 0 && Some(flight_size / 2) > capacity => 0,
-            Some(_) if can_finish => FULL_SIZE,
-            Some(rate) if is_prompt => {
-                duration = duration.min(uplink.get_window_duration());
-                let target_size = (rate * uplink.get_window_duration().as_secs_f64()) as usize;
+            _ if is_direct && request_count == 0 => FULL_SIZE,
+            Some(_) if can_finish && !is_worth_staging => FULL_SIZE,
+            Some(_) if is_prompt => {
+                let window_duration = uplink.get_window_duration();
+                duration = duration.min(window_duration / 2);
+                // A shaper's burst overstates the rate, and a rate above the needed one gains nothing.
+                let needed_rate = uplink.get_remaining_size() as f64 / time_left.as_secs_f64();
+                let rate = (uplink.recent_rate * margin as f64).min(RATE_MARGIN * needed_rate);
+                let target_size = (rate * window_duration.as_secs_f64()) as usize;
+                // A submission that shared the uplink with a request has shown only half of its rate.
+                let is_full = flight_size as f64 / 2.0 > rate * time_left.as_secs_f64();
                 match target_size.saturating_sub(flight_size) {
+                    _ if request_count > 0 && is_full => 0,
                     size if size >= target_size / 2 => size,
                     _ if request_count < MIN_STREAM_COUNT => target_size / 2,
                     _ => 0,
@@ -169,16 +181,16 @@ impl Limits {
             None if is_prompt && time_left > round_trip * MIN_ROUND_TRIP_COUNT => {
                 INITIAL_SIZE * usize::from(request_count == 0)
             }
-            // The rest goes into further requests, once an acknowledgement shows that the uplink has room.
-            None if time_left > MAX_REPLY_TIME => {
-                get_proxy_size(time_left).saturating_mul(stream_count)
-            }
             _ => FULL_SIZE,
         };
-        let size = size.min(FULL_SIZE.saturating_sub(flight_size));
-        (size > 0 && stream_count > 0).then(|| Self {
+        let max_size = FULL_SIZE.saturating_sub(flight_size);
+        let (size, stream_size) = match is_direct && size > 0 {
+            true => (max_size, FULL_SIZE),
+            false => (size.min(max_size), get_proxy_size(duration)),
+        };
+        (size > 0 && stream_count > 0).then_some(Self {
             size,
-            stream_size: get_proxy_size(duration / 2),
+            stream_size,
             stream_count,
         })
     }

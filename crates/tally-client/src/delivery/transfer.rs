@@ -296,10 +296,11 @@ impl Transfer {
         });
     }
 
-    /// Pipelines the unsent deliveries, unless the window keeps the uplink full. A proxy that buffers
+    /// Pipelines the unsent deliveries, unless the window keeps the uplink to a proxy full. One that buffers
     /// requests would then lose all of a request that the deadline cuts off.
     fn start_pipelines(&mut self, now: Duration, health: &mut HealthTable) {
-        if self.has_pipeline_failed || self.state.uplink.is_saturated(now) {
+        let uplink = &self.state.uplink;
+        if self.has_pipeline_failed || !uplink.is_direct(health) && uplink.is_saturated(now) {
             return;
         }
         let (indices, state) = (self.list_unsent(), &mut self.state);

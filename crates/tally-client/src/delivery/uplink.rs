@@ -64,9 +64,12 @@ pub(super) struct Uplink {
     reply_time: Duration,
     /// The lowest round trip to the node of the last upload.
     pub round_trip: Duration,
+    last_node: Option<NodeId>,
     /// The most bytes per second that were acknowledged during a flight, without `reply_time`. A later
     /// sample can be lower only because parallel requests are unfinished.
     pub estimated_rate: Option<f64>,
+    /// The same, but no more than all bytes in flight would have made of a later sample.
+    pub recent_rate: f64,
     /// Whether `reply_time` took most of the last flight's time.
     pub is_latency_bound: bool,
     last_heartbeat_at: Option<Duration>,
@@ -90,7 +93,9 @@ impl Uplink {
             peak_latency: Duration::ZERO,
             reply_time: Duration::ZERO,
             round_trip: Duration::ZERO,
+            last_node: None,
             estimated_rate: None,
+            recent_rate: 0.0,
             is_latency_bound: true,
             last_heartbeat_at: None,
             has_delayed_reply: false,
@@ -106,6 +111,11 @@ impl Uplink {
     /// Returns whether an upload could start after `size` more bytes.
     pub fn has_room_after(&self, size: usize) -> bool {
         self.get_flight_size() + size < self.window
+    }
+
+    /// Returns whether the node of the last upload is known to have no proxy. Its status can follow that upload.
+    pub fn is_direct(&self, health: &HealthTable) -> bool {
+        (self.last_node).is_some_and(|node| health.get_record(node).is_direct)
     }
 
     pub fn has_flight(&self, id: RequestId) -> bool {
@@ -193,6 +203,7 @@ impl Uplink {
         sizes: &[usize],
     ) -> Duration {
         self.round_trip = health.get_round_trip(node);
+        self.last_node = Some(node);
         let flight = Flight {
             node,
             size: sizes.iter().sum(),
@@ -232,6 +243,8 @@ impl Uplink {
         let transfer_time = (elapsed - self.reply_time).max(elapsed / MAX_LATENCY_RATIO);
         let rate = (self.acknowledged_size - flight.acknowledged_size) as f64
             / transfer_time.as_secs_f64();
+        let max_rate = rate + self.get_flight_size() as f64 / transfer_time.as_secs_f64();
+        self.recent_rate = self.recent_rate.clamp(rate, max_rate);
         let previous_rate = self.estimated_rate.unwrap_or(rate);
         self.estimated_rate = Some(rate.max(previous_rate));
         self.has_delayed_reply |=

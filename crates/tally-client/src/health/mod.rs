@@ -44,6 +44,8 @@ pub(crate) struct NodeRecord {
     pub heard_at: Option<Duration>,
     pub acknowledged_at: Duration,
     round_trip: Option<Duration>,
+    /// Whether its last status has said that no proxy is on the path.
+    pub is_direct: bool,
     /// Whether the budget has paid for it, and it has not failed or declined since.
     is_in_use: bool,
     has_failed: bool,
@@ -112,7 +114,11 @@ impl NodeHealth {
             Response::Status(status) if status.committee != *table.committee.id() => {
                 return table.record_failure(now, request);
             }
-            Response::Status(_) | Response::Body(_) => table.record_success(),
+            Response::Status(status) => {
+                table.get_record_mut(request.node).is_direct = status.is_direct_connection;
+                table.record_success();
+            }
+            Response::Body(_) => table.record_success(),
             Response::Answers(_) | Response::Error(_) => {}
         }
         table.record_reply(now, request.node);

@@ -8,6 +8,7 @@ use tally_protocol::NodeId;
 /// The bytes of a request without its body, and of the client's side of a handshake.
 const HEADER_SIZE: usize = 120;
 const HANDSHAKE_SIZE: usize = 700;
+const BURST_KBIT_PER_SECOND: u32 = 100_000;
 
 /// How an uplink shares its rate among connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +29,8 @@ pub struct Uplink {
 pub struct Link {
     pub uplink: Option<Uplink>,
     pub added_delay: Duration,
+    /// The first bytes, which a traffic shaper passes at `BURST_KBIT_PER_SECOND`.
+    pub burst_size: usize,
     pub sent_size: usize,
     idle_at: Duration,
     /// When each connection has sent all its requests.
@@ -50,7 +53,11 @@ impl Link {
         self.sent_size += size;
         *ready_at = now.max(*ready_at);
         if let Some(uplink) = self.uplink {
-            let duration = Duration::from_millis(8 * size as u64) / uplink.kbit_per_second;
+            let rate = match self.sent_size <= self.burst_size {
+                true => BURST_KBIT_PER_SECOND,
+                false => uplink.kbit_per_second,
+            };
+            let duration = Duration::from_millis(8 * size as u64) / rate;
             let can_overtake = uplink.queueing == Queueing::Fair && size < 3 * HANDSHAKE_SIZE;
             self.idle_at = self.idle_at.max(now) + duration;
             *ready_at = (*ready_at + duration).max(if can_overtake { now } else { self.idle_at });

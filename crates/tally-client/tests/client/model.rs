@@ -72,6 +72,8 @@ pub enum Fault {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Proxy {
+    /// It changes nothing, but the client cannot know that.
+    Streaming,
     /// It passes 64 KiB of each request in a round trip.
     FlowControlled,
     /// It forwards a request only when it has all of it.
@@ -84,6 +86,8 @@ pub struct Scenario {
     pub start_times: Vec<Duration>,
     pub bid_count: usize,
     pub uplink: Option<Uplink>,
+    /// The first bytes of each client, which a traffic shaper does not slow down.
+    pub burst_size: usize,
     /// What each client adds to the one-way delay to every node.
     pub added_delay: Duration,
     /// How long each node leaves a request unread.
@@ -117,6 +121,7 @@ impl Scenario {
             start_times: (0..count).map(|index| duration * index / count).collect(),
             bid_count: 2,
             uplink: None,
+            burst_size: 0,
             added_delay: Duration::ZERO,
             read_delay: Duration::ZERO,
             proxy: None,
@@ -162,19 +167,20 @@ impl Scenario {
                 1
             };
             for node in health.rank_nodes(ms(0)).into_iter().take(node_count) {
-                let call = Call::Status;
-                health.handle_progress(
-                    6 * (get_one_way_delay(node) + self.added_delay),
-                    &Request {
-                        node,
-                        call,
-                        sent_at: ms(0),
-                    },
-                    0,
-                );
+                let request = Request {
+                    node,
+                    call: Call::Status,
+                    sent_at: ms(0),
+                };
+                let time = 6 * (get_one_way_delay(node) + self.added_delay);
+                let mut status = create_status(&committee, node);
+                status.is_direct_connection = self.proxy.is_none();
+                health.handle_progress(time, &request, 0);
+                health.handle_response(time, &request, &Response::Status(status.into()));
                 link.connections.insert(node, ms(0));
             }
             (link.uplink, link.added_delay) = (self.uplink, self.added_delay);
+            link.burst_size = self.burst_size;
             (health, link)
         };
         let mut model = Model {

@@ -10,10 +10,17 @@ use crate::link::{Queueing, Uplink};
 use crate::model::{BID_SIZE, Fault, Proxy, Scenario, ms};
 
 /// Returns a scenario in which each of five carriers sends `bid_count` bids at time 0, and the time
-/// that one copy of them takes.
-fn create_scenarios(kbit_per_second: u32, bid_count: usize) -> [(Scenario, Duration); 2] {
-    [Queueing::FirstInFirstOut, Queueing::Fair].map(|queueing| {
+/// that one copy of them takes. The first two have a proxy, and the last two a direct connection.
+fn create_scenarios(kbit_per_second: u32, bid_count: usize) -> [(Scenario, Duration); 4] {
+    let paths = [
+        (Queueing::FirstInFirstOut, Some(Proxy::Streaming)),
+        (Queueing::Fair, Some(Proxy::Streaming)),
+        (Queueing::FirstInFirstOut, None),
+        (Queueing::Fair, None),
+    ];
+    paths.map(|(queueing, proxy)| {
         let scenario = Scenario {
+            proxy,
             is_client_shared: false,
             bid_count,
             uplink: Some(Uplink {
@@ -206,7 +213,7 @@ fn last_request_to_a_faulty_node_makes_no_bid_late() {
 #[test]
 fn last_request_that_cannot_end_in_time_leaves_no_bid_without_a_verdict() {
     for close_s in 100..106 {
-        let [(scenario, _), _] = create_scenarios(128, 2_000);
+        let [(scenario, _), ..] = create_scenarios(128, 2_000);
         let scenario = Scenario {
             start_times: vec![ms(0)],
             ..scenario
@@ -221,7 +228,7 @@ fn last_request_that_cannot_end_in_time_leaves_no_bid_without_a_verdict() {
 
 #[test]
 fn flow_control_of_a_proxy_makes_no_timely_bid_late() {
-    for (scenario, _) in create_scenarios(100_000, 1_500) {
+    for (scenario, _) in create_scenarios(100_000, 1_500).into_iter().take(2) {
         let scenario = Scenario {
             proxy: Some(Proxy::FlowControlled),
             ..scenario
@@ -235,7 +242,7 @@ fn flow_control_of_a_proxy_makes_no_timely_bid_late() {
 
 #[test]
 fn bids_that_have_passed_a_buffering_proxy_before_the_close_count() {
-    for (scenario, copy_time) in create_scenarios(2_000, 600) {
+    for (scenario, copy_time) in create_scenarios(2_000, 600).into_iter().take(2) {
         let scenario = Scenario {
             proxy: Some(Proxy::Buffering),
             ..scenario
@@ -310,7 +317,7 @@ fn resumed_transfer_uploads_only_what_is_missing() {
 /// One copy takes 0.52 s, so the uplink has no time for a third.
 #[test]
 fn stalled_upload_of_the_last_second_is_copied_only_to_a_node_that_answers() {
-    let [_, (scenario, _)] = create_scenarios(1_000, 20);
+    let [.., (scenario, _)] = create_scenarios(1_000, 20);
     let scenario = Scenario {
         start_times: vec![ms(0); 100],
         ..scenario
@@ -320,7 +327,7 @@ fn stalled_upload_of_the_last_second_is_copied_only_to_a_node_that_answers() {
 }
 
 /// Returns the bids that 20 carriers lose to six faulty nodes, of 1.6 s of upload with 2.9 s left.
-fn count_lost_pipelined_bids(fault: Fault) -> [usize; 2] {
+fn count_lost_pipelined_bids(fault: Fault) -> [usize; 4] {
     create_scenarios(2_000, 120).map(|(scenario, _)| {
         let scenario = Scenario {
             start_times: vec![ms(0); 20],
@@ -334,7 +341,7 @@ fn count_lost_pipelined_bids(fault: Fault) -> [usize; 2] {
 #[test]
 fn isolated_or_declining_nodes_do_not_truncate_a_pipelined_upload() {
     for fault in [Fault::Isolated, Fault::Declining(ErrorCode::Overloaded)] {
-        assert_eq!(count_lost_pipelined_bids(fault), [0, 0], "{fault:?}");
+        assert_eq!(count_lost_pipelined_bids(fault), [0; 4], "{fault:?}");
     }
 }
 
@@ -347,8 +354,7 @@ fn known_issue_censors_truncate_an_upload_that_needs_half_of_the_time_left() {
         "{lost_counts:?}"
     );
     assert_eq!(
-        lost_counts,
-        [0, 0],
+        lost_counts, [0; 4],
         "known issue: censors in a row truncate an upload"
     );
 }
@@ -375,7 +381,7 @@ fn queries_of_a_resumed_transfer_leave_a_slow_uplink_to_the_bids() {
 
 /// Returns the accepted bids of five carriers whose uplinks can each carry about 220 before the close.
 fn count_truncated_bids(bid_count: usize, proxy: Option<Proxy>, read_delay: Duration) -> usize {
-    let [_, (scenario, _)] = create_scenarios(2_000, bid_count);
+    let [.., (scenario, _)] = create_scenarios(2_000, bid_count);
     let scenario = Scenario {
         frame_count: 4,
         added_delay: ms(50),
@@ -388,7 +394,7 @@ fn count_truncated_bids(bid_count: usize, proxy: Option<Proxy>, read_delay: Dura
 
 #[test]
 fn larger_truncated_upload_has_as_many_accepted_bids() {
-    for proxy in [None, Some(Proxy::Buffering)] {
+    for proxy in [None, Some(Proxy::Streaming), Some(Proxy::Buffering)] {
         let [control_count, accepted_count] =
             [300, 3_000].map(|bid_count| count_truncated_bids(bid_count, proxy, ms(0)));
         assert!(control_count >= 5 * 150, "{proxy:?}: {control_count}");
@@ -399,11 +405,50 @@ fn larger_truncated_upload_has_as_many_accepted_bids() {
     }
 }
 
-/// The node reads about 150 bids before the close. The first upload and four requests lose at most 10 each.
+/// The node reads about 150 bids before the close.
 #[test]
 fn truncated_upload_to_a_busy_node_loses_one_submission_of_each_request() {
     let accepted_count = count_truncated_bids(3_000, None, ms(800));
-    assert!(accepted_count >= 5 * 100, "{accepted_count}");
+    assert!(accepted_count >= 5 * 130, "{accepted_count}");
+}
+
+#[test]
+fn fast_upload_to_a_distant_busy_node_is_complete() {
+    let proxies = [Proxy::Streaming, Proxy::Buffering].map(Some);
+    let cases = [None]
+        .into_iter()
+        .chain(proxies)
+        .map(|proxy| (proxy, 2_000));
+    for (proxy, close_ms) in cases.chain([(Some(Proxy::FlowControlled), 2_900)]) {
+        let [.., (scenario, _)] = create_scenarios(100_000, 1_500);
+        let scenario = Scenario {
+            added_delay: ms(100),
+            read_delay: ms(800),
+            proxy,
+            ..scenario
+        };
+        let run = set_known_close(scenario, ms(close_ms)).run();
+        assert_eq!(run.count_items(None), 5 * 1_500, "{proxy:?}");
+    }
+}
+
+/// The uplink carries 550 of the 600 bids before the close.
+#[test]
+fn burst_of_a_shaper_does_not_lose_a_truncated_upload() {
+    for (proxy, expected_count) in [(None, 520), (Some(Proxy::Buffering), 400)] {
+        let [.., (scenario, _)] = create_scenarios(5_000, 600);
+        let scenario = Scenario {
+            frame_count: 3,
+            burst_size: 300_000,
+            proxy,
+            ..scenario
+        };
+        let accepted_count = set_known_close(scenario, ms(2_500)).run().count_items(None);
+        assert!(
+            accepted_count >= 5 * expected_count,
+            "{proxy:?}: {accepted_count}"
+        );
+    }
 }
 
 #[test]
@@ -419,7 +464,7 @@ fn known_issue_buffering_proxy_loses_a_truncated_upload_to_a_busy_node() {
 /// Returns the bids that 40 carriers lose if five nodes have `fault`. Without it they must lose none.
 fn count_lost_bids(fault: Fault, kbit_per_second: u32, bid_count: usize, close: Duration) -> usize {
     let [control_count, lost_count] = [0, 5].map(|faulty_count| {
-        let [_, (mut scenario, _)] = create_scenarios(kbit_per_second, bid_count);
+        let [.., (mut scenario, _)] = create_scenarios(kbit_per_second, bid_count);
         scenario.start_times = vec![ms(0); 40];
         let run = set_known_close(scenario.with_fault(fault, faulty_count, ms(0)), close).run();
         40 * bid_count - run.count_items(None)

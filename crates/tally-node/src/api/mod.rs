@@ -49,6 +49,7 @@ pub(crate) struct Api {
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
+    is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
     /// For the current round, and for those that have ended.
@@ -73,6 +74,7 @@ impl Api {
             inventory,
             metrics,
             disk_readers: Arc::new(Semaphore::new(config.max_archive_streams)),
+            is_behind_proxy: config.is_behind_proxy,
             status: StatusCache::default(),
             caches: [false, true].map(Caches::new),
             awards: Cache::new(4, true),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::http::{HeaderMap, header};
+use axum::http::{HeaderMap, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Deserialize;
@@ -25,12 +25,38 @@ use crate::storage::WriteTimer;
 const MAX_AGE: Duration = Duration::from_millis(25);
 /// How often the state is compared while clients wait for it to change.
 const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+const FORWARDING_HEADERS: [&str; 3] = ["forwarded", "via", "x-forwarded-for"];
 
 struct Snapshot {
     time: Instant,
     status: NodeStatus,
+    /// The response bodies, indexed by [`NodeStatus::is_direct_connection`].
+    bodies: [OnceLock<Body>; 2],
+}
+
+struct Body {
     json: Bytes,
     compressed_json: OnceLock<Bytes>,
+}
+
+impl Snapshot {
+    fn get_body(&self, is_direct_connection: bool, is_gzip: bool) -> Bytes {
+        let body = self.bodies[usize::from(is_direct_connection)].get_or_init(|| {
+            let status = NodeStatus {
+                is_direct_connection,
+                ..self.status.clone()
+            };
+            let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
+            Body {
+                json: json.into(),
+                compressed_json: OnceLock::new(),
+            }
+        });
+        match is_gzip {
+            true => (body.compressed_json.get_or_init(|| compress(&body.json))).clone(),
+            false => body.json.clone(),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -68,12 +94,10 @@ impl Api {
         status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled);
         status.lacks_succession_key = self.storage.lacks_succession_key();
         status.alarms.extend(self.metrics.alarms.list_active());
-        let json = serde_json::to_vec(&status).expect("a status has a JSON representation");
         let snapshot = Snapshot {
             time: Instant::now(),
             status,
-            json: json.into(),
-            compressed_json: OnceLock::new(),
+            bodies: Default::default(),
         };
         Some(Arc::new(snapshot))
     }
@@ -131,6 +155,7 @@ pub(super) async fn get_status(
     State(api): State<Arc<Api>>,
     poll: Result<Query<PollParameters>, QueryRejection>,
     wait: WaitQuery,
+    version: Version,
     headers: HeaderMap,
 ) -> HttpResult<Response> {
     let Query(poll) =
@@ -147,19 +172,16 @@ pub(super) async fn get_status(
         let change = tags.wait_for(|tag| tag.as_ref().is_some_and(|tag| *tag != since));
         drop(tokio::time::timeout(wait, change).await);
     }
-    let snapshot = api.get_snapshot().await?;
-    let body = if is_gzip {
-        snapshot
-            .compressed_json
-            .get_or_init(|| compress(&snapshot.json))
-    } else {
-        &snapshot.json
-    };
+    // A proxy that terminates HTTP connects with HTTP/1.1, or adds one of these headers.
+    let is_direct = !api.is_behind_proxy
+        && version == Version::HTTP_2
+        && !(FORWARDING_HEADERS.iter()).any(|name| headers.contains_key(*name));
+    let body = api.get_snapshot().await?.get_body(is_direct, is_gzip);
     let headers = [
         (header::CONTENT_TYPE, "application/json"),
         (header::CACHE_CONTROL, "no-store"),
     ];
-    let mut response = (headers, body.clone()).into_response();
+    let mut response = (headers, body).into_response();
     describe_encoding(&mut response, is_gzip);
     Ok(response)
 }

@@ -81,7 +81,21 @@ async fn status_is_served_over_both_http_versions_with_and_without_tls() {
                 (status.node, status.is_recovering),
                 (NodeId(index as u8 + 1), true)
             );
+            assert_eq!(status.is_direct_connection, version == Version::HTTP_2);
         }
+    }
+}
+
+#[tokio::test]
+async fn status_reports_no_direct_connection_behind_a_proxy() {
+    for (is_behind_proxy, header_name) in [(true, "x-other"), (false, "x-forwarded-for")] {
+        let nodes = start_first_node(|config| config.is_behind_proxy = is_behind_proxy);
+        let http = create_http_client().http2_prior_knowledge().build();
+        let request = http.unwrap().get(nodes.get_api_url(0, "/v1/status"));
+        let response = request.header(header_name, "192.0.2.1").send().await;
+        let status: NodeStatus =
+            serde_json::from_slice(&response.unwrap().bytes().await.unwrap()).unwrap();
+        assert!(!status.is_direct_connection, "{header_name}");
     }
 }
 
