@@ -12,7 +12,12 @@ Closing the control connection was rejected, since the peer's votes are still of
 
 **Cost.** None known.
 
-**Still open.** A stalled connection takes 5 s to fail, so a stall that starts in the last 6 s is not detected in time. Then 10 to 13 of 60 commands lost their bids, and 15 with `08fd9ab`.
-To a client it looks like an overload, in which [further questions](bug-censors-in-an-overload.md) do harm. The expected failure is `known_issue_undetected_bulk_stall_keeps_clients` in `tally-sim`.
+**Second fix.** A stalled connection takes 5 s to fail, and one that reconnects never counts as down. The 7 then certified their own delay. A node now relays only a delay that 8 nodes have.
+With a stall from 6 s before the close, 6 of 60 commands lost their bids, against 10 to 13 before. With a path MTU black hole it was 3, against 7. That is one run each.
+Its test is `delay_is_certified_by_a_blocking_minority_of_current_measurements`.
+
+**Still open.** A simulated trace showed why some remain: the other nodes are then exactly a quorum, and have a true delay of 1 to 2 s. To a client that is an overload, in which [further questions](bug-censors-in-an-overload.md) do harm.
+A node could call itself isolated once its requests for batches time out. So would every node whose link is full, and its clients would then ask 14 nodes each, so that was not built.
+The expected failure is `known_issue_undetected_bulk_stall_keeps_clients` in `tally-sim`.
 
 **Test.** `peer_without_a_bulk_connection_is_reported_and_stays_a_voter` in `tally-node`.

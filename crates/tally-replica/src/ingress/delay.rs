@@ -60,14 +60,16 @@ impl DelayCertifier {
         };
     }
 
-    /// Returns the certificate of the longest delay that a weak quorum has.
+    /// Returns a certificate of the longest delay that a blocking minority has. Fewer nodes may only be
+    /// cut off from a quorum that has none.
     pub fn get_certificate(&self, context: &Context) -> Option<DelayCertificate> {
-        let time = context.get_time();
+        let (time, committee) = (context.get_time(), context.committee());
         let mut measurements = Vec::from_iter(self.measurements.values());
         measurements.sort_by_key(|signed| Reverse(signed.statement.get_remaining(time)));
-        let longest = measurements.get(..context.committee().weak_quorum())?;
-        let entries = longest.iter().map(|signed| Signed::clone(signed));
+        let longest =
+            measurements.get(..committee.blocking_minority().max(committee.weak_quorum()))?;
+        let entries = longest.iter().rev().take(committee.weak_quorum());
         (!longest.last()?.statement.get_remaining(time).is_zero())
-            .then(|| DelayCertificate(entries.collect()))
+            .then(|| DelayCertificate(entries.map(|signed| Signed::clone(signed)).collect()))
     }
 }

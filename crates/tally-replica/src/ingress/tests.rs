@@ -661,7 +661,7 @@ fn bid_that_waits_for_a_worker_is_known_after_a_restart() {
 }
 
 #[test]
-fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
+fn delay_is_certified_by_a_blocking_minority_of_current_measurements() {
     let (mut node, _) = Harness::start_voting();
     let mut certifier = DelayCertifier::default();
     let time = node.replica.context.get_time();
@@ -669,10 +669,10 @@ fn delay_is_certified_by_a_weak_quorum_of_current_measurements() {
         let context = &node.replica.context;
         (certifier.get_certificate(context)?).verify(&node.committee, context.get_time())
     };
-    // Node 8 relays the measurement of node 7 as its own.
-    for peer in 2..=8 {
+    // Node 9 relays the measurement of node 8 as its own.
+    for peer in 2..=9 {
         let delay_ms = u32::MAX;
-        let signed = Arc::new(node.sign(peer.min(7), ReceiptDelay { time, delay_ms }));
+        let signed = Arc::new(node.sign(peer.min(8), ReceiptDelay { time, delay_ms }));
         certifier.handle_measurement(&node.replica.context, NodeId(peer), Some(&signed));
     }
     let own = certifier.report_delay(&node.replica.context, Duration::from_millis(499));
