@@ -1,5 +1,5 @@
 //! The clock of the drain's timeouts (replication.md, section 5.2). It stops during a pause, and while a
-//! node without a quorum awaits a batch. So neither uses up the time in which announced batches can arrive.
+//! node awaits a batch without a quorum that can send batches. So neither uses up the time in which announced batches can arrive.
 
 use std::time::Duration;
 

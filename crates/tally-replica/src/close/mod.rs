@@ -66,7 +66,7 @@ struct OpenSet {
     monitor: OutageMonitor,
     drain_clock: DrainClock,
     has_quorum: bool,
-    /// Whether the node awaits a batch without a quorum, which stops `drain_clock`.
+    /// Whether the node awaits a batch without a quorum that answers its requests, which stops `drain_clock`.
     is_drain_suspended: bool,
     /// See [`Observation::connected_since`].
     connected_since: Option<Duration>,
@@ -424,7 +424,8 @@ impl OpenSet {
                 _ => {}
             }
         };
-        self.is_drain_suspended = observation.is_awaiting_batch && !self.has_quorum;
+        self.is_drain_suspended = observation.is_awaiting_batch
+            && (!self.has_quorum || mempool.is_fetching_blocked(context, &self.get_view(context)));
         // Heartbeats and blocks cause the polls that the other transitions need.
         let get_delay = |time| get_interval(observation.time, time);
         match self.state {

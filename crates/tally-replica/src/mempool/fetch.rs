@@ -136,6 +136,8 @@ pub(super) struct Fetcher {
     sources: BTreeMap<NodeId, Source>,
     /// The peers that were live at the last poll.
     live: NodeSet,
+    /// The peers that have let a request time out, and have sent no batch or denial since.
+    unresponsive: NodeSet,
     window: Window,
     /// The round trip to a quorum, without the queues that this node's requests cause.
     base_round_trip: Duration,
@@ -164,6 +166,12 @@ impl Fetcher {
     /// Returns whether batch `id` has been announced or required, and has not arrived.
     pub fn is_missing(&self, id: &BatchId) -> bool {
         self.batches.contains_key(id)
+    }
+
+    /// Returns the holders of the missing batch `id` that do not answer requests.
+    pub fn get_unresponsive_holders(&self, id: &BatchId) -> NodeSet {
+        let holders = self.batches.get(id).map(|batch| batch.holders);
+        holders.unwrap_or_default().intersection(self.unresponsive)
     }
 
     /// Notes that `holder` has acknowledged batch `id`. Its origin may have pushed it.
@@ -323,6 +331,7 @@ impl Fetcher {
         let source = self.sources.entry(peer).or_default();
         source.window.add_arrival(now, period, size);
         source.measure_reply(now, &id);
+        self.unresponsive.remove(peer);
         self.mean_size = (15 * self.mean_size + size.min(2 * Batch::FULL_SIZE)) / 16;
         let offer = self.batches.get(&id).and_then(|batch| batch.offer);
         self.end_request(context, peers, peer, &id).is_some()
@@ -338,6 +347,7 @@ impl Fetcher {
         peer: NodeId,
         id: BatchId,
     ) {
+        self.unresponsive.remove(peer);
         if self.end_request(context, peers, peer, &id).is_none() {
             return;
         }
@@ -530,9 +540,11 @@ impl Fetcher {
         stranded.retain(|id| !self.batches[id].has_candidate(peers));
         (stranded.into_iter()).for_each(|id| self.queue_batch(peers, id));
         for (peer, id) in overdue {
+            self.unresponsive.insert(peer);
             self.release_batch(context, peers, peer, id);
         }
         for (peer, id) in expired {
+            self.unresponsive.insert(peer);
             let request = self.end_request(context, peers, peer, &id);
             let requests = &mut self.sources.entry(peer).or_default().expired_requests;
             requests.extend(request);

@@ -196,6 +196,14 @@ impl Mempool {
         })
     }
 
+    /// Returns whether every quorum has a holder of a missing timely batch that does not answer requests.
+    pub fn is_fetching_blocked(&self, context: &Context, view: &CloseView) -> bool {
+        let holders = (self.availability.iterate_timely(view))
+            .map(|(id, _)| self.fetcher.get_unresponsive_holders(id));
+        holders.fold(NodeSet::default(), NodeSet::union).len()
+            >= context.committee().blocking_minority()
+    }
+
     /// Returns the bytes that each peer may push: see [`crate::Heartbeat::credit`].
     pub fn get_credit(&self, context: &Context, peers: &Peers) -> u32 {
         match self.has_disk_capacity(context) {

@@ -264,8 +264,7 @@ fn clients_find_the_nodes_that_reconnect_after_all_were_isolated() {
 
 /// Every link passes small messages and no batch, from `Close - 300 ms` until `Close + end_ms`.
 #[test]
-#[should_panic(expected = "known issue: the drain times out while no link passes a batch")]
-fn known_issue_links_that_pass_only_small_messages_lose_bids() {
+fn links_that_pass_only_small_messages_lose_no_bid() {
     let count_lost_bids = |end_ms| {
         let mut scenario = add_carriers(Scenario::new(1, 7, 5), 3, 300);
         scenario.rounds[0].carrier_count = 10;
@@ -279,12 +278,7 @@ fn known_issue_links_that_pass_only_small_messages_lose_bids() {
         let report = run_to_result(&scenario);
         report.admitted_bid_count - report.counted_bid_count
     };
-    assert_eq!(count_lost_bids(10_000), 0);
-    assert_eq!(
-        count_lost_bids(40_000),
-        0,
-        "known issue: the drain times out while no link passes a batch"
-    );
+    assert_eq!([10_000, 40_000, 100_000].map(count_lost_bids), [0; 3]);
 }
 
 #[test]
