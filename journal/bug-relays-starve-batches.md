@@ -12,6 +12,8 @@ With only that, one of eight seeds lost 31 bids, against P7. The links were busy
 ahead of a timely batch. Now the sync of any certified or ordered batch restarts the drain's 10 quiet periods. Its limit of 30 is unchanged.
 After other changes had shifted the seeds, 3 of 16 still failed: repeated acknowledgements alone took 40 kB/s. After the expiry, their interval now grows with the backlog, from 0.5 to 4 s.
 
+The count is never reset, since a peer on a slow link alternates between progress and none.
+
 **Cost.** In such a backlog, a lost acknowledgement is repeated up to 3.5 s later. A peer that loses relays gets another after up to 16 s, unless nothing at all is being ordered.
 
 **Test.** `set_closes_after_a_split_on_slow_links` in `tally-sim`.

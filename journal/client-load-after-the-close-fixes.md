@@ -31,3 +31,8 @@ on a machine whose load average varied between 100 and 300.
 |---|---|---|
 | 1 | 2,540; 1.54; 5.02 | 2,650; 1.58; 5.45 |
 | 2 | 2,643; 1.40; 2.95 | 2,650; 1.32; 2.13 |
+
+## A split without any quorum
+
+With 5,400 bids on links of 10 Mbit/s and a 5/5/5/6 split from 3 s before the close, `08fd9ab` had 3.7 connections a page and sent 1.44 times the payload. The new client has 11.4 and 1.81. Neither lost a bid.
+Every node is then isolated, and a client [leaves isolated nodes](bug-client-stays-at-isolated-nodes.md) until it has tried 14. With fewer it could miss the 8 that are connected, so this cost stays.

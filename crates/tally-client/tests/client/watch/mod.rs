@@ -107,6 +107,17 @@ impl Harness<Watch> {
         down: NodeSet,
         modify: impl Fn(Duration, &mut NodeStatus),
     ) {
+        self.watch_with_paused_nodes(end, down, NodeSet::default(), modify);
+    }
+
+    /// Does what [`Self::watch_until`] does, but requests to the `paused` nodes time out.
+    fn watch_with_paused_nodes(
+        &mut self,
+        end: Duration,
+        down: NodeSet,
+        paused: NodeSet,
+        modify: impl Fn(Duration, &mut NodeStatus),
+    ) {
         let committee = self.committee.clone();
         let get_status = |now, node| {
             let mut status = create_connected_status(&committee, node, |_| true);
@@ -148,7 +159,10 @@ impl Harness<Watch> {
                     .clone(),
             );
             match &request.call {
-                _ if down.contains(request.node) => {
+                _ if paused.contains(request.node) && now < request.sent_at + request.timeout() => {
+                    Reply::Nothing
+                }
+                _ if down.union(paused).contains(request.node) => {
                     Reply::Complete(Response::Failed("refused".into()))
                 }
                 Call::StatusChange { since, wait }

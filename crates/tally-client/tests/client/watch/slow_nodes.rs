@@ -77,6 +77,25 @@ fn page_at_a_paused_node_gets_the_result_although_its_second_node_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: each paused node in a row delays the result by 3 s")]
+fn known_issue_page_with_several_paused_nodes_gets_the_result_after_20_seconds() {
+    let get_phase = |paused_count: usize| {
+        let mut harness = Harness::start_watch(Timestamp(0));
+        let order = harness.health.rank_nodes(ms(0));
+        harness.open_round(CLOSE - ms(500), |_, _| {});
+        let paused = order[..paused_count].iter().copied().collect();
+        harness.watch_with_paused_nodes(CLOSE + ms(20_000), NodeSet::default(), paused, |_, _| {});
+        harness.operation.status().unwrap().phase
+    };
+    assert_eq!(get_phase(2), Phase::Claiming);
+    assert_eq!(
+        get_phase(5),
+        Phase::Claiming,
+        "known issue: each paused node in a row delays the result by 3 s"
+    );
+}
+
+#[test]
 fn wait_for_a_document_polls_running_nodes_while_paused_ones_exhaust_the_budget() {
     let mut harness = Harness::new(|committee| {
         Download::new(
