@@ -203,7 +203,9 @@ impl Exclusion {
             }
             if is_negation(word) {
                 negation_index.get_or_insert(words.len());
-            } else if !(is_filler(word) || (is_listed(word, "time") && is_listed(previous, "this")))
+            } else if !(is_filler(word)
+                || (is_listed(word, "bids") && is_listed(previous, "for") && !words.is_empty())
+                || (is_listed(word, "time") && is_listed(previous, "this")))
             {
                 words.push(word);
             }

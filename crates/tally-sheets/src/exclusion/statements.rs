@@ -42,7 +42,7 @@ pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
 pub(super) fn is_met_price_limit(text: &str, price: Option<Price>) -> bool {
     let words = Vec::from_iter(text.split_whitespace().take(MAX_WORD_COUNT));
     let is_comparison = |pair: &[&str]| {
-        is_listed(pair[0], "bid quote submit offer any")
+        is_listed(pair[0], "bid quote submit offer go any")
             && is_listed(pair[1], "below under less lower")
     };
     let Some(index) = words.windows(2).position(is_comparison) else {
@@ -50,6 +50,7 @@ pub(super) fn is_met_price_limit(text: &str, price: Option<Price>) -> bool {
     };
     let is_met = match &words[index + 2..] {
         [] => is_listed(words[index + 1], "less lower"),
+        ["this" | "that" | "this." | "that."] => true,
         rest => {
             let limit = &rest[usize::from(is_listed(rest[0], "than"))..];
             let limit = list_readings(limit.join(" ").trim_end_matches(['.', '!'])).max();

@@ -65,8 +65,8 @@ pub(super) struct CentsFinder {
     record_count: usize,
     /// Whether another ends with its price, so that the file's writer omits blank fields.
     has_short_record: bool,
-    /// Whether the next column has a number of several digits that is not among [`USUAL_CENTS`].
-    has_other_number: bool,
+    /// How many numbers of several digits in the next column are not among [`USUAL_CENTS`].
+    other_number_count: usize,
     /// Whether it has a value that is no amount, such as `van`.
     has_text: bool,
     /// Whether its title names a quantity.
@@ -99,8 +99,9 @@ impl CentsFinder {
             finder.record_count += usize::from(row.field_count() > index);
             finder.has_short_record |= row.field_count() <= index;
             finder.has_text |= (row.find_cell_at(index)).is_some_and(|cell| !cell.is_amount());
-            finder.has_other_number |= (row.find_cell_at(index).and_then(get_digits))
+            let is_other_number = (row.find_cell_at(index).and_then(get_digits))
                 .is_some_and(|digits| digits.len() > 1 && !is_listed(digits, USUAL_CENTS));
+            finder.other_number_count += usize::from(is_other_number);
         }
         finder
     }
@@ -123,13 +124,14 @@ impl CentsFinder {
                 create_offer(manifest, lane, Some(amount.price)).ok()?.step
             };
             let has_fine_grid = manifest.get_lane(lane)?.price_step < "1".parse().ok()?;
-            let is_suspect = self.has_text && !self.has_quantity_title && !self.has_other_number
-                || cents.len() == 2
-                    && (cents.starts_with('0')
-                        || has_fine_grid
-                        || self.has_short_record
-                        || !self.has_other_number
-                            && (self.record_count > 1 || !self.has_quantity_title));
+            let is_suspect =
+                self.has_text && !self.has_quantity_title && self.other_number_count <= 1
+                    || cents.len() == 2
+                        && (cents.starts_with('0')
+                            || has_fine_grid
+                            || self.has_short_record
+                            || self.other_number_count == 0
+                                && (self.record_count > 1 || !self.has_quantity_title));
             // The column's own number would follow the cents.
             let is_shifted =
                 (row.find_cell_at(index + 1)).is_none_or(|cell| get_digits(cell).is_some());

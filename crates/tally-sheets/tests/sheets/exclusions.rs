@@ -66,6 +66,10 @@ fn title_decides_about_rows_in_any_wording() {
         "cell G2",
     );
     assert_error_contains(
+        count_lanes("HEADER,Open for bids\nL1,x,y,900,5,1,N"),
+        "cell G2",
+    );
+    assert_error_contains(
         count_carriers("id,key,On hold (Y/N)\nMC-1,KEY,Y"),
         "cell C2",
     );
@@ -604,6 +608,7 @@ fn ordinary_text_that_resembles_an_exclusion_or_a_split_price_is_read() {
         "No service on Mondays",
         "Cannot cover all 5 loads",
         "per Skip",
+        "Won't go below this",
     ] {
         assert_eq!(read_column("Notes", ["", text]), Ok(2), "{text}");
     }

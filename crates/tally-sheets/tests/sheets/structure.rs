@@ -526,7 +526,11 @@ fn number_after_a_price_is_refused_if_other_rows_suggest_cents() {
 
 #[test]
 fn number_after_a_price_is_refused_in_a_column_of_text_or_on_a_fine_grid() {
-    for rows in ["CHI-DAL,1850,5\nATL-MIA,1900,Joe", "CHI-DAL,1850,50"] {
+    for rows in [
+        "CHI-DAL,1850,5\nATL-MIA,1900,Joe",
+        "CHI-DAL,1850,40\nATL-MIA,1900,Joe",
+        "CHI-DAL,1850,50",
+    ] {
         assert_error_contains(count_bids(format!("lane,price,contact\n{rows}")), "cell C2");
     }
     let mut manifest = create_manifest(&["A"]);
