@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tally_protocol::NodeId;
 use tally_sim::Milestone::{Close, Open, Shares};
-use tally_sim::{Fault, MaliciousBehaviour, Promise, Report, Scenario};
+use tally_sim::{Fault, MaliciousBehaviour, Promise, Report, Scenario, select_nodes};
 
 use crate::overload::{create_crowd, extend_run, limit_links};
 use crate::{end_at, run_to_result};
@@ -80,6 +80,27 @@ fn known_issue_client_stays_with_censors_in_an_overload() {
     assert!(
         (0..32).all(|seed| run_overload(seed, 3) < failover_time),
         "known issue: censors make a bid late in an overload"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: clients cannot leave paused nodes for saturated ones")]
+fn known_issue_paused_nodes_make_bids_late_at_a_saturated_api() {
+    let run_overload = |seed, paused_count| {
+        let mut scenario = create_crowd(seed);
+        (scenario.api_cost_factor, scenario.rounds[0].lane_count) = (400, 33);
+        let workers = Fault::SlowWorkers(scenario.nodes(), 3_000);
+        let pause = Fault::Pause(select_nodes(1..=paused_count));
+        let scenario = scenario
+            .with_fault(Open.offset_by(0), end_at(Shares), workers)
+            .with_fault(Close.offset_by(-5_000), end_at(Shares), pause);
+        get_max_loss_lead(&run_to_result(&scenario))
+    };
+    let failover_time = Duration::from_secs(3);
+    assert!(run_overload(1, 0) < failover_time);
+    assert!(
+        (1..=16).all(|seed| run_overload(seed, 2) < failover_time),
+        "known issue: clients cannot leave paused nodes for saturated ones"
     );
 }
 
