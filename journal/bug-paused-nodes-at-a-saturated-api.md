@@ -10,4 +10,7 @@ At half the rate, five of six runs lost none. Nor did a run with only a verifica
 Its handshake waits up to 5 s, and only the answer `missing` starts the upload. Meanwhile they connect to up to eight more nodes, which lengthens every queue.
 The run on processes was not traced, so it may have further causes.
 
+**What failed.** In the last 6 s, the first copy of a stalled upload went without a question. In three seeds, 13,379 bids counted instead of 13,283, of about 14,100, and the largest lead rose to 5.8 s.
+Without a fault it sent 3 to 7% more bytes. It was dropped, since the handshake is the wait. Opening spare connections earlier costs the same handshakes for every client.
+
 **Expected failure:** `known_issue_paused_nodes_make_bids_late_at_a_saturated_api` in `tally-sim`.
