@@ -30,6 +30,9 @@ No node can derive another such batch from it. A carrier that exceeds its limit 
 | An origin for every batch | 65 to 82 s or more; three seeds had no result within the checker's 90 s |
 | None for one submission | 29 to 37 s |
 
+Bulk overloads of ten nodes on 200 kB/s, with 50 lanes for each of 30 carriers, ran on seeds 11 to 13. Without origins and with this rule, they counted 4,023 and 4,072 bids with no fault,
+3,925 and 3,829 with a 7/3 split, and 3,876 and 3,925 with three nodes paused. Two of the nine runs with this rule sealed about 3.7 s later.
+
 **Costs.** Every node verifies one signature for each batch. Two equal groups of several submissions are stored twice.
 One node admits about a million bids in a round, and more only if all firms raise `max_origin_bytes`. A round of format 3 has no such bound on submissions.
 
