@@ -32,9 +32,11 @@ An ignored row is also an error if any characters join an id and a valid price, 
 `marks_or_answers_on_some_priced_rows_need_a_known_subject`, `exclusion_is_found_among_further_words`, `subtitle_that_denies_or_defers_needs_a_known_subject`,
 `heading_that_names_bids_and_decoys_excludes_nothing`, `worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price`, `record_is_not_ignored_for_its_separator_or_a_missing_value`.
 
-Of the 559 sheets, about 20 still have an unexpected result. Most are notes such as `decided against`, and the others include a price in a scientific format.
+Of the 559 sheets, about 20 still have an unexpected result. Most are notes such as `decided against`. One was 1851 in a scientific format, which shows 1.85E+03. It is now refused for its hidden digit.
 
 **No reader can find the rest.** The notes `over the pass` and `over my dead body` have one structure, and so have the subtitles `Southeast` and `Wishful thinking`. Only their meaning differs.
 Places, customers and remarks are open sets, so a list of harmless ones would refuse most ordinary sheets. The preview shows each such row as a bid.
 
-**Expected failure:** `known_issue_exclusion_in_unknown_words_is_refused`.
+The columns of a lane sheet are published as details, so `N` under `Live` is one. An incomplete last lane whose id starts with `Total` is taken for a total.
+
+**Expected failures:** `known_issue_exclusion_in_unknown_words_is_refused`, `known_issue_unknown_question_about_a_lane_or_a_carrier_is_refused`.

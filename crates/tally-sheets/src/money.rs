@@ -102,6 +102,10 @@ impl Amount {
         let mut amount = Self::from_plain(&value.abs().to_string(), format.currency.clone())?;
         let displayed: Option<Price> = match format.decimal_places {
             Some(_) => format.round_value(value).to_string().parse().ok(),
+            None if let Some(places) = format.mantissa_places => {
+                let rounded: f64 = format!("{value:.places$e}").parse().unwrap_or(value);
+                rounded.to_string().parse().ok()
+            }
             // `General` rounds to the column's width, which is 7 digits by default, so 1900.0004 looks whole.
             None if (100.0..1e6).contains(&value)
                 && format!("{value:.6e}").parse() == Ok(value.round()) =>

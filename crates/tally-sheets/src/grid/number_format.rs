@@ -38,6 +38,8 @@ pub(crate) struct NumberFormat {
     pub is_percent: bool,
     /// Whether 0 is shown as a dash or as nothing, as in the accounting formats.
     pub hides_zero: bool,
+    /// The digits after the point, if the format is scientific.
+    pub mantissa_places: Option<usize>,
     /// Whether no digit is shown, or only the thousands without a unit.
     pub hides_value: bool,
     /// Whether the section is for negative values, and its literals are their sign.
@@ -245,7 +247,10 @@ impl NumberFormat {
         let is_scaled = section.comma_index == Some(end)
             && !suffix.starts_with(['-', '–'])
             && currency.as_ref().is_none_or(Currency::is_recognized);
+        let is_exponent = |token: &Token| matches!(token, Token::Literal('E' | 'e'));
         Self {
+            mantissa_places: (fraction_pattern.iter().position(is_exponent))
+                .or(whole_pattern.iter().any(is_exponent).then_some(0)),
             currency,
             has_sign: prefix.contains(['-', '−', '('])
                 || suffix.trim().starts_with('-')

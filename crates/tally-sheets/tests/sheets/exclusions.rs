@@ -445,6 +445,16 @@ fn known_issue_exclusion_in_unknown_words_is_refused() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a lane or a carrier is excluded in unknown words")]
+fn known_issue_unknown_question_about_a_lane_or_a_carrier_is_refused() {
+    assert!(
+        count_lanes("HEADER,Live\nL1,x,y,900,5,1,Y\nL2,x,z,900,5,1,N").is_err()
+            && count_carriers("id,key,Vetted\nMC-1,KEY,Y\nMC-2,KEY,N").is_err(),
+        "known issue: a lane or a carrier is excluded in unknown words"
+    );
+}
+
+#[test]
 fn priced_row_that_is_marked_as_a_decoy_is_refused() {
     for template in [
         "lane,price,Decoy\nCHI-DAL,1850,N\nATL-MIA,PRICE,Y",
