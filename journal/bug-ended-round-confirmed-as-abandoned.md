@@ -9,4 +9,7 @@ The successor showed the round as cancelled, and retention deleted its bids with
 
 **Fix.** A node signs only after it has synced the whole archive plan. With that plan, or a damaged one, it no longer declares. The round then counts as a missing archive, unless enough others declare or the operators set `unfinished_round`.
 
-**Test.** `node_that_may_have_signed_a_checkpoint_declares_no_abandonment` in `tally-node`.
+That fix was incomplete. Another model got the same result, in 4 of 4 runs, with one signer whose data disk was replaced or whose directories were restored from a copy. Eight declarers tolerate no faulty node.
+A confirmation now needs 14, of which 8 are correct. With 8 to 13 firms staying, the operators must therefore set `unfinished_round` too.
+
+**Tests.** `node_that_may_have_signed_a_checkpoint_declares_no_abandonment` and `confirmation_needs_a_correct_blocking_minority_of_the_round_or_a_quorum_or_a_weak_quorum_of_confirmers` in `tally-node`.

@@ -43,7 +43,8 @@ fn is_abandonment_confirmed(
     let members = witnesses.filter_map(|(node, _)| running.get_member(*node));
     let declarers = members.filter(|member| earlier.find_node(&member.public_key).is_some());
     let confirmers = (states.iter()).filter(|(_, state)| *state == Abandonment::Confirmed);
-    declarers.count() >= earlier.blocking_minority()
+    // A faulty declarer, such as one with a restored disk, may have signed a checkpoint.
+    declarers.count() >= earlier.blocking_minority() + (earlier.weak_quorum() - 1)
         || asserters.count() >= running.threshold()
         || confirmers.count() >= running.weak_quorum()
 }
@@ -125,9 +126,9 @@ mod tests {
     use super::*;
     use crate::test_support::create_committee;
 
-    /// Nodes 1 to 13 stay, and nodes 14 to 21 of the running committee are new firms.
+    /// Nodes 1 to 14 stay, and nodes 15 to 21 of the running committee are new firms.
     #[test]
-    fn confirmation_needs_a_blocking_minority_of_the_round_or_a_quorum_or_a_weak_quorum_of_confirmers()
+    fn confirmation_needs_a_correct_blocking_minority_of_the_round_or_a_quorum_or_a_weak_quorum_of_confirmers()
      {
         let raise_threshold = |committee: Committee| {
             let mut file = committee.file().clone();
@@ -136,13 +137,14 @@ mod tests {
         };
         let earlier = raise_threshold(create_committee(&Vec::from_iter(1..=21), 1));
         let running = raise_threshold(create_committee(
-            &Vec::from_iter((1..=13).chain(22..=29)),
+            &Vec::from_iter((1..=14).chain(22..=28)),
             2,
         ));
         for (nodes, state, expected) in [
             (1..=7, Abandonment::Declared, false),
-            (1..=8, Abandonment::Declared, true),
-            (7..=21, Abandonment::Declared, false),
+            (1..=13, Abandonment::Declared, false),
+            (1..=14, Abandonment::Declared, true),
+            (2..=21, Abandonment::Declared, false),
             (1..=13, Abandonment::Asserted, false),
             (8..=21, Abandonment::Asserted, true),
             (16..=21, Abandonment::Confirmed, false),
