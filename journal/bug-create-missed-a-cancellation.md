@@ -9,4 +9,4 @@ Directly after `cancel`, it exited with 3 too.
 
 **Fix.** It exits with 1 once the round is cancelled, and waits for a cancelled round's end before it proposes.
 
-**Test.** `creation_of_a_round_that_is_cancelled_in_key_generation_is_superseded`.
+**Tests.** `creation_of_a_round_that_is_cancelled_in_key_generation_is_superseded`. That passes without the wait after `cancel`, so `creation_waits_until_the_nodes_have_left_a_cancelled_round` prolongs the phase.

@@ -10,4 +10,5 @@ extension can be urgent. A manifest, which can have 48 MiB, still waits 10 s. `C
 
 **Cost.** Without a quorum, every running node ends up with a record of the proposal.
 
-**Test.** `proposal_that_a_cut_off_node_took_is_resent_to_another`.
+**Tests.** `proposal_that_a_cut_off_node_took_is_resent_to_another`. That now also passes without the fix, so
+`proposal_that_its_first_node_confirms_and_drops_is_resent_to_another` does not depend on the client's choice of a node.

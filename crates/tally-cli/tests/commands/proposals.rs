@@ -1,8 +1,10 @@
 //! What becomes of the exchange's proposals, on a committee of four node processes.
 
+use axum::response::IntoResponse;
 use serde_json::{Value, json};
 use tally_node::NodeConfig;
 
+use crate::proxy::Proxies;
 use crate::rounds::prepare_exchange;
 use crate::workspace::Workspace;
 
@@ -184,4 +186,38 @@ fn creation_of_a_round_that_is_cancelled_in_key_generation_is_superseded() {
             assert_eq!(command.join().unwrap()["proposal"]["round"], round);
         }
     });
+}
+
+#[test]
+fn creation_waits_until_the_nodes_have_left_a_cancelled_round() {
+    let mut workspace = prepare_exchange();
+    let proxies = Proxies::start_committee(&mut workspace);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    let mut status = proxies.get_bidding_status();
+    (status["phase"], status["certificate"]) = (json!("cancelled"), Value::Null);
+    workspace.run_command("exchange cancel --round 1 --reason Grid", 0);
+    workspace.wait_for_round_everywhere(2);
+    // The nodes show that phase too briefly for a test.
+    let mut request_count = 0;
+    proxies.intercept_requests(move |node, uri| {
+        request_count += 1;
+        status["node"] = json!(node);
+        (uri.path() == "/v1/status" && request_count <= 12)
+            .then(|| status.to_string().into_response())
+    });
+    let report = workspace.run_json("exchange create --lanes lanes.csv --close +2h", 0);
+    assert_eq!(report["proposal"]["round"], 2);
+}
+
+#[test]
+fn proposal_that_its_first_node_confirms_and_drops_is_resent_to_another() {
+    let mut workspace = prepare_exchange();
+    let proxies = Proxies::start_committee(&mut workspace);
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    let mut first_node = None;
+    proxies.intercept_requests(move |node, uri| {
+        (uri.path() == "/v1/proposals" && *first_node.get_or_insert(node) == node)
+            .then(|| "{}".into_response())
+    });
+    workspace.run_command("exchange extend --by 1h", 0);
 }
