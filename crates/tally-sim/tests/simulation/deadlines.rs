@@ -85,10 +85,15 @@ fn restored_nodes_find_an_extension_in_the_log_of_one_peer() {
     for seed in 0..8 {
         run_scenario(&create_scenario(seed, Damage::Intact));
     }
-    for seed in 0..1_024 {
-        run_scenario(&create_scenario(
-            seed,
-            Damage::Backup(Close.offset_by(-5_000)),
-        ));
-    }
+    const THREAD_COUNT: usize = 8;
+    std::thread::scope(|scope| {
+        for first_seed in 0..THREAD_COUNT as u64 {
+            scope.spawn(move || {
+                for seed in (first_seed..1_024).step_by(THREAD_COUNT) {
+                    let backup = Damage::Backup(Close.offset_by(-5_000));
+                    run_scenario(&create_scenario(seed, backup));
+                }
+            });
+        }
+    });
 }
