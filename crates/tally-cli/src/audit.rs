@@ -149,6 +149,9 @@ pub struct Summary<'a> {
     holds: &'a [OutageHold],
     /// Whether `holds` and `extension_count` are certified to be complete.
     has_certified_events: bool,
+    /// Whether the manifest's `outage_hold_ms` is 0.
+    #[serde(skip)]
+    is_hold_disabled: bool,
     #[serde(skip)]
     cancellation: Option<&'a Cancellation>,
     cancellation_kind: Option<CancellationKind>,
@@ -183,6 +186,8 @@ impl<'a> Summary<'a> {
             seal_time: report.seal_time,
             holds: &report.holds,
             has_certified_events: report.has_certified_events,
+            is_hold_disabled: (report.round.iter())
+                .any(|round| round.manifest().outage_hold_ms == 0),
             cancellation,
             cancellation_kind: cancellation.map(|cancellation| cancellation.kind),
             cancellation_reason: cancellation.map(|cancellation| &*cancellation.reason),
@@ -255,6 +260,8 @@ impl<'a> Summary<'a> {
         let mut text = format!("Audit passed: round {} {state}.\n{fields}", self.round);
         if !self.has_certified_events && self.close_time.is_some() {
             text += "\nNo certificate shows that the archive has every outage hold and extension of this round.";
+        } else if self.is_hold_disabled {
+            text += "\nThe round was created without an outage hold, so an outage at its close would have left no record.";
         }
         if self.is_public {
             text += "\nThis is the public archive. The audit trusts the committee that:";

@@ -20,6 +20,8 @@ use crate::{Directory, DowntimeReport, Message, UptimeReport, Write};
 const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
 /// The time with a quorum for which a node waits for reports that could still rule out a hold.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The quorum uptime that a decision gets even if the hold is shorter, so that the archive records the outage.
+const MIN_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
 /// The shortest interval between two writes of the measurements. A crash loses as much of them.
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 /// The same within [`FINAL_WINDOW`], where a lost second would be half an outage.
@@ -247,6 +249,12 @@ impl OutageMonitor {
         self.period.saturating_sub(self.uptime.quorum_uptime())
     }
 
+    /// Returns whether this node seals although the log has not decided on a hold.
+    fn is_decision_overdue(&self) -> bool {
+        self.period.is_zero()
+            || self.uptime.quorum_uptime() >= self.period.max(MIN_DECISION_TIMEOUT)
+    }
+
     /// Follows the log's decision, and until there is one, the reports.
     fn update_hold(
         &mut self,
@@ -264,7 +272,7 @@ impl OutageMonitor {
         self.hold = match ledger.hold.decision {
             _ if ledger.hold.is_in_force() => Hold::Held { remaining },
             HoldDecision::Held | HoldDecision::NotHeld => Hold::Released,
-            HoldDecision::Pending if remaining.is_zero() => Hold::Released,
+            HoldDecision::Pending if self.is_decision_overdue() => Hold::Released,
             HoldDecision::Pending if self.has_voted_to_hold => Hold::Undecided,
             HoldDecision::Pending if has_sealed || finding == Some(false) => Hold::Released,
             HoldDecision::Pending => Hold::Undecided,

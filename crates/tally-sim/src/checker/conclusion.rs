@@ -306,6 +306,7 @@ impl Checker<'_> {
             if archives.contains(&archive) {
                 continue;
             }
+            let held_close_count = &mut report.held_close_count;
             let report =
                 tally_audit::audit_archive(&self.committee, &archive[..], 1).map_err(|error| {
                     Violation {
@@ -329,6 +330,7 @@ impl Checker<'_> {
                 "node {node} serves other declarations than its archive has"
             );
             if archives.is_empty() {
+                *held_close_count += report.holds.len() as u64;
                 record.check_awards(&report)?;
                 check_public_archive(&plan, files, &report)?;
             }

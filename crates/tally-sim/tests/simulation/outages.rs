@@ -48,6 +48,18 @@ fn outage_at_the_close_holds_the_result_from_the_return_of_the_quorum() {
     );
 }
 
+/// With 14 nodes, the decision waits 3 s for the reports of the others.
+#[test]
+fn hold_that_is_shorter_than_its_decision_is_recorded() {
+    let restarts = [
+        (select_nodes(1..=14), Close.offset_by(5_000)),
+        (select_nodes(15..=21), Close.offset_by(20_000)),
+    ];
+    let mut scenario = create_round_with_hold(1).with_outage(Close.offset_by(-2_000), restarts);
+    scenario.rounds[0].outage_hold_ms = 1_000;
+    assert_eq!(run_to_result(&scenario).held_close_count, 1);
+}
+
 #[test]
 fn long_outage_that_ends_before_the_close_holds_the_result() {
     let mut scenario = crash_committee(create_round_with_hold(2), -14_000, -3_000);
