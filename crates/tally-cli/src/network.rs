@@ -15,6 +15,16 @@ pub fn block_on<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::R
     create_runtime()?.block_on(future).map_err(attach_status)
 }
 
+/// Does [`block_on`] for a `future` that computes for long between its requests. Another thread serves the
+/// connections meanwhile, so that none is reused after a node has closed it as idle.
+pub fn block_on_with_io_thread<T>(
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).enable_all().build()?;
+    runtime.block_on(future).map_err(attach_status)
+}
+
 /// Returns a runtime on this thread. A [`Client`]'s connections end with the runtime that opened them.
 pub fn create_runtime() -> std::io::Result<Runtime> {
     tokio::runtime::Builder::new_current_thread()

@@ -20,7 +20,7 @@ use super::roster::RosterArgument;
 use crate::exchange_key::KeyArgument;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
-use crate::network::block_on;
+use crate::network::block_on_with_io_thread;
 use crate::output::{Output, format_fields, format_nodes, format_table};
 use crate::round::{
     Milestone, RoundArguments, explain_cancellation, is_cancelled, list_lane_ids, summarize_awards,
@@ -287,7 +287,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     arguments.check_output_formats()?;
     let committee = arguments.round.committee.load()?;
     let key = arguments.key.load(&committee)?;
-    block_on(async {
+    block_on_with_io_thread(async {
         let client = Client::new(committee)?;
         let id = arguments
             .round

@@ -153,3 +153,28 @@ fn dry_run_refuses_a_round_whose_largest_notice_nodes_could_not_transfer() {
         workspace.assert_output(&line, exit_code, expected_text);
     }
 }
+
+/// A pipe that delays the roster stands for the time that the notices of millions of declarations take.
+#[cfg(unix)]
+#[test]
+fn notices_are_posted_although_their_derivation_outlasts_the_nodes_idle_timeout() {
+    use std::io::Write;
+
+    let workspace = crate::lanes::claim_without_the_floor_bidder("");
+    workspace.wait_for_round_everywhere(2);
+    let (path, roster) = (
+        workspace.get_path("pipe.csv"),
+        workspace.read_text("roster.csv"),
+    );
+    let status = std::process::Command::new("mkfifo").arg(&path).status();
+    assert!(status.unwrap().success());
+    let timeout_ms = workspace.load_config(1).api.client_timeout_ms;
+    let writer = std::thread::spawn(move || {
+        // This returns once the command has opened the pipe.
+        let mut pipe = std::fs::File::create(path).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(timeout_ms * 3 / 2));
+        pipe.write_all(roster.as_bytes()).unwrap();
+    });
+    workspace.run_command("exchange award --round 1 --roster pipe.csv", 0);
+    writer.join().unwrap();
+}
