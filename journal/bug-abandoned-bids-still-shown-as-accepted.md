@@ -9,6 +9,7 @@ The [first fix](bug-abandoned-round-is-not-reported.md) left three cases. The mo
 | The round had a result, and fewer than 7 nodes answer: exit code 0 and `is_cancelled: false` | A certified result was taken as proof that the round was not cancelled. | It is, only if a weak quorum lists the round as completed, or no node that answers has left the round without listing it so. Otherwise the exit code is 3. |
 
 The first version counted `abandoned_round` on new firms instead. A tester's script set that on every node for a round that had ended, as operators who share a configuration would. So the statement has its own setting.
+The runbook first allowed removing that setting at once. A model did, in 3 of 4 runs before enough nodes' next pass had confirmed the round. The runbook now names what to wait for; the setting is still not stored.
 
 **Limits.** A device that has not reached a node since the abandonment cannot know of it, as with any cancellation. If 14 operators set `unfinished_round` for a round that did end, it shows as cancelled until a node with its checkpoint joins.
 

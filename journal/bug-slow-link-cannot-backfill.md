@@ -5,8 +5,10 @@ A model found it by reading, after [such a node could connect](bug-slow-link-nev
 **Cause.** Backfill waited 2 s for its peers' reports, and 20 s for each reply of up to 4 MiB, whatever the link.
 
 **Fix.** Both timeouts grow by their own length for each 500 ms of the round trip time to a quorum, which the replica measures with its heartbeats. The slowest peer's time was not taken, since one node could
-then delay every query by 40 s. So a node with a near quorum still cannot restore from a peer that far away, which matters only if no other has the round.
+then delay every query by 40 s.
+
+That missed a succession in which one firm stays, 3 s away: a model's new nodes had restored nothing after 180 s, in 2 of 2 runs. So once a quorum has failed to supply a missing part, and `/ready` no longer waits for it, the node does take the slowest live peer's time.
 
 **Cost.** At 80 ms, an absent peer costs 2.3 s for each query instead of 2 s.
 
-**Test.** `archive_is_restored_with_a_round_trip_time_of_eight_seconds` in `tally-node`.
+**Tests.** `archive_is_restored_with_a_round_trip_time_of_eight_seconds` and `lost_archive_is_restored_from_peers_beyond_the_round_trip_time_of_a_quorum` in `tally-node`.

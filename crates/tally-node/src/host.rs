@@ -140,6 +140,7 @@ impl Host {
             let actions = current.replica.poll_actions(get_now());
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();
             *self.inventory.round_trip.lock() = current.replica.get_quorum_round_trip();
+            *self.inventory.max_round_trip.lock() = current.replica.get_max_round_trip();
             if (actions.iter()).any(|action| matches!(action, Action::Write(Write::Commit(_)))) {
                 self.storage.confirm_committee()?;
             }

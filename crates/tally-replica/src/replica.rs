@@ -206,6 +206,13 @@ impl Replica {
         self.peers.quorum_round_trip()
     }
 
+    /// Returns the round trip time to the slowest live peer.
+    pub fn get_max_round_trip(&self) -> Duration {
+        let round_trips =
+            (self.peers.live().iter()).filter_map(|node| self.peers.get_round_trip(node));
+        round_trips.max().unwrap_or_default()
+    }
+
     /// The monotonic time at which to poll if no event comes first.
     pub fn next_wakeup(&self) -> Duration {
         self.context.next_wakeup()

@@ -156,6 +156,7 @@ impl Client {
             has_changed && !self.is_stopping() && !inventory.update_state(round).is_unconfirmed(part)
         });
         if is_lost && is_missing() && !self.is_stopping() {
+            inventory.has_lost_part.store(true, Ordering::Relaxed);
             tracing::error!(%round, "no peer supplies the {name} of an ended round");
         }
     }
@@ -181,7 +182,10 @@ impl Client {
         query: Query,
         timeout: Duration,
     ) -> Vec<(NodeId, Reply)> {
-        let round_trip = *self.inventory.round_trip.lock();
+        let round_trip = match self.inventory.has_lost_part.load(Ordering::Relaxed) {
+            true => *self.inventory.max_round_trip.lock(),
+            false => *self.inventory.round_trip.lock(),
+        };
         let timeout = timeout.mul_f64(1.0 + round_trip.div_duration_f64(ROUND_TRIP_UNIT));
         let (nonce, deadline) = ({ SYSTEM_RNG }.next_u64(), Instant::now() + timeout);
         *self.awaited.lock() = (nonce, peers);

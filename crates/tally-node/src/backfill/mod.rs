@@ -66,6 +66,10 @@ pub(crate) struct Inventory {
     pub pending_close: Mutex<Option<Timestamp>>,
     /// The round trip time to a quorum, from the replica's heartbeats.
     pub round_trip: Mutex<Duration>,
+    /// The same to the slowest live peer.
+    pub max_round_trip: Mutex<Duration>,
+    /// Whether a quorum has failed to supply a missing part in this run. Queries then wait for the slowest peer.
+    has_lost_part: AtomicBool,
 }
 
 impl Inventory {
@@ -88,6 +92,8 @@ impl Inventory {
             has_chain_quorum_read: AtomicBool::new(false),
             pending_close: Mutex::default(),
             round_trip: Mutex::default(),
+            max_round_trip: Mutex::default(),
+            has_lost_part: AtomicBool::new(false),
         }
     }
 

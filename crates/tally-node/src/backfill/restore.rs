@@ -66,8 +66,12 @@ impl Client {
         let has_no_source = sources.is_empty() && reports.by_peer.len() == self.peers.len();
         let is_exported = match exporters.len() >= self.inventory.committee.weak_quorum() {
             true => is_past_period || has_no_source,
-            // Fewer than a weak quorum of the round's firms may have stayed.
-            false => has_no_source && self.has_all_remaining_members(round, exporters),
+            // Fewer than a weak quorum of the round's firms may have stayed, or know that they deleted it.
+            false => {
+                has_no_source
+                    && (matches!(self.inventory.storage.is_exported(round), Ok(true))
+                        || self.has_all_remaining_members(round, exporters))
+            }
         };
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
         self.attempt_part(round, Part::Archive, (reports, sources), || {

@@ -75,14 +75,14 @@ fn start_backfill(
     target: &Arc<Inventory>,
     alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
 ) -> Arc<Backfill> {
-    start_delayed_backfill(source, target, Duration::ZERO, alter_reply)
+    start_delayed_backfill(source, target, |_| Duration::ZERO, alter_reply)
 }
 
-/// Does the same, and delivers each reply about the state of an archive after `state_delay`.
+/// Does the same, and delivers each reply after the time that `get_delay` returns.
 fn start_delayed_backfill(
     source: Arc<Inventory>,
     target: &Arc<Inventory>,
-    state_delay: Duration,
+    get_delay: impl Fn(&Reply) -> Duration + Send + Sync + 'static,
     alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
 ) -> Arc<Backfill> {
     let receiver = Arc::new(OnceLock::<std::sync::Weak<Backfill>>::new());
@@ -96,16 +96,16 @@ fn start_delayed_backfill(
             for peer in peers.iter() {
                 let mut reply = Server::default().answer_request(&source, &request).unwrap();
                 alter_reply(&mut reply);
-                let is_delayed = !state_delay.is_zero() && matches!(reply, Reply::State(_));
+                let delay = get_delay(&reply);
                 let (receiver, bytes) = (receiver.clone(), encode(&(request.nonce, reply)));
                 let deliver_reply = move || {
                     if let Some(backfill) = receiver.wait().upgrade() {
                         backfill.handle_reply(peer, bytes);
                     }
                 };
-                if is_delayed {
+                if !delay.is_zero() {
                     std::thread::spawn(move || {
-                        std::thread::sleep(state_delay);
+                        std::thread::sleep(delay);
                         deliver_reply();
                     });
                 } else {
@@ -440,7 +440,11 @@ fn archive_is_restored_with_a_round_trip_time_of_eight_seconds() {
     (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
     let round_trip = Duration::from_secs(8);
     *target.round_trip.lock() = round_trip;
-    let _backfill = start_delayed_backfill(source, &target, round_trip, |_| {});
+    let get_delay = move |reply: &Reply| match reply {
+        Reply::State(_) => round_trip,
+        _ => Duration::ZERO,
+    };
+    let _backfill = start_delayed_backfill(source, &target, get_delay, |_| {});
     wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
 }
 
@@ -477,4 +481,53 @@ fn deleted_archive_stays_expired_after_the_period_is_raised() {
     assert!(deletion.unwrap());
     inventory.inspect_round(ROUND);
     assert_eq!(inventory.get_state(ROUND), Some(ArchiveState::Expired));
+}
+
+/// Returns a source with the fixture's round, and a target that has only its checkpoint.
+fn create_source_and_target(root: &Path) -> [Arc<Inventory>; 2] {
+    let source = open_fixture("0.3.0", &root.join("source"));
+    source.inspect_round(ROUND);
+    let target = open_inventory(root, &source.committee, &source.identity);
+    let checkpoint = source.storage.get_checkpoint(ROUND).unwrap();
+    (target.storage.end_round(checkpoint, crate::get_wall_time())).unwrap();
+    [source, target]
+}
+
+/// Release 0.3.0 left no marker when it deleted a round.
+#[test]
+fn exported_archive_that_no_peer_has_is_expired_within_the_period() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = create_source_and_target(directory.path());
+    target.storage.mark_exported(ROUND, "elsewhere").unwrap();
+    let _backfill = start_backfill(source, &target, |reply| {
+        if let Reply::State(state) = reply {
+            *state = ArchiveState::Missing;
+        }
+    });
+    wait_until(|| target.find_pending().is_none());
+    assert_eq!(target.get_state(ROUND), Some(ArchiveState::Expired));
+}
+
+#[test]
+fn lost_archive_is_restored_from_peers_beyond_the_round_trip_time_of_a_quorum() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = create_source_and_target(directory.path());
+    let round_trip = Duration::from_secs(3);
+    *target.max_round_trip.lock() = round_trip;
+    let observed = target.clone();
+    // Near peers without the archive answer until it counts as lost. Only distant ones have it.
+    let get_delay = move |reply: &Reply| match reply {
+        Reply::State(ArchiveState::Complete { .. }) => round_trip,
+        _ => Duration::ZERO,
+    };
+    let has_been_lost = AtomicBool::new(false);
+    let _backfill = start_delayed_backfill(source, &target, get_delay, move |reply| {
+        let is_lost = observed.get_state(ROUND) == Some(ArchiveState::Lost);
+        if !(has_been_lost.fetch_or(is_lost, Ordering::Relaxed) || is_lost)
+            && let Reply::State(state) = reply
+        {
+            *state = ArchiveState::Missing;
+        }
+    });
+    wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
 }
