@@ -18,8 +18,24 @@ Earlier runs on 21 machines left several events unexplained. A model tried each 
 
 One cause of growth under faults was found: in a long split, [connection attempts multiplied](bug-dial-attempts-multiply.md).
 
+## A second attempt, with each suspected cause applied
+
+Another model ran these on a shared machine with 32 cores and a load average of 60 to 160. They are again far smaller than the originals.
+
+| Event | Run | Outcome |
+|---|---|---|
+| 113,537 timely bids lost | 12,000 bids in 20 s from 600 separate clients to 4 nodes. The generator was stopped for 3 s at a time, and ran for 0.15 s in between. | **It recurs:** with the same lag of 3 s, 2,266 timely bids were lost, against 0 without the stops. One run each. The earliest lost bid was scheduled 19 s before the close, so a starved generator loses more than its lag suggests. The run ended in time. That fits the original, but the clients' steps were not traced. |
+| Declarations were not accepted | 6,000 declarations over 30 s, in a claim period of 20 s | **It recurs, as guessed:** all 3,932 that were sent up to 22.5 s after the close were accepted, and all 2,068 later ones were refused as `late`. The result came at 2.45 s. The replay exits with 0. |
+| Memory grew | 100,000 bids, then 95,121 declarations within 1 s, on 4 nodes | Peaks of 598 to 760 MiB, against about 260 MiB with 6,000 bids. All were accepted. So memory grows with such a burst, which fits the 4 to 5 GiB of one eight times as large on 3 nodes. **Not fixed,** and no cause was isolated. |
+| Clients converged on a resumed node | The split above, with 1,500 bids, 6 times, with pooled and with separate clients | No bid was lost. In the two runs whose uploads were counted, the resumed node got 0 of 56 and 6 of 51 first uploads after its resume. |
+| A stall after a heal | The same 6 runs | The result came 2.0 to 2.6 s after the heal in the five whose figures were read. |
+
+The slow first submissions and the simulated bid that newer messages overtook were not tried again. The 123 uncounted of 200,000 one-bid submissions were [all scheduled](scale.md) within 272 ms of the close, so they were not timely.
+
 ## Weak tests that remain
 
-- Tests on node processes race real deadlines, the shortest of 5 s.
-- On processes, P7 is not checked for the last bids, and SIGKILL hides a missing sync. No check applies P7 to declarations.
+- Tests on node processes race real deadlines of 30 to 40 s. The one with 8 s now has 40 s.
+- `node_that_imports_from_lying_peers_is_needed_for_the_result` needs a lie in only 8 of its 16 seeds. It is deterministic, and was left as it is.
+- On processes, P7 is not checked for the last bids, and SIGKILL hides a missing sync. Unit tests now make each log's sync fail, and a scenario in CI gives `outage_holds_the_result` a case.
+- No check applies P7 to declarations. One was written for the simulator: it had 2,250 cases and no violation in 2,000 seeds, but was not run on the latest code, and is not included.
 - No run at full load had an MTU of 1,500, the default hold or malicious nodes. Windows and the oldest supported browsers were never run.

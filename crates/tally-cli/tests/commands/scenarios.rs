@@ -19,7 +19,7 @@ fn promises_hold_under_faults_and_a_lost_segment_is_noticed() {
     let workspace = Workspace::new();
     let outcomes = workspace.run_json("testnet scenarios small --jobs 3 --keep --output runs", 0);
     let outcomes = outcomes.as_array().expect("a list of outcomes");
-    assert_eq!(outcomes.len(), 3);
+    assert_eq!(outcomes.len(), 4);
     for outcome in outcomes {
         for name in [
             "receipted_bid_is_on_signer_disks",
@@ -31,6 +31,9 @@ fn promises_hold_under_faults_and_a_lost_segment_is_noticed() {
             assert!(case_count > 0, "{name} has no case in {}", outcome["name"]);
         }
     }
+    let held = (outcomes.iter()).find(|outcome| outcome["name"] == "small-outage-hold");
+    let report = &held.expect("the scenario has run")["report"];
+    assert_eq!(get_counts(report, "outage_holds_the_result"), [1, 0]);
 
     // Any two nodes include a signer of every receipt.
     let run = "runs/small-split";

@@ -21,7 +21,7 @@ const INDEX_FILE_NAME: &str = "commit-index";
 pub(super) const FILE_NAMES: [&str; 2] = [LOG_FILE_NAME, INDEX_FILE_NAME];
 
 pub(super) struct CommitLog {
-    log: Log,
+    pub(super) log: Log,
     index: IndexWriter,
     /// The payloads after the index's last entry.
     unindexed: Vec<Bytes>,

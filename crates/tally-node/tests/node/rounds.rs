@@ -246,7 +246,7 @@ async fn ended_round_refuses_a_bid_and_a_claim_that_its_sets_lack() {
 #[tokio::test]
 async fn corrupt_batch_of_an_ended_round_is_fetched_again() {
     let (nodes, client) = start_committee().await;
-    open_round_with_bids(&client, Duration::from_secs(8), 1_000).await;
+    open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
     for node in 1..=4 {
         wait_for_second_round(&client, node).await;
     }

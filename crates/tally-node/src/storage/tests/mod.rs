@@ -305,6 +305,47 @@ fn failed_write_or_sync_is_never_reported_as_synced() {
     }
 }
 
+/// SIGKILL keeps the page cache, so no test on node processes notices a missing sync.
+#[cfg(target_os = "linux")]
+#[test]
+fn every_log_of_the_data_directory_is_synced() {
+    let bytes = || Bytes::from("record");
+    let plan = || Write::ArchivePlan(bytes());
+    for (name, write) in [
+        ("commits", Write::Commit(bytes())),
+        ("uptime", Write::Uptime(bytes())),
+        ("omissions", Write::Omissions(bytes())),
+        ("announcements", Write::Announcements(bytes())),
+        ("outcomes", plan()),
+        ("certificates", plan()),
+    ] {
+        let disk = Disk::new();
+        let mut round = disk.open_round();
+        let (store, device) = (&mut round.data_store, Path::new("/dev/null"));
+        let open_device = || File::options().write(true).open(device).unwrap();
+        match name {
+            "commits" => store.commits.log.file = open_device(),
+            "uptime" => store.uptimes.file = open_device(),
+            "omissions" => store.omissions.file = open_device(),
+            "announcements" => store.announcements.file = open_device(),
+            _ => {
+                drop(round);
+                let path = disk.get_path("data/round-1").join(name);
+                _ = fs::remove_file(&path);
+                std::os::unix::fs::symlink(device, path).unwrap();
+                round = disk.open_round();
+            }
+        }
+        (round.cache).queue_write(tally_replica::CacheWrite::Outcomes(bytes()));
+        let store = &mut round.data_store;
+        let error = get_error(store.apply(write).and_then(|()| store.sync()));
+        assert!(
+            error.contains("sync") && error.contains(name),
+            "{name}: {error}"
+        );
+    }
+}
+
 #[test]
 fn queued_writes_share_one_sync() {
     let (sender, writes) = crossbeam_channel::unbounded();
