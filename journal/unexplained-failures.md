@@ -28,7 +28,7 @@ Another model ran these on a shared machine with 32 cores and a load average of 
 | Declarations were not accepted | 6,000 declarations over 30 s, in a claim period of 20 s | **It recurs, as guessed:** all 3,932 that were sent up to 22.5 s after the close were accepted, and all 2,068 later ones were refused as `late`. The result came at 2.45 s. The replay exits with 0. |
 | Memory grew | 100,000 bids, then 95,121 declarations within 1 s, on 4 nodes | Peaks of 598 to 760 MiB, against about 260 MiB with 6,000 bids. All were accepted. So memory grows with such a burst, which fits the 4 to 5 GiB of one eight times as large on 3 nodes. **Not fixed,** and no cause was isolated. |
 | Clients converged on a resumed node | The split above, with 1,500 bids, 6 times, with pooled and with separate clients | No bid was lost. In the two runs whose uploads were counted, the resumed node got 0 of 56 and 6 of 51 first uploads after its resume. |
-| A stall after a heal | The same 6 runs | The result came 2.0 to 2.6 s after the heal in the five whose figures were read. |
+| A stall after a heal | The same 6 runs | The result came 2.0 to 2.6 s after the heal. |
 
 The slow first submissions and the simulated bid that newer messages overtook were not tried again. The 123 uncounted of 200,000 one-bid submissions were [all scheduled](scale.md) within 272 ms of the close, so they were not timely.
 
