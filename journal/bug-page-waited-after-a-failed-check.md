@@ -10,6 +10,8 @@ connection for every page while the nodes decrypt.
 
 **Test.** `page_at_a_paused_node_gets_the_result_although_its_second_node_is_down`.
 
-**Still open.** A check at a paused node fails after 3 s, so two in a row take a page beyond 20 s. In one replay with five paused nodes, that happened to 2 of 620 pages. It costs time only.
-A busy node looks the same as a paused one, and the result is late in just the rounds whose nodes are busy. So checks that overlap would add up to three connections for every page of such a round,
-which is how [opening pages](bug-opening-pages-amplify-a-slow-api.md) overloaded the nodes. The expected failure is `known_issue_page_with_several_paused_nodes_gets_the_result_after_20_seconds`.
+**Second fix.** A check at a paused node fails after 3 s, so two in a row still took a page beyond 20 s: 2 of 620 pages, in each of two replays. After a timeout the three nodes are now asked at once.
+That costs up to two more connections for such a page. The test is `page_behind_four_paused_nodes_gets_the_result_within_20_seconds`.
+
+**Still open.** A page can still be late if its first five nodes are paused. With five paused nodes, that is one page in 20,000. Checking earlier or more widely would add connections in just the rounds whose nodes are busy,
+which is how [opening pages](bug-opening-pages-amplify-a-slow-api.md) overloaded the nodes. The expected failure is `known_issue_page_behind_seven_paused_nodes_gets_the_result_after_20_seconds`.

@@ -48,6 +48,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
 /// How many nodes in a row take the place of a second node that fails.
 const MAX_CHECK_RETRY_COUNT: u32 = 3;
+/// A check that fails after this time has timed out.
+const SLOW_CHECK_TIME: Duration = Duration::from_secs(2);
 /// A carrier that still has bids to send connects to further nodes at least this long before the
 /// close.
 pub const WARM_UP_LEAD: Duration = Duration::from_secs(3);
@@ -87,6 +89,8 @@ pub struct Watch {
     next_poll_at: Duration,
     next_check_at: Duration,
     checked: NodeSet,
+    /// When the last check was sent.
+    checked_at: Duration,
     /// How many more nodes are asked if the last check fails.
     check_retry_count: u32,
     quorum_read: Option<QuorumRead>,
@@ -128,6 +132,7 @@ impl Watch {
             next_poll_at: now,
             next_check_at: Duration::MAX,
             checked: NodeSet::default(),
+            checked_at: now,
             check_retry_count: 0,
             // It ends early with a first report that is credible by itself.
             quorum_read: Some(QuorumRead::new(now, 1)),
@@ -387,11 +392,14 @@ impl Watch {
         if purpose == Purpose::Check {
             health.demote_node(node, now);
             // The polled node may be paused too, and the next regular check is 12 s or more away.
-            if self.check_retry_count > 0 {
-                self.check_retry_count -= 1;
-                let home: NodeSet = self.home.iter().map(|(node, _)| *node).collect();
-                self.check_node(now, health, self.checked.union(home));
-            }
+            // After a timeout, the time does not suffice for one node after the other.
+            let count = match now >= self.checked_at + SLOW_CHECK_TIME {
+                true => self.check_retry_count,
+                false => self.check_retry_count.min(1),
+            };
+            self.check_retry_count -= count;
+            let home: NodeSet = self.home.iter().map(|(node, _)| *node).collect();
+            (0..count).for_each(|_| self.check_node(now, health, self.checked.union(home)));
         }
         if purpose == Purpose::Poll {
             health.demote_node(node, now);
@@ -588,6 +596,7 @@ impl Watch {
             && health.reserve_node(now, node, None).is_ok()
         {
             self.checked.insert(node);
+            self.checked_at = now;
             (self.requests).send_request(now, node, Call::Status, (node, Purpose::Check));
         }
     }

@@ -76,22 +76,28 @@ fn page_at_a_paused_node_gets_the_result_although_its_second_node_is_down() {
     assert_eq!(harness.operation.status().unwrap().phase, Phase::Claiming);
 }
 
+/// Returns a page's phase 20 s after the close, if the first `paused_count` nodes of its order pause before it.
+fn get_phase_behind_paused_nodes(paused_count: usize) -> Phase {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    let order = harness.health.rank_nodes(ms(0));
+    harness.open_round(CLOSE - ms(500), |_, _| {});
+    let paused = order[..paused_count].iter().copied().collect();
+    harness.watch_with_paused_nodes(CLOSE + ms(20_000), NodeSet::default(), paused, |_, _| {});
+    (harness.operation.status().expect("the round is open")).phase
+}
+
 #[test]
-#[should_panic(expected = "known issue: each paused node in a row delays the result by 3 s")]
-fn known_issue_page_with_several_paused_nodes_gets_the_result_after_20_seconds() {
-    let get_phase = |paused_count: usize| {
-        let mut harness = Harness::start_watch(Timestamp(0));
-        let order = harness.health.rank_nodes(ms(0));
-        harness.open_round(CLOSE - ms(500), |_, _| {});
-        let paused = order[..paused_count].iter().copied().collect();
-        harness.watch_with_paused_nodes(CLOSE + ms(20_000), NodeSet::default(), paused, |_, _| {});
-        harness.operation.status().unwrap().phase
-    };
-    assert_eq!(get_phase(2), Phase::Claiming);
+fn page_behind_four_paused_nodes_gets_the_result_within_20_seconds() {
+    assert_eq!(get_phase_behind_paused_nodes(4), Phase::Claiming);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a page asks only four further nodes at a time")]
+fn known_issue_page_behind_seven_paused_nodes_gets_the_result_after_20_seconds() {
     assert_eq!(
-        get_phase(5),
+        get_phase_behind_paused_nodes(7),
         Phase::Claiming,
-        "known issue: each paused node in a row delays the result by 3 s"
+        "known issue: a page asks only four further nodes at a time"
     );
 }
 
