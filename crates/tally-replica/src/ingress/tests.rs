@@ -743,6 +743,20 @@ fn batch_needs_its_origins_signature_unless_the_format_has_none() {
     }
 }
 
+#[test]
+fn certified_batch_is_stored_with_a_damaged_origin_signature() {
+    let mut entry = EntryNode::start();
+    let signed = entry.node.sign_batch(3, entry.create_lane_submission(0));
+    let mut bytes = signed.bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    let damaged = Arc::new(Batch::parse(bytes.into()).unwrap());
+    for (last_signer, expected) in [(7, false), (8, true)] {
+        entry.node.acknowledge(2..=last_signer, damaged.id());
+        entry.node.receive(2, Message::Batch(damaged.clone()));
+        assert_eq!(entry.node.has_stored(damaged.id()), expected);
+    }
+}
+
 /// After a split, each side has published the submissions of the clients that tried both.
 #[test]
 fn entry_nodes_give_a_single_submission_the_same_batch() {

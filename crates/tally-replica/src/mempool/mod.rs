@@ -304,7 +304,14 @@ impl Mempool {
         if is_timely && !is_admissible {
             self.dropped_kind = id.kind.or(self.dropped_kind);
         }
-        if is_admissible && batch.is_authentic(context.committee(), context.round) {
+        // An honest node has then checked the origin. Its signature is outside the id, so a disk can
+        // damage it unnoticed, and this may be the last copy.
+        let is_origin_checked = id.kind.is_some()
+            && (self.availability.is_ordered(&id)
+                || self.availability.has_weak_certificate(context, &id));
+        if is_admissible
+            && (is_origin_checked || batch.is_authentic(context.committee(), context.round))
+        {
             self.store_batch(context, account, batch);
         } else {
             self.availability.set_owner(&id, owner);
