@@ -1,11 +1,14 @@
 //! Extends a committee file with the committees that its nodes report.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use tally_client::{Client, ClientError};
 use tally_protocol::api::ErrorCode;
 use tally_protocol::{Committee, Digest, RoundId};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::exit::ExitStatus;
 use crate::files::{CommitteeArgument, write_file};
@@ -43,9 +46,14 @@ fn confirm_changes(
     let (changes, id) = (chain.list_trust_changes(trusted).join("; "), chain.id());
     if let Some(accepted) = accepted {
         let error = || anyhow!("the latest certified fingerprint is {id}, not {accepted}");
+        // Without any new successor, the nodes may still certify the accepted one.
+        let status = match id == trusted.id() && chain.find_committee(&accepted).is_none() {
+            true => ExitStatus::Unavailable,
+            false => ExitStatus::Failed,
+        };
         return (accepted == *id)
             .then_some(())
-            .ok_or_else(|| ExitStatus::Failed.attach(error()));
+            .ok_or_else(|| status.attach(error()));
     }
     let summary = format!("the committee has certified a successor, but {changes}");
     let question =
@@ -82,6 +90,23 @@ pub fn update_file(
     Ok(chain)
 }
 
+/// Returns whether a node of `committee` promptly reports that it runs another one.
+fn has_node_of_other_committee(committee: &Committee) -> bool {
+    const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+    let search = async {
+        let (client, mut requests) = (Client::new(committee.clone())?, JoinSet::new());
+        for node in committee.nodes().iter() {
+            let client = client.clone();
+            requests.spawn(async move { timeout(STATUS_TIMEOUT, client.get_status(node)).await });
+        }
+        let mut errors =
+            (requests.join_all().await.into_iter()).filter_map(|result| result.ok()?.err());
+        Ok(errors.any(|error| error.code() == Some(ErrorCode::OtherCommittee)))
+    };
+    block_on(search).unwrap_or(false)
+}
+
 /// Calls `run_command`, and calls it again after it has failed for lack of a committee that its file
 /// has gained since. The nodes supply that, unless another command has updated the file meanwhile.
 pub fn run_with_updates(
@@ -105,7 +130,16 @@ pub fn run_with_updates(
         };
         let code = ExitStatus::find_cause(&error).and_then(ClientError::code);
         let is_earlier_round = round.is_some_and(|id| RoundId(id) < used.get_earliest_round());
-        if code != Some(ErrorCode::OtherCommittee) && !is_earlier_round {
+        // A command that names its round needs no status, and too few of its nodes may have stayed.
+        let is_unreachable = round.is_some()
+            && matches!(
+                ExitStatus::find_cause(&error),
+                Some(ClientError::Unavailable { .. })
+            );
+        if code != Some(ErrorCode::OtherCommittee)
+            && !is_earlier_round
+            && !(is_unreachable && has_node_of_other_committee(&used))
+        {
             return Err(error);
         }
         let is_new = |chain: &Committee| {

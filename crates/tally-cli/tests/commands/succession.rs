@@ -286,7 +286,12 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
 
     workspace.run_command("exchange cancel --round 2 --reason test", 0);
     let line = "carrier claim --round 2 --wait 1m --directory B --committee old.toml";
-    workspace.assert_output(line, 1, "round 2 was cancelled");
+    let [_, errors] = workspace.run_command(line, 1);
+    assert!(errors.contains("round 2 was cancelled"), "{errors}");
+    assert!(
+        !errors.contains("it runs committee"),
+        "it retried: {errors}"
+    );
 }
 
 #[test]
@@ -344,6 +349,7 @@ fn carriers_follow_a_certified_successor_and_confirm_a_new_exchange_key() {
     });
     let update = "committee update --committee carrier.toml";
     assert_ne!(workspace.run_json(update, 0)["fingerprint"], fingerprint);
+    workspace.run_command(&format!("{update} --accept {fingerprint}"), 3);
     workspace.run_as_operators(&approve, &[3], 0);
     workspace.wait_for_certified_successor();
     let create = "exchange create --lanes lanes.csv --step-count 16 --close +1h";
@@ -431,6 +437,23 @@ fn waiting_command_follows_a_successor_that_another_command_has_saved() {
         0,
         "Round 1 was cancelled",
     );
+}
+
+#[test]
+fn command_for_an_earlier_round_updates_its_file_although_only_one_firm_stays() {
+    let mut workspace = run_first_round();
+    workspace.copy_file("committee.toml", "old.toml");
+    (5..=7).for_each(|node| workspace.create_firm(node, |_, _| ()));
+    let (fingerprint, approve) = workspace.prepare_successor(&[4, 5, 6, 7], "exchange.key", 2);
+    workspace.run_as_operators(&approve, &[1, 2, 3], 0);
+    workspace.wait_for_certified_successor();
+    workspace.run_command(&format!("committee update --accept {fingerprint}"), 0);
+    (1..=3).for_each(|node| workspace.stop_node(node));
+    workspace.restart_node(4);
+    (5..=7).for_each(|_| workspace.start_next_node());
+    (4..=7).for_each(|node| workspace.wait_for_readiness(node));
+    let line = "carrier recover --round 1 --directory A --committee old.toml";
+    workspace.assert_output(line, 0, "Updated old.toml");
 }
 
 #[test]
