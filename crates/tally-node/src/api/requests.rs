@@ -114,6 +114,10 @@ fn encode_answers(answers: &Answers) -> Response {
     ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
+fn is_round_ended(result: &Result<Answers, ApiError>) -> bool {
+    matches!(result, Err(error) if error.code == ErrorCode::RoundEnded)
+}
+
 impl Api {
     fn queue_request(
         &self,
@@ -149,11 +153,14 @@ impl Api {
         // The replica can answer all waiting requests at once, before any response is charged.
         let (_, _, ids) = request.get_subject();
         let _answers_reservation = connection.reserve(ids.len() * ANSWER_SIZE)?;
+        let had_ended = self.has_ended(request.get_subject().0);
         if let Some(answers) = self.answer_for_ended_round(&request).await? {
             return Ok(encode_answers(&answers));
         }
         let receiver = self.queue_request(request, wait, read_at, reservation);
-        let answers = receiver.await.map_err(|_| {
+        // If the round has ended while the request was queued, a retry gets the stored answers.
+        let is_final = |result: &_| had_ended || !is_round_ended(result);
+        let answers = receiver.await.ok().filter(is_final).ok_or_else(|| {
             HttpError::new(
                 ErrorCode::NotAvailable,
                 "the round ended, or the node is stopping",
@@ -192,7 +199,12 @@ pub(super) async fn post_submission(
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
-            receiver.try_recv().ok().transpose()?;
+            // The last part of an ended round is answered from its stored outcomes.
+            (receiver
+                .try_recv()
+                .ok()
+                .filter(|result| !is_round_ended(result)))
+            .transpose()?;
         }
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;

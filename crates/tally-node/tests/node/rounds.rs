@@ -1,9 +1,11 @@
 //! Whole rounds through real storage, transport and HTTP.
 
+use std::cell::Cell;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use rand_core::UnwrapErr;
 use tally_audit::{ArchiveState, audit_archive};
 use tally_client::{Client, Document, Subject, SubmitOptions, prepare_bid, sign_submissions};
@@ -440,4 +442,27 @@ async fn oversized_items_use_up_a_carriers_quota_by_their_bytes() {
         Some(ErrorCode::QuotaExceeded)
     );
     assert_eq!(post_item(CARRIERS.start + 1, vec![3]).await, None);
+}
+
+#[tokio::test]
+async fn query_at_the_end_of_a_round_gets_no_final_error() {
+    let (nodes, client) = start_committee().await;
+    open_round_with_bids(&client, BIDDING_PERIOD, 1_000).await;
+    let (http, has_ended) = (create_http_client().build().unwrap(), Cell::new(false));
+    let query = serde_json::json!({ "kind": "bid", "ids": ["00".repeat(32)] }).to_string();
+    let repeat_query = async |index: usize| {
+        let url = nodes.get_api_url(index % 3, "/v1/rounds/1/outcomes?wait_ms=0");
+        while !has_ended.get() {
+            let response = http.post(&url).body(query.clone()).send().await.unwrap();
+            assert_ne!(response.status(), 410, "{:?}", response.text().await);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let wait_for_end = async {
+        for node in 1..=4 {
+            wait_for_second_round(&client, node).await;
+        }
+        has_ended.set(true);
+    };
+    tokio::join!(join_all((0..8).map(repeat_query)), wait_for_end);
 }
