@@ -20,9 +20,17 @@ use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::time::{format_time, parse_duration};
 
-/// After this time without the nodes' lists, or half of the time to the deadline, the saved bids are
+/// The time before the deadline that is kept for the upload, since each paused node costs it 2 s.
+const UPLOAD_RESERVE: Duration = Duration::from_secs(15);
+/// After this time without the nodes' lists, or half of the time to the reserve, the saved bids are
 /// declared first. A large carrier's list can take a slow link longer than the claim period.
 const MAX_LIST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns how long the lists may take at `now`. Without a known `deadline`, little time may be left.
+fn get_list_timeout(deadline: Option<Timestamp>, now: Timestamp) -> Duration {
+    let remaining = Duration::from_millis(deadline.map_or(0, |time| time.0.saturating_sub(now.0)));
+    MAX_LIST_TIMEOUT.min(remaining.saturating_sub(UPLOAD_RESERVE) / 2)
+}
 
 /// Take part in the awards, by declaring every bid on a cleared lane to the exchange
 #[derive(clap::Args)]
@@ -307,9 +315,7 @@ fn load_claimant<'a>(
     };
     let options = &arguments.send_options;
     let timeout = if can_declare {
-        let remaining_ms =
-            (claimant.deadline).map_or(u64::MAX, |time| time.0.saturating_sub(get_wall_time().0));
-        MAX_LIST_TIMEOUT.min(Duration::from_millis(remaining_ms / 2))
+        get_list_timeout(claimant.deadline, get_wall_time())
     } else {
         Duration::MAX
     };
@@ -448,5 +454,23 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         } else {
             ExitStatus::Unavailable
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lists_get_no_time_that_the_declarations_may_need() {
+        for (deadline_ms, expected_s) in [
+            (None, 0),
+            (Some(6_000), 0),
+            (Some(35_000), 10),
+            (Some(900_000), 30),
+        ] {
+            let timeout = get_list_timeout(deadline_ms.map(Timestamp), Timestamp(0));
+            assert_eq!(timeout, Duration::from_secs(expected_s), "{deadline_ms:?}");
+        }
     }
 }

@@ -19,6 +19,10 @@ pub(super) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// with a crowd's handshakes, to which each further request adds one.
 const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 
+/// A command asks this many more nodes than it lacks if their first replacements are overdue too.
+/// With the exact number, each further paused node would cost twice the time of the last.
+const SPARE_NODE_COUNT: usize = 3;
+
 #[derive(Debug)]
 pub(super) struct QuorumRead {
     started_at: Duration,
@@ -104,7 +108,7 @@ impl Watch {
         let statuses = (self.table.list_statuses(read.started_at)).map(|(_, status)| status);
         let matching_count = (statuses.clone())
             .filter(|status| !is_doubtful(&self.committee, status))
-            .filter(|status| Some(RoundStatus::from(*status)) == summary)
+            .filter(|status| summary.is_some_and(|summary| summary.is_matching((*status).into())))
             .count();
         let is_from_minority = is_cut_off_minority(&self.committee, statuses);
         // A weak quorum includes a running node, so more requests would not bring an answer sooner.
@@ -135,7 +139,10 @@ impl Watch {
                 }
                 // While answers arrive, the missing ones are more likely slow than lost.
                 let added_count = match weak_quorum.saturating_sub(reports.len()) {
-                    missing_count @ 1.. if !reports.is_empty() => missing_count,
+                    missing_count @ 1.. if !reports.is_empty() => {
+                        let has_widened = !is_page && read.width > weak_quorum;
+                        missing_count + usize::from(has_widened) * SPARE_NODE_COUNT
+                    }
                     _ => read.width,
                 };
                 read.width = (read.width + added_count).min(self.committee.node_count());

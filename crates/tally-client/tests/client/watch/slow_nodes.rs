@@ -154,3 +154,56 @@ fn known_issue_first_status_of_a_submit_amplifies_a_slow_api() {
         "known issue: a submit multiplies its connections to busy nodes"
     );
 }
+
+#[test]
+fn claim_deadlines_that_differ_by_milliseconds_need_no_second_weak_quorum() {
+    let mut harness = Harness::start_watch(Timestamp(0));
+    harness.operation.confirm_status(ms(0));
+    let committee = harness.committee.clone();
+    harness.run_until(ms(1_000), |now, request| {
+        let mut status = create_connected_status(&committee, request.node, |_| true);
+        (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+        status.phase = Phase::Claiming;
+        status.claim_deadline = Some(CLOSE_TIME + ms(3_000 + u64::from(request.node.0)));
+        Reply::Complete(Response::Status(status.into()))
+    });
+    assert_eq!(harness.operation.status().unwrap().phase, Phase::Claiming);
+    assert_eq!(harness.contacted.len(), 7);
+}
+
+/// Returns how long a command needs to confirm a status if the nodes up to `paused_count` are paused.
+fn measure_confirmation(seed: u64, paused_count: u8) -> Duration {
+    let mut harness =
+        Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
+    harness.operation.confirm_status(ms(0));
+    let committee = harness.committee.clone();
+    let mut had_response = false;
+    while harness.operation.status().is_none() {
+        // As a driver does, this polls only after a response and at the requested time.
+        let has_response = (harness.pending.values()).any(|request| request.node.0 > paused_count);
+        let timeouts = (harness.pending.values()).map(|request| request.sent_at + ms(3_000));
+        let wakeup = timeouts.chain(harness.operation.next_wakeup()).min();
+        if !has_response && !had_response {
+            harness.now = harness.now.max(wakeup.expect("a watch never ends"));
+        }
+        let count_ended = |harness: &Harness<Watch>| harness.request_count - harness.pending.len();
+        let ended_count = count_ended(&harness);
+        harness.run_until(harness.now + STEP, |now, request| {
+            let mut status = create_connected_status(&committee, request.node, |_| true);
+            (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+            match request.node.0 <= paused_count {
+                true if now < request.sent_at + ms(3_000) => Reply::Nothing,
+                true => Reply::Complete(Response::Failed("timed out".to_owned())),
+                false => Reply::Complete(Response::Status(status.into())),
+            }
+        });
+        had_response = count_ended(&harness) > ended_count;
+    }
+    harness.now
+}
+
+#[test]
+fn paused_nodes_delay_a_confirmation_briefly() {
+    let longest = (0..400).map(|seed| measure_confirmation(seed, 5)).max();
+    assert!(longest <= Some(ms(1_500)), "{longest:?}");
+}
