@@ -67,6 +67,7 @@ pub struct Download {
     retry_until: Option<Duration>,
     next_request_at: Duration,
     next_wakeup: Option<Duration>,
+    asks_every_node: bool,
 }
 
 impl Download {
@@ -85,6 +86,16 @@ impl Download {
             retry_until,
             next_request_at: now,
             next_wakeup: Some(now),
+            asks_every_node: false,
+        }
+    }
+
+    /// Charges no attempt for a node that answers `not_available`, so that the budget does not end the
+    /// search for a document that only some nodes keep.
+    pub fn with_every_node(self) -> Self {
+        Self {
+            asks_every_node: true,
+            ..self
         }
     }
 
@@ -346,7 +357,13 @@ impl Operation for Download {
             (self.body, self.source) = (Some((node, body)), None);
             return self.requests.cancel_requests(|_| true);
         }
-        self.record_failure(now, node, response.into_failure());
+        let failure = response.into_failure();
+        if self.asks_every_node
+            && matches!(&failure, Failure::Api(error) if error.code == ErrorCode::NotAvailable)
+        {
+            health.lock().refund_attempt();
+        }
+        self.record_failure(now, node, failure);
     }
 
     fn next_wakeup(&self) -> Option<Duration> {

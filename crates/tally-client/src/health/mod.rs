@@ -202,6 +202,10 @@ impl HealthTable {
         self.demote_node(request.node, now + FAILURE_DELAY);
     }
 
+    pub fn refund_attempt(&mut self) {
+        self.budget.refund_attempt();
+    }
+
     /// Records that a node was of use, which restores the budget.
     pub fn record_success(&mut self) {
         self.budget.record_success();

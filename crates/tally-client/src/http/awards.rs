@@ -196,8 +196,10 @@ impl Client {
     /// Returns a reader of the accepted items of `key`, which has not asked any node yet. `document`
     /// is from [`Recovery::get_document`](crate::Recovery::get_document).
     pub fn create_record_reader(&self, key: &SigningKey, document: Document) -> RecordReader {
+        // Each firm has its own retention.
+        let download = Download::new(document, self.now(), None).with_every_node();
         RecordReader {
-            driver: Driver::new(self, Download::new(document, self.now(), None)),
+            driver: Driver::new(self, download),
             key: key.public_key(),
         }
     }

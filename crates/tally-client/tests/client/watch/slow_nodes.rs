@@ -171,6 +171,21 @@ fn claim_deadlines_that_differ_by_milliseconds_need_no_second_weak_quorum() {
     assert_eq!(harness.contacted.len(), 7);
 }
 
+#[test]
+fn search_of_every_node_reaches_the_last_one() {
+    let mut harness = Harness::new(|committee| {
+        Download::new(Document::new(committee, ROUND, ""), ms(0), None).with_every_node()
+    });
+    let last_node = harness.health.rank_nodes(ms(0))[20];
+    harness.run_until(ms(2_000), |_, request| {
+        Reply::Complete(match request.node == last_node {
+            true => Response::Body("document".into()),
+            false => Response::Error(ApiError::new(ErrorCode::NotAvailable, "deleted")),
+        })
+    });
+    assert!(harness.operation.body().is_some());
+}
+
 /// Returns how long a command needs to confirm a status if the nodes up to `paused_count` are paused.
 fn measure_confirmation(seed: u64, paused_count: u8) -> Duration {
     let mut harness =
