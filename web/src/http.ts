@@ -16,6 +16,13 @@ import { formatError } from "./ui/dom";
 /** `fetch` includes the name lookup, which takes this long if the first resolver is dead. */
 const LOOKUP_ALLOWANCE_MS = 5_000;
 
+let lastResponseTime = -Infinity;
+
+/** Returns the value of `performance.now` when a node last sent a byte. */
+export function getLastResponseTime(): number {
+  return lastResponseTime;
+}
+
 async function readBody(
   response: Response,
   maxSize: number,
@@ -68,6 +75,7 @@ async function sendRequest(
     if (retryAfter) network.handleRetryAfter(performance.now(), request, retryAfter);
     const bodyTimeoutMs = request.getBodyTimeoutMs(response.ok);
     const handleChunk = (size: number) => {
+      lastResponseTime = performance.now();
       if (size === 0 || bodyTimeoutMs === undefined)
         restartTimer(bodyTimeoutMs ?? request.idleTimeoutMs);
       if (response.ok) onProgress(size);

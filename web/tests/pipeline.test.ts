@@ -166,3 +166,15 @@ test("a second tab takes over the upload of a suspended tab", async () => {
   await waitUntil("the second tab uploads", () => sizes.length > 0);
   await waitForBid(secondTab, "L11", "Accepted");
 });
+
+test("a page that sends on a stalled link says that no node answers", async () => {
+  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(page, committee.readFile("F/secret.key"));
+  await page.getByLabel("Price for lane L11").waitFor();
+  await page.route("**/v1/**", () => undefined);
+  await reviewPrice(page, "L11", "1850");
+  await waitForText(page, "No node is answering.");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await waitForBid(page, "L11", "Accepted");
+  await page.getByText("No node is answering.").waitFor({ state: "hidden" });
+});

@@ -24,6 +24,9 @@ import { type Session, isUndecided, isUnsent } from "./session";
 const PENDING_COMPARISON_NOTICE =
   "So far only one node has listed your bids, so some from another device may be missing. The page asks more nodes within a few minutes.";
 
+const UNANSWERED_NOTICE =
+  "No node is answering. Your connection or the committee may be down; the page keeps trying.";
+
 const STATES: Record<string, (item: ItemView) => boolean> = {
   Accepted: (item) => item.status === "accepted",
   Refused: (item) => item.status === "refused",
@@ -39,7 +42,7 @@ export function createProgressCard(session: Session): HTMLElement {
   const card = createElement("section", { className: "card" }, label, bar, errors);
   const guard = createChangeGuard();
   session.subscribe(() => {
-    const { task, deliveryCount, error, mergeReport } = session;
+    const { task, deliveryCount, isUnanswered, error, mergeReport } = session;
     label.hidden = bar.hidden = !task && deliveryCount === 0;
     card.hidden = bar.hidden && !error && !mergeReport;
     const text = task
@@ -47,10 +50,11 @@ export function createProgressCard(session: Session): HTMLElement {
       : "Sending, and waiting for receipts. Keep this page open; after a reload it continues with the same bids.";
     if (task?.fraction === undefined) bar.removeAttribute("value");
     else bar.value = task.fraction;
-    guard([text, error, mergeReport], () => {
+    guard([text, isUnanswered, error, mergeReport], () => {
       label.textContent = text;
       setChildren(
         errors,
+        isUnanswered && createNotice("warning", UNANSWERED_NOTICE),
         error && createNotice("error", error),
         mergeReport &&
           createNotice(

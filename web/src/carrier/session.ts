@@ -17,7 +17,7 @@ import {
 } from "tally-web";
 
 import { OTHER_TAB_MESSAGE } from "../database";
-import { runOperation } from "../http";
+import { getLastResponseTime, runOperation } from "../http";
 import type { JobRunner } from "../jobs";
 import { UnpublishedDocumentError, readCopy } from "../loaded-round";
 import type { LoadedRound, Monitor } from "../monitor";
@@ -39,6 +39,10 @@ const MIN_RETRY_INTERVAL_MS = 4_000;
 const MAX_RETRY_INTERVAL_MS = 900_000;
 /** The longest pause between two deliveries of the same items, or two attempts before a claim. */
 const MAX_RESUME_INTERVAL_MS = 30_000;
+
+/** How long a transfer waits for a first response of any node, and for a later one, before a warning. */
+const FIRST_RESPONSE_TIMEOUT_MS = 10_000;
+const RESPONSE_TIMEOUT_MS = 30_000;
 
 /** How long a recovery waits for verdicts. It then continues, and is repeated later. */
 const RECOVERY_VERDICT_TIMEOUT_MS = 30_000;
@@ -94,6 +98,12 @@ export class Session extends Observable {
   task: { label: string; fraction?: number } | undefined;
   /** The number of deliveries that wait for verdicts, including those of other tabs. */
   deliveryCount = 0;
+  /** Whether a transfer hears no node. Its attempts leave none to the watch, which cannot tell then. */
+  get isUnanswered(): boolean {
+    return this.deliveryCount > 0 && this.#silenceStartTime === getLastResponseTime();
+  }
+  /** The time of the last response before a timeout. */
+  #silenceStartTime: number | undefined;
   error: string | undefined;
   /** The outcome of loading saved bids, until the next task. */
   mergeReport: MergeView | undefined;
@@ -580,9 +590,23 @@ export class Session extends Observable {
     this.notify();
   }
 
+  #checkResponses(transferStartTime: number): void {
+    const [now, responseTime] = [performance.now(), getLastResponseTime()];
+    const timeoutAt =
+      responseTime < transferStartTime
+        ? transferStartTime + FIRST_RESPONSE_TIMEOUT_MS
+        : responseTime + RESPONSE_TIMEOUT_MS;
+    const previous = this.#silenceStartTime;
+    if (now >= timeoutAt) this.#silenceStartTime = responseTime;
+    else if (previous !== responseTime) this.#silenceStartTime = undefined;
+    if (this.#silenceStartTime !== previous) this.notify();
+  }
+
   /** Gets and saves the verdicts. If the page is closed first, a resend fetches them again. */
   async #runTransfer(kind: Kind, transfer: Transfer): Promise<void> {
     this.deliveryCount++;
+    const startTime = performance.now();
+    const timer = setInterval(() => this.#checkResponses(startTime), 1_000);
     try {
       await runOperation(transfer, this.monitor.network, () => {
         if (this.#book.recordVerdicts(this.round.core, transfer))
@@ -604,6 +628,7 @@ export class Session extends Observable {
     } catch (error) {
       this.error = formatError(error);
     }
+    clearInterval(timer);
     this.deliveryCount--;
     this.notify();
     const hasEnded = (this.monitor.overview.progress?.round ?? 0) > this.round.terms.id;
