@@ -112,6 +112,9 @@ pub(super) fn describe_close(session: &Session) -> String {
     match session.status.map(|status| status.phase) {
         Some(Phase::KeyGeneration | Phase::Bidding) => format!("Bidding closes {close_time}."),
         Some(Phase::Cancelled) => "The round is cancelled.".to_owned(),
+        Some(Phase::Closing) if session.status.is_some_and(|status| status.is_held) => format!(
+            "Bidding closed {close_time}, but the round is held: a new bid counts only if the exchange extends it."
+        ),
         Some(_) => format!("Bidding closed {close_time}; new bids are refused."),
         None => format!("The close is {close_time}, unless the round was extended."),
     }

@@ -165,7 +165,11 @@ impl<'a> Claimant<'a> {
 
     fn describe_deadline(&self) -> String {
         self.deadline.map_or(String::new(), |time| {
-            format!("The claim period ends {}.", format_time(time))
+            let condition = match time < get_wall_time() {
+                true => ", plus any time without a quorum",
+                false => "",
+            };
+            format!("The claim period ends {}{condition}.", format_time(time))
         })
     }
 

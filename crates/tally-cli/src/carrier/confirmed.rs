@@ -4,8 +4,10 @@
 //! them. So a resumed `submit` sends that sheet, and never the draft that it replaces. Nobody has
 //! confirmed the sheet of a `prepare`, so it saves an empty list, after which neither is sent.
 
+use std::collections::BTreeSet;
+
 use anyhow::bail;
-use tally_client::{BidPlan, prepare_bid};
+use tally_client::{BidPlan, SavedLane, prepare_bid};
 use tally_protocol::LaneIndex;
 use tally_sheets::Offer;
 
@@ -32,7 +34,26 @@ pub fn encrypt_offers(
 ) -> anyhow::Result<()> {
     let offers = Vec::from_iter(offers.iter().map(|offer| (offer.lane, offer.step)));
     let saved: &[_] = if is_confirmed { &offers } else { &[] };
-    (session.directory).save_offers(&session.round, carrier.key.public_key(), saved)?;
+    let (directory, key) = (&session.directory, carrier.key.public_key());
+    // A new sheet is also the remedy for a damaged file.
+    let interrupted = directory.read_offers(&session.round, key).ok().flatten();
+    directory.save_offers(&session.round, key, saved)?;
+    let lanes = BTreeSet::from_iter(offers.iter().map(|(lane, _)| lane));
+    let discarded_count = (interrupted.iter().flatten())
+        .filter(|(lane, _)| !lanes.contains(lane))
+        .filter(|(lane, _)| {
+            !carrier
+                .book
+                .lanes()
+                .get(lane)
+                .is_some_and(SavedLane::is_final)
+        })
+        .count();
+    if discarded_count > 0 {
+        output.print_message(&format!(
+            "Unsent prices of an interrupted `submit` discarded because the sheet has no price for them: {discarded_count}."
+        ));
+    }
     replace_unsent_bids(session, carrier, offers, output)
 }
 

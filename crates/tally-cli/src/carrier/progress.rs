@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use tally_client::{Client, ClientError, DocumentError, RoundStatus, decode_ending};
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{
-    Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId,
+    Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId, get_wall_time,
 };
 
 use super::session::Session;
@@ -158,7 +158,15 @@ impl Session {
     /// Returns, for example, `takes bids until ...` if the session's round is the current one.
     pub fn describe_current_phase(&self) -> Option<String> {
         let status = self.get_committee_status()?;
-        (status.round == self.round.id()).then(|| describe_phase(&status))
+        let is_overdue = status.phase == Phase::Claiming
+            && (status.claim_deadline).is_some_and(|time| time < get_wall_time());
+        (status.round == self.round.id()).then(|| match is_overdue {
+            true => format!(
+                "{}, plus any time without a quorum",
+                describe_phase(&status)
+            ),
+            false => describe_phase(&status),
+        })
     }
 
     /// Returns whether the round was cancelled, if its certified ending or the nodes' report of that is saved.

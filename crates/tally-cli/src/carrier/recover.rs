@@ -9,7 +9,7 @@ use tally_protocol::{ItemKind, get_wall_time};
 use super::send::{SendOptions, prove_in_parallel, resend_items, resend_lanes};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::VerdictSummary;
-use super::withdrawals::warn_about_withdrawals;
+use super::withdrawals::{warn_about_past_withdrawals, warn_about_withdrawals};
 use crate::exit::ExitStatus;
 use crate::network::attach_status;
 use crate::output::Output;
@@ -210,6 +210,8 @@ impl RefreshOptions {
         if is_cancelled == Some(false) && session.read_cancellation().is_none() {
             let has_bid = |lane: &_| saved.book.lanes().contains_key(lane);
             warn_about_withdrawals(session, session.get_committee_status(), has_bid, output);
+        } else if is_cancelled == Some(false) && !saved.book.lanes().is_empty() {
+            warn_about_past_withdrawals(session, saved.book.lanes().keys().copied(), output);
         }
         Ok(match (is_cancelled, saved.book.lanes().is_empty()) {
             (Some(true), _) | (None, false) => (saved, is_cancelled),

@@ -73,9 +73,9 @@ pub fn audit_round(
 ) -> anyhow::Result<Report> {
     let report = match audit_file(committee, path, 0, output) {
         Err(AuditError::Invalid(finding)) => {
-            return Err(
-                ExitStatus::Failed.attach(anyhow::anyhow!("the archive is invalid: {finding}"))
-            );
+            return Err(ExitStatus::Failed.attach(anyhow::anyhow!(
+                "the archive is invalid: {finding}. If the committee has a successor, run `tally committee update`"
+            )));
         }
         result => result.with_context(|| format!("cannot read {}", path.display()))?,
     };

@@ -1,4 +1,4 @@
-//! Tells a carrier which of its lanes the exchange has withdrawn from the running round.
+//! Tells a carrier which of its lanes the exchange has withdrawn.
 
 use tally_client::RoundStatus;
 use tally_protocol::LaneIndex;
@@ -23,11 +23,28 @@ pub(super) fn warn_about_withdrawals(
         lanes = (session.runtime).block_on(fetch_withdrawn_lanes(&session.client, &status));
     }
     lanes.retain(is_relevant);
+    print_warning(session, &lanes, output);
+    lanes
+}
+
+/// Does the same for an ended round, by its certified result if a node serves that.
+pub(super) fn warn_about_past_withdrawals(
+    session: &Session,
+    lanes: impl Iterator<Item = LaneIndex>,
+    output: &Output,
+) {
+    let request = session.client.get_lane_summaries(&session.round);
+    if let Ok(summaries) = session.runtime.block_on(request) {
+        let lanes = lanes.filter(|lane| summaries[lane.0 as usize].is_withdrawn);
+        print_warning(session, &Vec::from_iter(lanes), output);
+    }
+}
+
+fn print_warning(session: &Session, lanes: &[LaneIndex], output: &Output) {
     if !lanes.is_empty() {
         output.print_message(&format!(
             "Warning: the exchange has withdrawn these lanes, so a bid on them is never decrypted and wins nothing: {}.",
-            format_lanes(session.round.manifest(), &lanes)
+            format_lanes(session.round.manifest(), lanes)
         ));
     }
-    lanes
 }

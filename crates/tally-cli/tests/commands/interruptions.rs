@@ -72,3 +72,13 @@ fn resumed_submit_sends_the_confirmed_sheet_and_not_the_draft() {
     );
     assert_eq!(prices, serde_json::json!(vec!["190.00"; 500]));
 }
+
+#[test]
+fn new_sheet_reports_the_confirmed_prices_that_it_discards() {
+    let workspace = interrupt_replacement("submit");
+    let sheet = workspace.read_text("final.csv");
+    let first_rows = Vec::from_iter(sheet.lines().take(2));
+    workspace.write_file("short.csv", first_rows.join("\n"));
+    let expected = "interrupted `submit` discarded because the sheet has no price for them";
+    workspace.assert_output("carrier submit short.csv", 0, expected);
+}

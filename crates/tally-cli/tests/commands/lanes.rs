@@ -41,6 +41,7 @@ fn withdrawn_lane_is_never_decrypted_and_the_others_are_awarded() {
         list_outcomes(&workspace, "A", 0),
         json!(["withdrawn", "awarded"])
     );
+    workspace.assert_output("carrier status --directory A", 0, "wins nothing: \"WRONG\"");
     let audit = workspace.run_json("round archive --require-checkpoint", 0)["audit"].take();
     assert_eq!(
         (&audit["lanes"]["withdrawn"], &audit["lanes"]["cleared"]),

@@ -158,6 +158,8 @@ fn exchange_releases_a_held_round() {
     cause_hold(&mut workspace, &close_time);
     workspace.assert_output("round status", 0, "Held until");
     workspace.assert_output("round result", 3, "had an outage at its close");
+    let line = "carrier lanes sheet.csv --directory B";
+    workspace.assert_output(line, 0, "counts only if the exchange extends it");
     let line = "carrier submit prices.csv --directory B --timeout 10s";
     workspace.assert_output(line, 3, "The round is held after an outage");
     workspace.run_command("carrier restore A/secret.key --directory new", 0);
@@ -270,6 +272,8 @@ fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     sleep_past(&status["claim_deadline"]);
     workspace.assert_output("round status", 0, "the claim period is suspended");
     assert_eq!(workspace.run_json("round result", 0), result);
+    let line = "carrier awards --directory B";
+    workspace.assert_output(line, 3, "plus any time without a quorum");
     assert_eq!(
         workspace.run_json("round archive", 0)["audit"]["bid_count"],
         5
