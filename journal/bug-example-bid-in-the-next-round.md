@@ -12,5 +12,6 @@ it would break existing callers.
 printed last week's receipts and exited with 0 without a bid. Two runs also shared one note and one set of prepared bids. Now each run locks a note of its own and passes its
 sheet to `submit`, so only an interrupted run is continued. Whether the next start is a restart or a new week cannot be known. So if a later round takes bids, it
 makes none there and fails, until it gets `--new`.
+A model then found that a restart with two such notes could continue the earlier round, and so miss a claim. It takes the latest.
 
 **Test.** `python_example_bids_reconciles_receipts_and_reads_awards`.

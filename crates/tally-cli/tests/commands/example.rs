@@ -1,6 +1,6 @@
 //! The Python example for integrators, on a committee of four node processes.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -99,9 +99,19 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     for mut run in [start_run(&mut command), second] {
         run.kill().and_then(|()| run.wait()).unwrap();
     }
+    // Of three interrupted runs, the latest round's has neither the oldest nor the newest file.
+    let mut names = (std::fs::read_dir(workspace.get_path("A")).unwrap())
+        .map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.starts_with("3-")).unwrap();
+    workspace.write_file(&format!("A/1{}", &name[1..]), "");
+    let mut restart = start_run(&mut command);
+    let mut lines = BufReader::new(restart.stderr.take().unwrap()).lines();
+    let message = lines.find(|line| line.as_ref().unwrap().starts_with("Continuing"));
+    restart.kill().and_then(|()| restart.wait()).unwrap();
     let bids = workspace.run_json("carrier status --round 3 --offline --directory A", 0);
     // This ends the `claim --wait` that the last run may have started.
     workspace.run_command("exchange cancel --round 3 --reason Wrong", 0);
     workspace.wait_for_round_everywhere(4);
     assert_eq!(bids["accepted_count"], 1);
+    assert!(message.unwrap().unwrap().contains("the run of round 3."));
 }
