@@ -189,7 +189,7 @@ pub fn verify_receipts(
     if let Some(report) = &archive {
         crate::archive::require_full_archive(report, "--receipts with --archive")?;
     }
-    let (round, is_cancelled, ending) = match &archive {
+    let (round, mut is_cancelled, ending) = match &archive {
         Some(report) => (
             (report.round.clone())
                 .context("the archive's round was cancelled before it took bids")?,
@@ -197,7 +197,7 @@ pub fn verify_receipts(
             describe_kind(report.cancellation.as_ref()),
         ),
         None => block_on(async {
-            let client = Client::new(committee)?;
+            let client = Client::new(committee.clone())?;
             let round = client.get_round(id).await?;
             let ending = fetch_ending(&client, id).await;
             let text = (ending.as_ref()).map(|ending| ending.describe(client.committee(), id));
@@ -208,6 +208,11 @@ pub fn verify_receipts(
             ))
         })?,
     };
+    // An archive without a checkpoint cannot show that its round was abandoned.
+    if archive.is_some() && is_cancelled.is_none() {
+        let ending = block_on(async { Ok(fetch_ending(&Client::new(committee)?, id).await) })?;
+        is_cancelled = ending.map(|ending| ending.is_cancelled);
+    }
     let checker = ReceiptChecker {
         round: &round,
         archive: archive.as_ref(),
@@ -257,13 +262,15 @@ pub fn verify_receipts(
     });
     Ok(match (is_valid, is_cancelled) {
         (true, Some(false)) => ExitStatus::Success,
-        // With an archive, the command is offline.
-        (true, None) if archive.is_some() => ExitStatus::Success,
         (true, None) => {
             output.print_message(&format!(
                 "Warning: too few nodes say whether round {id} was cancelled."
             ));
-            ExitStatus::Unavailable
+            // With an archive, the command also works offline.
+            match archive {
+                Some(_) => ExitStatus::Success,
+                None => ExitStatus::Unavailable,
+            }
         }
         _ => ExitStatus::Failed,
     })

@@ -835,6 +835,8 @@ fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
     let mut workspace = submit_bids(&[("ONE".into(), 1, [1100, 1200, 1300, 1400, 1500])], "");
     let result = workspace.run_json("round result --round 1 --wait 5m", 0);
     workspace.run_command("round archive --round 1", 0);
+    workspace.run_command("round archive --round 1 --full", 0);
+    workspace.run_command("carrier status --directory A --output receipts.csv", 0);
     (1..=4).for_each(|node| workspace.stop_node(node));
     workspace.copy_file("committee.toml", "old.toml");
     workspace.prepare_abandonment(1, &[1, 2, 3, 4], &[1, 2, 3, 4]);
@@ -846,6 +848,8 @@ fn round_that_is_abandoned_after_its_result_keeps_both_on_replaced_disks() {
     }
     assert_eq!(workspace.get_ended_round(1, 1)["is_abandoned"], true);
     assert_eq!(workspace.run_json("round result --round 1", 0), result);
+    let line = "carrier verify --receipts receipts.csv --archive round-1-full.archive";
+    workspace.assert_output(line, 1, "CANCELLED: round 1 was cancelled");
     for (line, code) in [("round result --round 1", 0), ("round awards --round 1", 1)] {
         workspace.assert_output(line, code, "abandoned it after the result");
     }
