@@ -16,3 +16,7 @@ a close that is less than two minutes away. A page that has to wait shows one no
 **Cost.** Six more requests and connections for each unlocked key before the result, or seven if the comparison has to wait. A page with all of its receipts gets empty lists.
 
 **Tests.** `web/tests/interruptions.test.ts`, `web/tests/crowd.test.ts` and `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.
+
+**Requests.** To offset the six lists, the carrier's view no longer asks for the public awards before a node reports them. That took 9 requests in a round of up to 100 lanes.
+Over one round on 21 nodes, with the awards posted 10 s after its end, the page of release 0.3.0 made 49 requests. A first version of this change made 48, but it also
+skipped the totals, which the offline page needs. The final one adds that request, and was not measured. Before the result, the page still makes six more than the release.

@@ -57,6 +57,8 @@ export class Monitor extends Observable {
   #hasSuccessor = false;
   /** When the awards of each round were last requested after a node had reported them. */
   readonly #awardRequestTimes = new Map<number, number>();
+  /** The rounds whose awards were requested. */
+  readonly #requestedAwards = new Set<number>();
   /** The rounds that the page has shown before their awards were posted. */
   readonly #followedRounds = new Set<number>();
   /** The last close that the nodes reported for each round. */
@@ -326,8 +328,14 @@ export class Monitor extends Observable {
     const { hasAwards } = this;
     const retryAt = (this.#awardRequestTimes.get(id) ?? -Infinity) + AWARDS_RETRY_INTERVAL_MS;
     const isDue = hasAwards && performance.now() >= retryAt;
-    if (!hasPublicClaims && round.documents.totals && !isDue) return;
+    // A request for missing awards goes to many nodes, so a view without the counts waits for a report.
+    if (!hasPublicClaims && !this.#showsAwardCounts && !hasAwards) {
+      await round.loadDocument("totals");
+      return;
+    }
+    if (!hasPublicClaims && this.#requestedAwards.has(id) && !isDue) return;
     await round.loadAwardCounts();
+    this.#requestedAwards.add(id);
     if (hasAwards) this.#awardRequestTimes.set(id, performance.now());
   }
 }
