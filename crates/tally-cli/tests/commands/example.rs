@@ -28,7 +28,8 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
             env!("CARGO_MANIFEST_DIR"),
             "/../../examples/bid.py"
         ))
-        .arg("007=101.50")
+        // The laptop's bid makes the second a duplicate, which must not stop a continued run.
+        .args(["007=101.50", "TIE=200"])
         .env("PATH", std::env::join_paths(search_path).unwrap())
         .env("TALLY_COMMITTEE", workspace.get_path("committee.toml"))
         .env("TALLY_CARRIER_DIRECTORY", workspace.get_path("A"))
@@ -69,7 +70,7 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     assert!(message.contains("No bid was made in round 2"), "{message}");
     assert_eq!(
         String::from_utf8([&first_byte, &output.stdout[..]].concat()).unwrap(),
-        "007: requested 101.50, bid 110.00, accepted\nTIE: requested None, bid 400.00, accepted\n\
+        "007: requested 101.50, bid 110.00, accepted\nTIE: requested 200, bid 400.00, accepted\n\
          007: awarded at 300.00\nTIE: above_clearing_price at 300.00\n"
     );
 
@@ -112,6 +113,6 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     // This ends the `claim --wait` that the last run may have started.
     workspace.run_command("exchange cancel --round 3 --reason Wrong", 0);
     workspace.wait_for_round_everywhere(4);
-    assert_eq!(bids["accepted_count"], 1);
+    assert_eq!(bids["accepted_count"], 2);
     assert!(message.unwrap().unwrap().contains("the run of round 3."));
 }
