@@ -13,6 +13,6 @@ The third fix alone did not help in two runs on a very busy machine. With the fi
 
 **Cost.** A command whose status read takes over 1.2 s opens up to three more connections at each further step.
 
-**Left.** A paused node looks like a slow one, so each that a step meets still costs up to 2 s. A claim needs several seconds if nodes are paused.
+The remaining 2 of 40 have [a fix of their own](bug-status-read-met-paused-nodes-in-turn.md).
 
 **Tests.** `claim_deadlines_that_differ_by_milliseconds_need_no_second_weak_quorum`, `paused_nodes_delay_a_confirmation_briefly` and `lists_get_no_time_that_the_declarations_may_need`.

@@ -105,7 +105,7 @@ pub(super) async fn select_round(
     proposer: &Proposer,
     selected: Option<RoundId>,
 ) -> anyhow::Result<(RoundId, RoundStatus)> {
-    let status = proposer.client.get_current_round().await?;
+    let status = proposer.client.get_current_round_urgently().await?;
     match selected.unwrap_or(status.round) {
         round if round > status.round => Err(create_round_error(round, &status)),
         round => Ok((round, status)),

@@ -168,6 +168,13 @@ impl Client {
         self.create_watcher().get_confirmed_status().await
     }
 
+    /// Does what [`Self::get_current_round`] does with [`Watch::set_is_urgent`].
+    pub async fn get_current_round_urgently(&self) -> Result<RoundStatus, ClientError> {
+        let mut watcher = self.create_watcher();
+        watcher.driver.operation.set_is_urgent(true);
+        watcher.get_confirmed_status().await
+    }
+
     /// Returns whether a node serves the certificate of a successor whose nodes have started.
     async fn has_running_successor(&self) -> bool {
         let chains = self.get_chains().await.unwrap_or_default();

@@ -46,6 +46,10 @@ const CLOCK_TOLERANCE: Duration = Duration::from_secs(2);
 /// The first and the longest interval at which a second node is asked.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_secs(16);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+/// While declarations wait, this many checks fit into a claim period, so that the faulty nodes can hide
+/// less than half of it. Their interval is at least [`MIN_CLAIM_CHECK_INTERVAL`].
+const CLAIM_CHECK_COUNT: u32 = 16;
+const MIN_CLAIM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How many nodes in a row take the place of a second node that fails.
 const MAX_CHECK_RETRY_COUNT: u32 = 3;
 /// A check that fails after this time has timed out.
@@ -82,6 +86,7 @@ pub struct Watch {
     terms: Option<(RoundId, Timestamp)>,
     survey: Option<Survey>,
     carrier_count: usize,
+    claim_period: Option<Duration>,
     /// The Unix time minus the caller's monotonic time.
     clock_offset_ms: i64,
     /// The polled node, and its last report.
@@ -103,6 +108,7 @@ pub struct Watch {
     recently_failed: NodeSet,
     has_read_failed: bool,
     is_page: bool,
+    is_urgent: bool,
     has_unsent_bids: bool,
     has_undeclared_bids: bool,
     warm_up_lead: Option<Duration>,
@@ -127,6 +133,7 @@ impl Watch {
             terms: None,
             survey: None,
             carrier_count: 0,
+            claim_period: None,
             clock_offset_ms: get_clock_offset_ms(wall_time, now),
             home: None,
             next_poll_at: now,
@@ -142,6 +149,7 @@ impl Watch {
             recently_failed: NodeSet::default(),
             has_read_failed: false,
             is_page: false,
+            is_urgent: false,
             has_unsent_bids: false,
             has_undeclared_bids: false,
             warm_up_lead: None,
@@ -211,6 +219,7 @@ impl Watch {
         {
             self.terms = Some((round.id(), round.manifest().close_time));
             self.carrier_count = round.manifest().carriers.len();
+            self.claim_period = Some(Duration::from_millis(round.manifest().claim_period_ms));
             if !self.is_certified
                 && self
                     .accepted
@@ -244,6 +253,12 @@ impl Watch {
     /// the watch must then notice its end within seconds.
     pub fn set_has_undeclared_bids(&mut self, has_undeclared_bids: bool) {
         self.has_undeclared_bids = has_undeclared_bids;
+    }
+
+    /// Says whether a request with a deadline waits for the status, and no crowd makes the same. A quorum
+    /// read then replaces its overdue nodes by so many that paused ones cannot delay it again.
+    pub fn set_is_urgent(&mut self, is_urgent: bool) {
+        self.is_urgent = is_urgent;
     }
 
     /// Returns the longest interval between attempts, or `None` for that of background requests.
@@ -347,6 +362,17 @@ impl Watch {
             deadline.map(|(kind, time)| (status.round, kind, self.convert_time(time)));
     }
 
+    /// Returns the longest interval between the checks for an overdue change. The claim period runs
+    /// whether or not the polled node reports it.
+    fn get_max_check_interval(&self) -> Duration {
+        match self.claim_period.filter(|_| self.has_undeclared_bids) {
+            Some(period) => (period / CLAIM_CHECK_COUNT)
+                .max(self.get_connection_spread())
+                .max(MIN_CLAIM_CHECK_INTERVAL),
+            None => Duration::MAX,
+        }
+    }
+
     /// Checks become rarer the longer a change is overdue.
     fn schedule_check(&mut self, now: Duration, health: &mut HealthTable) {
         let convert_time = |time| self.convert_time(time);
@@ -358,8 +384,8 @@ impl Watch {
         });
         self.next_check_at = now + health.add_jitter(MAX_CHECK_INTERVAL);
         if let Some(due_at) = change_due_at {
-            let interval =
-                health.add_jitter(MIN_CHECK_INTERVAL.max(now.saturating_sub(due_at) / 4));
+            let interval = MIN_CHECK_INTERVAL.max(now.saturating_sub(due_at) / 4);
+            let interval = health.add_jitter(interval.min(self.get_max_check_interval()));
             self.next_check_at = self.next_check_at.min(due_at.max(now) + interval);
         }
     }

@@ -22,6 +22,8 @@ const UNANSWERED_HEDGE_DELAY: Duration = Duration::from_millis(1_500);
 /// A command asks this many more nodes than it lacks if their first replacements are overdue too.
 /// With the exact number, each further paused node would cost twice the time of the last.
 const SPARE_NODE_COUNT: usize = 3;
+/// A command's read is urgent if a node reports a claim deadline that is at most this far away.
+const URGENT_CLAIM_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Debug)]
 pub(super) struct QuorumRead {
@@ -80,6 +82,13 @@ impl Watch {
         self.next_read_at.get_or_insert(now + delay);
     }
 
+    fn is_read_urgent(&self, now: Duration) -> bool {
+        let statuses = self.table.list_statuses(Duration::ZERO);
+        let mut deadlines = statuses.filter_map(|(_, status)| status.claim_deadline);
+        let is_near = |time| (now..now + URGENT_CLAIM_TIME).contains(&self.convert_time(time));
+        self.is_urgent || (!self.is_page && deadlines.any(is_near))
+    }
+
     /// Advances the quorum read, and returns when to do so next.
     pub(super) fn poll_quorum_read(
         &mut self,
@@ -95,7 +104,7 @@ impl Watch {
                 (read.width, read.widens_at) = (weak_quorum, now + read.hedge_delay);
             }
         }
-        let max_interval = self.get_max_interval(now);
+        let (max_interval, is_urgent) = (self.get_max_interval(now), self.is_read_urgent(now));
         let Some(read) = &mut self.quorum_read else {
             return self.next_read_at;
         };
@@ -132,7 +141,8 @@ impl Watch {
         let read = self.quorum_read.as_mut()?;
         if !is_decided {
             if is_overdue || reports.len() >= read.width {
-                if is_overdue && read.width >= weak_quorum {
+                let was_narrow = read.width < threshold;
+                if is_overdue && read.width >= weak_quorum && !(is_urgent && was_narrow) {
                     read.hedge_delay = max_interval
                         .unwrap_or(LONG_ATTEMPT_INTERVAL)
                         .min(2 * read.hedge_delay);
@@ -145,7 +155,10 @@ impl Watch {
                     }
                     _ => read.width,
                 };
-                read.width = (read.width + added_count).min(self.committee.node_count());
+                // While the committee has a quorum, any quorum includes a weak quorum of running nodes.
+                let min_width = if is_urgent { threshold } else { 0 };
+                read.width =
+                    (read.width + added_count).clamp(min_width, self.committee.node_count());
                 read.widens_at = now + read.hedge_delay;
             }
             let is_read = |(_, purpose): &&(NodeId, Purpose)| *purpose == Purpose::QuorumRead;

@@ -75,6 +75,15 @@ pub fn create_round_with_roster(
     round: RoundId,
     carriers: Roster,
 ) -> VerifiedRound {
+    create_round_with_claim_period(committee, round, carriers, 0)
+}
+
+pub fn create_round_with_claim_period(
+    committee: &Committee,
+    round: RoundId,
+    carriers: Roster,
+    claim_period_ms: u64,
+) -> VerifiedRound {
     let create_lane = |index| Lane {
         id: format!("L{index}"),
         origin: String::new(),
@@ -88,7 +97,7 @@ pub fn create_round_with_roster(
         title: "Test".to_owned(),
         close_time: CLOSE_TIME,
         grace_ms: 2_000,
-        claim_period_ms: 0,
+        claim_period_ms,
         min_bids: 3,
         step_count: 256,
         steps_per_element: 4,

@@ -76,3 +76,58 @@ fn undeclared_bids_add_no_requests_to_an_overload_at_the_close() {
     });
     assert_eq!(actual, expected);
 }
+
+/// Returns the watch of a carrier with undeclared bids, 1 s before the close.
+fn start_claimant_watch(seed: u64, claim_period: Duration) -> Harness<Watch> {
+    let mut harness =
+        Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
+    let roster = Roster::Omitted {
+        count: 100,
+        root: Digest([0; 32]),
+    };
+    let claim_period_ms = claim_period.as_millis() as u64;
+    let round = create_round_with_claim_period(&harness.committee, ROUND, roster, claim_period_ms);
+    harness.operation.add_round(ms(0), &round);
+    harness.operation.set_has_undeclared_bids(true);
+    harness.watch_until(CLOSE - ms(1_000), NodeSet::default(), |_, _| {});
+    harness
+}
+
+#[test]
+fn short_claim_period_is_noticed_behind_seven_paused_nodes() {
+    for seed in 0..5 {
+        let mut harness = start_claimant_watch(seed, ms(4_000));
+        let order = harness.health.rank_nodes(harness.now);
+        let paused = order[..7].iter().copied().collect();
+        // The result comes 3 s after the close.
+        harness.watch_with_paused_nodes(CLOSE + ms(5_000), NodeSet::default(), paused, |_, _| {});
+        let phase = harness.operation.status().map(|status| status.phase);
+        assert_eq!(phase, Some(Phase::Claiming), "seed {seed}");
+    }
+}
+
+#[test]
+fn claim_period_after_a_long_hold_is_noticed_although_six_nodes_withhold_it() {
+    let (claim_period, result_time) = (ms(600_000), CLOSE + ms(3_000_000));
+    let mut harness = start_claimant_watch(1, claim_period);
+    let keep_closing = |status: &mut NodeStatus| {
+        if status.phase == Phase::Claiming {
+            (status.phase, status.claim_deadline) = (Phase::Closing, None);
+        }
+    };
+    harness.watch_until(result_time, NodeSet::default(), |_, status| {
+        keep_closing(status);
+    });
+    let order = harness.health.rank_nodes(harness.now);
+    harness.watch_until(
+        result_time + claim_period / 2,
+        NodeSet::default(),
+        |_, status| {
+            if order[..6].contains(&status.node) {
+                keep_closing(status);
+            }
+        },
+    );
+    let phase = harness.operation.status().map(|status| status.phase);
+    assert_eq!(phase, Some(Phase::Claiming));
+}

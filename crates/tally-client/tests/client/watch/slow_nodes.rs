@@ -187,9 +187,16 @@ fn search_of_every_node_reaches_the_last_one() {
 }
 
 /// Returns how long a command needs to confirm a status if the nodes up to `paused_count` are paused.
-fn measure_confirmation(seed: u64, paused_count: u8) -> Duration {
+/// `modify` changes the statuses of the others.
+fn measure_confirmation(
+    seed: u64,
+    paused_count: u8,
+    is_urgent: bool,
+    modify: impl Fn(&mut NodeStatus),
+) -> Duration {
     let mut harness =
         Harness::with_seed(seed, |committee| Watch::new(committee, ms(0), Timestamp(0)));
+    harness.operation.set_is_urgent(is_urgent);
     harness.operation.confirm_status(ms(0));
     let committee = harness.committee.clone();
     let mut had_response = false;
@@ -206,6 +213,7 @@ fn measure_confirmation(seed: u64, paused_count: u8) -> Duration {
         harness.run_until(harness.now + STEP, |now, request| {
             let mut status = create_connected_status(&committee, request.node, |_| true);
             (status.time, status.close_time) = (Timestamp(0) + now, Some(CLOSE_TIME));
+            modify(&mut status);
             match request.node.0 <= paused_count {
                 true if now < request.sent_at + ms(3_000) => Reply::Nothing,
                 true => Reply::Complete(Response::Failed("timed out".to_owned())),
@@ -219,6 +227,32 @@ fn measure_confirmation(seed: u64, paused_count: u8) -> Duration {
 
 #[test]
 fn paused_nodes_delay_a_confirmation_briefly() {
-    let longest = (0..400).map(|seed| measure_confirmation(seed, 5)).max();
+    let longest = ((0..400).map(|seed| measure_confirmation(seed, 5, false, |_| {}))).max();
     assert!(longest <= Some(ms(1_500)), "{longest:?}");
+}
+
+#[test]
+fn paused_nodes_cost_one_hedge_delay_near_the_claim_deadline() {
+    let start_claim_period = |status: &mut NodeStatus| {
+        (status.phase, status.claim_deadline) = (Phase::Claiming, Some(Timestamp(2_500)));
+    };
+    for paused_count in [5, 7] {
+        let measure = |seed| measure_confirmation(seed, paused_count, false, start_claim_period);
+        let longest = (0..400).map(measure).max();
+        assert!(longest <= Some(ms(600)), "{paused_count}: {longest:?}");
+    }
+}
+
+#[test]
+fn paused_and_outdated_nodes_delay_an_urgent_confirmation_by_under_a_second() {
+    for outdated_count in [0, 3, 8] {
+        let omit_extension = |status: &mut NodeStatus| {
+            if status.node.0 > 21 - outdated_count {
+                status.close_time = Some(Timestamp(CLOSE_TIME.0 - 5_000));
+            }
+        };
+        let measure = |seed| measure_confirmation(seed, 5, true, omit_extension);
+        let longest = (0..400).map(measure).max();
+        assert!(longest < Some(ms(1_000)), "{outdated_count}: {longest:?}");
+    }
 }
