@@ -7,6 +7,6 @@ A model found it on four node processes. No release had this bug.
 **Cause.** The signature is outside the batch's id, which is all that a node checks on its disk. Peers required the signature even of an ordered batch.
 
 **Fix.** The signature is checked only for a batch that is neither weakly certified nor ordered. Otherwise an honest node has checked it, and the id fixes the origin and the content.
-The damage itself is still not detected, so a damaged copy without such a certificate is not passed on.
+A damaged copy without such a certificate needed [another fix](bug-damaged-origin-signature-loses-bids.md).
 
 **Test.** `certified_batch_is_stored_with_a_damaged_origin_signature`.

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tally_protocol::RoundId;
+use tally_protocol::{Committee, RoundId, Signed, SigningKey};
 use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Replica};
 
 use crate::responder::Responders;
@@ -33,6 +33,8 @@ impl Drop for CurrentRound {
 /// The batches of the round that a replica runs.
 pub(crate) struct RoundBatches {
     pub round: RoundId,
+    pub committee: Committee,
+    pub identity: SigningKey,
     pub index: Arc<BatchIndex>,
     pub cache: Arc<Cache>,
     /// Tells the replica of a batch that cannot be read.
@@ -59,6 +61,24 @@ impl BatchSource for RoundBatches {
 }
 
 impl RoundBatches {
+    /// Reads a batch, and also checks its origin's signature, which its digest does not cover. This node
+    /// signs an own batch again. Another's stays as it is, since peers take it once it is certified.
+    pub fn read_signed_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
+        let (batch, committee) = (self.read_batch(id)?, &self.committee);
+        if id.kind.is_none() || batch.is_authentic(committee, self.round) {
+            return Some(batch);
+        }
+        tracing::warn!(batch = %id.digest, "a stored batch has a damaged origin signature");
+        let node = committee.find_node(&self.identity.public_key());
+        let Some(node) = node.filter(|node| batch.origin() == Some(*node)) else {
+            return Some(batch);
+        };
+        let sign = |statement| Signed::new(committee, node, &self.identity, statement);
+        Some(Arc::new(
+            Arc::into_inner(batch)?.sign_origin(self.round, sign),
+        ))
+    }
+
     /// Slowly reads the batches of earlier runs, which a restart does not verify again, so that the
     /// replica fetches the damaged ones while its peers are still in the round.
     pub fn scrub(&self, ids: &[BatchId]) {
@@ -67,7 +87,9 @@ impl RoundBatches {
             .iter()
             .take_while(|_| !self.has_ended.load(Ordering::Relaxed))
         {
-            byte_count += self.read_batch(id).map_or(0, |batch| batch.bytes().len());
+            byte_count += self
+                .read_signed_batch(id)
+                .map_or(0, |batch| batch.bytes().len());
             if byte_count >= SCRUBBED_BYTES_PER_SECOND {
                 byte_count = 0;
                 std::thread::sleep(Duration::from_secs(1));

@@ -66,6 +66,8 @@ impl Host {
         })?;
         let batches = Arc::new(RoundBatches {
             round,
+            committee: self.config.committee.clone(),
+            identity: self.config.identity.clone(),
             index,
             cache,
             report_unreadable: Box::new(move |id| {

@@ -10,7 +10,7 @@ use crossbeam_channel::{Sender, bounded, unbounded};
 use rand_chacha::ChaCha20Rng;
 use rand_core::{SeedableRng, UnwrapErr};
 use tally_protocol::{NodeId, NodeSet};
-use tally_replica::{BatchId, BatchSource, Envelope, Event, Job, Message};
+use tally_replica::{BatchId, Envelope, Event, Job, Message};
 
 use crate::current_round::RoundBatches;
 use crate::inbox::Inbox;
@@ -87,7 +87,7 @@ impl Workers {
                 for (batches, peer, id, with_hints) in reads {
                     let peers = NodeSet::from(peer);
                     if transport.has_bulk_capacity(peers)
-                        && let Some(batch) = batches.read_batch(&id)
+                        && let Some(batch) = batches.read_signed_batch(&id)
                     {
                         let message = Message::Batch(batch.select_encoding(with_hints));
                         transport.send(

@@ -891,3 +891,30 @@ proptest! {
         prop_assert!(state.checkpoints.is_empty() && state.secrets.is_none());
     }
 }
+
+#[test]
+fn own_batch_with_a_damaged_origin_signature_is_signed_again() {
+    let (disk, committee) = (Disk::new(), create_committee(&[1, 2, 3], 1));
+    let signed = [1, 2].map(|number| {
+        let (node, key) = (tally_protocol::NodeId(number), create_key(number));
+        let sign = |statement| tally_protocol::Signed::new(&committee, node, &key, statement);
+        let batch = Arc::into_inner(create_batch(b"bid")).unwrap();
+        Arc::new(batch.sign_origin(RoundId(1), sign))
+    });
+    disk.store_batches(&[&signed]);
+    let record_size = (HEADER_SIZE + signed[0].bytes().len()) as u64;
+    (1..=2).for_each(|count| disk.flip_byte(SEGMENT, count * record_size - 1));
+    let round = disk.open_round();
+    let batches = crate::current_round::RoundBatches {
+        round: RoundId(1),
+        committee,
+        identity: create_key(1),
+        index: round.batches,
+        cache: round.cache,
+        report_unreadable: Box::new(|id| panic!("{id:?} may be the last copy, so it must stay")),
+        has_ended: AtomicBool::new(false),
+    };
+    let is_intact = signed
+        .map(|batch| batches.read_signed_batch(&batch.id()).unwrap().bytes() == batch.bytes());
+    assert_eq!(is_intact, [true, false]);
+}
