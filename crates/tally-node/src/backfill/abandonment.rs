@@ -4,8 +4,8 @@ use anyhow::{Context, Result, ensure};
 use tally_protocol::{Committee, NodeId, RoundId};
 use tally_replica::ArchivePlan;
 
-use super::client::{Client, STATE_TIMEOUT};
-use super::protocol::{AbandonedDocuments, Query, Reply};
+use super::client::Client;
+use super::protocol::{AbandonedDocuments, Query};
 use super::reports::Reports;
 use crate::clock::get_wall_time;
 use crate::storage::Abandonment;
@@ -54,14 +54,14 @@ impl Client {
     /// enough nodes report that. Returns whether it has stored anything.
     pub fn backfill_abandonment(&self, round: RoundId, reports: &Reports) -> Result<bool> {
         let (storage, running) = (&self.inventory.storage, &self.inventory.committee);
-        let (chain, peers) = (storage.get_chain(), reports.select_by_summary(|_| true));
+        let chain = storage.get_chain();
         let mut states = Vec::from_iter(Some(self.node).zip(storage.get_abandonment(round)));
         let mut offers = Vec::new();
-        for (peer, reply) in self.ask_peers(peers, round, Query::Abandonment, STATE_TIMEOUT) {
-            let Reply::Abandonment(report) = reply else {
+        for (&peer, report) in &reports.by_peer {
+            let Some(report) = &report.abandonment else {
                 continue;
             };
-            if let Some(checkpoint) = report.checkpoint
+            if let Some(checkpoint) = report.checkpoint.clone()
                 && checkpoint.statement.round == round
                 && checkpoint.verify(&chain).is_ok()
             {

@@ -167,10 +167,10 @@ impl Client {
             (offers.iter()).filter(|(_, peers)| peers.len() >= inventory.committee.weak_quorum());
         (inventory.awards.lock().published).extend(published.map(|(round, _)| round));
         // A peer that fails is not asked for further rounds, so it costs at most one timeout.
-        let (mut failed, has_quorum) = (NodeSet::default(), self.is_quorum(reporters.len()));
-        let mut selection_peers = reporters;
+        let mut failed = NodeSet::default();
+        let mut responders = self.find_responders(reporters);
         for (round, peers) in offers.into_iter().rev() {
-            selection_peers = self.backfill_selection(round, selection_peers);
+            let has_quorum = self.backfill_selection(round, &mut responders);
             let restore = || {
                 (inventory.get_round_state(round)).is_some_and(|state| state.summary.has_documents)
                     && self.try_sources(round, "awards", peers.difference(failed), |peer| {
@@ -195,7 +195,7 @@ impl Client {
                 tracing::error!(%round, "no peer supplies the awards; the exchange must post them again");
             }
         }
-        has_quorum
+        self.is_quorum(responders.live.len())
     }
 
     fn restore_awards(&self, id: RoundId, peer: NodeId) -> Result<()> {

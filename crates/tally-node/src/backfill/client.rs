@@ -94,7 +94,8 @@ impl Client {
         for round in inventory.list_rounds().take_while(|_| !self.is_stopping()) {
             let mut reports = None;
             if inventory.storage.can_be_abandoned(round) {
-                let responders = *responders.get_or_insert_with(|| self.find_responders(round));
+                let responders =
+                    *responders.get_or_insert_with(|| self.find_responders(self.peers));
                 let reports = reports.insert(self.collect_reports(round, responders));
                 match self.backfill_abandonment(round, reports) {
                     Ok(false) => {}
@@ -114,7 +115,8 @@ impl Client {
                 let Some(state) = inventory.get_round_state(round).filter(is_needed) else {
                     continue;
                 };
-                let responders = *responders.get_or_insert_with(|| self.find_responders(round));
+                let responders =
+                    *responders.get_or_insert_with(|| self.find_responders(self.peers));
                 let reports =
                     reports.get_or_insert_with(|| self.collect_reports(round, responders));
                 match part {
@@ -127,12 +129,13 @@ impl Client {
         responders.is_none_or(|responders| self.is_quorum(responders.live.len()))
     }
 
-    /// Makes one attempt at `part`, which `holders` offer. `restore` returns whether it has changed the round's files.
+    /// Makes one attempt at `part`, which `holders` offer. `possible_holders` are of release 0.3.0, and
+    /// cannot say whether they have it. `restore` returns whether it has changed the round's files.
     pub fn attempt_part(
         &self,
         round: RoundId,
         part: Part,
-        (reports, holders): (&Reports, NodeSet),
+        (reports, holders, possible_holders): (&Reports, NodeSet, NodeSet),
         restore: impl FnOnce() -> Result<bool>,
     ) {
         let (inventory, name) = (&self.inventory, part.name());
@@ -142,7 +145,7 @@ impl Client {
                 .is_some_and(|state| state.is_missing(part))
         };
         let offers = Offers {
-            holder_count: holders.len(),
+            holder_count: holders.len().max(possible_holders.len().min(1)),
             has_quorum: reports.has_quorum,
             has_absent_source: is_missing() && reports.by_peer.len() < self.peers.len(),
         };

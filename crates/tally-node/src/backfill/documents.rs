@@ -19,9 +19,17 @@ impl Client {
         let possible_holders =
             reports.select_peers(|report| report.summary.is_none() && !own.has_documents);
         let ending_holders = reports.select_by_summary(|other| other.has_ending && !own.has_ending);
+        // `backfill_abandonment` has just failed to fetch what these offer.
+        let abandoned_holders = reports.select_peers(|report| {
+            (report.abandonment.as_ref()).is_some_and(|other| {
+                self.inventory.storage.is_abandoned(round)
+                    && other.documents > state.abandoned_documents
+            })
+        });
         let offers = (
             reports,
-            manifest_holders.union(holders).union(ending_holders),
+            (manifest_holders.union(holders)).union(ending_holders.union(abandoned_holders)),
+            possible_holders,
         );
         self.attempt_part(round, Part::Documents, offers, || {
             self.restore_block_count(round, reports)?;

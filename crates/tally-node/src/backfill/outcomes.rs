@@ -37,7 +37,11 @@ impl Client {
             .by_peer
             .values()
             .all(|report| report.summary.is_some());
-        self.attempt_part(round, Part::Outcomes, (reports, holders), || {
+        let possible_holders = reports.select_peers(|report| {
+            report.summary.is_none() && matches!(report.archive, ArchiveState::Complete { .. })
+        });
+        let offers = (reports, holders, possible_holders);
+        self.attempt_part(round, Part::Outcomes, offers, || {
             let is_futile = !(state.requires_outcomes && reports.has_quorum) && own_count == 0;
             if reports.by_peer.is_empty() || is_futile && holders.is_empty() && has_only_summaries {
                 return Ok(false);

@@ -16,6 +16,9 @@ pub(super) const REPLY_SIZE: usize = 4 << 20;
 pub(super) const MAX_REQUESTED_BATCHES: usize = 1024;
 pub(super) const MAX_REQUESTED_SIGNATURES: usize = 1024;
 pub(super) const MAX_REQUEST_SIZE: usize = 64 << 10;
+/// No round has this number. [`Query::Awarded`] for it gets [`Reply::Summary`], except from release 0.3.0.
+/// So a lost reply is never taken for a query that the peer does not know.
+pub(super) const VERSION_PROBE_ROUND: RoundId = RoundId(0);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Request {
@@ -70,7 +73,6 @@ pub(super) enum Reply {
     Openings(Vec<u8>),
     /// The text of a committee file.
     Chain(String),
-    /// It is empty for a round that the sender has not inspected.
     Summary(RoundSummary),
     Ending(Box<PublishedEnding>),
     /// The sender's number in the round's committee, and one entry per requested height.

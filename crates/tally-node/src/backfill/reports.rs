@@ -5,23 +5,28 @@ use std::collections::BTreeMap;
 use tally_protocol::{NodeId, NodeSet, RoundId, Timestamp};
 
 use super::client::{Client, STATE_TIMEOUT};
-use super::protocol::{ArchiveState, Query, Reply, RoundSummary};
+use super::protocol::{
+    AbandonmentReport, ArchiveState, Query, Reply, RoundSummary, VERSION_PROBE_ROUND,
+};
 
 /// The peers that one pass asks, so that an absent one does not cost a timeout per round.
 #[derive(Clone, Copy)]
 pub(super) struct Responders {
     pub live: NodeSet,
-    /// Those that know [`Query::Summary`].
-    upgraded: NodeSet,
+    /// Those that know [`Query::Summary`] and the later queries.
+    pub upgraded: NodeSet,
 }
 
 pub(super) struct Report {
     pub archive: ArchiveState,
     /// A peer of release 0.3.0 sends none.
     pub summary: Option<RoundSummary>,
+    /// Present with the summary, if the round can be abandoned.
+    pub abandonment: Option<AbandonmentReport>,
 }
 
 pub(super) struct Reports {
+    /// Only the peers that have answered every query that they know.
     pub by_peer: BTreeMap<NodeId, Report>,
     /// Whether those peers make a quorum with this node.
     pub has_quorum: bool,
@@ -45,19 +50,17 @@ impl Client {
         peer_count + 1 >= self.inventory.committee.threshold()
     }
 
-    pub fn find_responders(&self, round: RoundId) -> Responders {
-        let list_responders = |peers, query| {
-            let replies = self.ask_peers(peers, round, query, STATE_TIMEOUT);
-            replies.into_iter().map(|(peer, _)| peer).collect()
-        };
-        let live = list_responders(self.peers, Query::Awarded);
+    pub fn find_responders(&self, peers: NodeSet) -> Responders {
+        let replies = self.ask_peers(peers, VERSION_PROBE_ROUND, Query::Awarded, STATE_TIMEOUT);
+        let upgraded = (replies.iter()).filter(|(_, reply)| matches!(reply, Reply::Summary(_)));
         Responders {
-            live,
-            upgraded: list_responders(live, Query::Summary),
+            live: replies.iter().map(|(peer, _)| *peer).collect(),
+            upgraded: upgraded.map(|(peer, _)| *peer).collect(),
         }
     }
 
     pub fn collect_reports(&self, round: RoundId, responders: Responders) -> Reports {
+        let can_be_abandoned = self.inventory.storage.can_be_abandoned(round);
         let mut by_peer = BTreeMap::new();
         for (peer, reply) in self.ask_peers(responders.live, round, Query::State, STATE_TIMEOUT) {
             if let Reply::State(archive) = reply {
@@ -66,17 +69,29 @@ impl Client {
                     Report {
                         archive,
                         summary: None,
+                        abandonment: None,
                     },
                 );
             }
         }
-        for (peer, reply) in
-            self.ask_peers(responders.upgraded, round, Query::Summary, STATE_TIMEOUT)
-        {
-            if let (Reply::Summary(summary), Some(report)) = (reply, by_peer.get_mut(&peer)) {
-                report.summary = Some(summary);
+        let upgraded = (responders.upgraded).intersection(by_peer.keys().copied().collect());
+        let mut replies = self.ask_peers(upgraded, round, Query::Summary, STATE_TIMEOUT);
+        if can_be_abandoned {
+            replies.extend(self.ask_peers(upgraded, round, Query::Abandonment, STATE_TIMEOUT));
+        }
+        for (peer, reply) in replies {
+            match (reply, by_peer.get_mut(&peer)) {
+                (Reply::Summary(summary), Some(report)) => report.summary = Some(summary),
+                (Reply::Abandonment(state), Some(report)) if can_be_abandoned => {
+                    report.abandonment = Some(*state)
+                }
+                _ => {}
             }
         }
+        by_peer.retain(|peer, report| {
+            !upgraded.contains(*peer)
+                || report.summary.is_some() && report.abandonment.is_some() == can_be_abandoned
+        });
         let get_end_time = |report: &Report| match report.archive {
             ArchiveState::Complete { end_time, .. } => Some(end_time),
             _ => report.summary?.end_time,

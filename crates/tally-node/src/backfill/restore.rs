@@ -74,7 +74,8 @@ impl Client {
             }
         };
         let has_expired = !matches!(state.archive, ArchiveState::Complete { .. }) && is_exported;
-        self.attempt_part(round, Part::Archive, (reports, sources), || {
+        let offers = (reports, sources, NodeSet::default());
+        self.attempt_part(round, Part::Archive, offers, || {
             if has_expired && state.archive == ArchiveState::Missing {
                 return self.inventory.storage.mark_expired(round).map(|()| true);
             } else if state.archive == ArchiveState::Expired

@@ -1,26 +1,34 @@
 //! Restores the exchange's selection of re-listed lanes, for a round whose awards this node lacks.
 
 use anyhow::Result;
-use tally_protocol::{Committee, Digest, NodeId, NodeSet, RoundId, SelectionState, Statement};
+use tally_protocol::{Committee, Digest, NodeId, RoundId, SelectionState, Statement};
 
+use super::attempts::Part;
 use super::client::{Client, STATE_TIMEOUT};
 use super::protocol::{Query, Reply};
+use super::reports::Responders;
 
 impl Client {
-    /// Merges the selection that `peers` have for `round`, and returns the peers that did not time out.
-    pub(super) fn backfill_selection(&self, round: RoundId, peers: NodeSet) -> NodeSet {
+    /// Merges the selection that `responders` have for `round`, and removes those that time out. Returns
+    /// whether this node has merged a quorum's, or cannot have any because no peer supplies the checkpoint.
+    pub(super) fn backfill_selection(&self, round: RoundId, responders: &mut Responders) -> bool {
         let storage = &self.inventory.storage;
         let Some(checkpoint) = storage.get_checkpoint(round) else {
-            return peers;
+            return self.inventory.attempts.is_lost(round, Part::Documents)
+                && self.is_quorum(responders.live.len());
         };
         let chain = storage.get_chain();
         let committee = chain.get_round_committee(round);
-        let replies = self.ask_peers(peers, round, Query::Selection, STATE_TIMEOUT);
+        let replies = self.ask_peers(responders.upgraded, round, Query::Selection, STATE_TIMEOUT);
+        let answered = replies.iter().map(|(peer, _)| *peer).collect();
+        let silent = responders.upgraded.difference(answered);
+        (responders.live, responders.upgraded) = (responders.live.difference(silent), answered);
         let digest = checkpoint.statement.get_digest(committee);
-        if let Err(error) = self.merge_selections(round, committee, digest, &replies) {
+        let result = self.merge_selections(round, committee, digest, &replies);
+        if let Err(error) = &result {
             tracing::warn!(%round, error = format!("{error:#}"), "cannot restore a round's selection of re-listed lanes");
         }
-        replies.iter().map(|(peer, _)| *peer).collect()
+        result.is_ok() && self.is_quorum(responders.live.len())
     }
 
     /// Applies the requests in `replies` as if the exchange had sent them, in the order of their ballots.

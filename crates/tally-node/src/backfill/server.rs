@@ -16,7 +16,7 @@ use super::abandonment::select_abandoned_documents;
 use super::documents::select_documents;
 use super::protocol::{
     AbandonmentReport, ArchiveState, MAX_REQUESTED_SIGNATURES, Query, REPLY_SIZE, Reply, Request,
-    RoundSummary,
+    RoundSummary, VERSION_PROBE_ROUND,
 };
 use super::{Inventory, SendMessage};
 use crate::storage::{AwardStore, EndedRound, Storage};
@@ -97,9 +97,11 @@ impl Server {
         let reply = match request.query {
             Query::Summary => Some(Reply::Summary(RoundSummary {
                 is_exported: matches!(storage.is_exported(round), Ok(true)),
-                ..(inventory.get_round_state(round))
-                    .map_or_else(RoundSummary::default, |state| state.summary)
+                ..inventory.get_round_state(round)?.summary
             })),
+            Query::Awarded if round == VERSION_PROBE_ROUND => {
+                Some(Reply::Summary(RoundSummary::default()))
+            }
             Query::Ending => self.read_ending(storage, round),
             Query::Chain => Some(Reply::Chain(storage.get_chain().to_toml())),
             Query::Selection => Some(Reply::Selection(storage.read_selection(round).ok()?.into())),

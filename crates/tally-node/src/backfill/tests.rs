@@ -531,3 +531,109 @@ fn lost_archive_is_restored_from_peers_beyond_the_round_trip_time_of_a_quorum() 
     });
     wait_until(|| matches!(target.get_state(ROUND), Some(ArchiveState::Complete { .. })));
 }
+
+/// Drops the replies of two passes that `is_lost` selects, and checks that `target` has a pending part
+/// until later ones arrive. Returns once it has none.
+fn run_backfill_with_lost_replies(
+    source: Arc<Inventory>,
+    target: &Arc<Inventory>,
+    is_lost: impl Fn(&Reply) -> bool + Send + Sync + 'static,
+    alter_reply: impl Fn(&mut Reply) + Send + Sync + 'static,
+) {
+    let lost_count = 2 * (target.committee.node_count() - 1);
+    let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
+    let reply_count = AtomicUsize::new(0);
+    let get_delay = move |reply: &Reply| {
+        if !is_lost(reply) {
+            return Duration::ZERO;
+        }
+        _ = sender.send(observed.find_pending());
+        match reply_count.fetch_add(1, Ordering::Relaxed) < lost_count {
+            true => TIMEOUT,
+            false => Duration::ZERO,
+        }
+    };
+    let _backfill = start_delayed_backfill(source, target, get_delay, alter_reply);
+    for index in 0..=lost_count {
+        let pending = pending_parts.recv_timeout(TIMEOUT).unwrap();
+        assert!(pending.is_some(), "ready after {index} lost replies");
+    }
+    wait_until(|| target.find_pending().is_none());
+}
+
+#[test]
+fn lost_summaries_keep_the_ending_of_an_expired_round_pending() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = create_source_and_target(directory.path());
+    source.storage.mark_exported(ROUND, "elsewhere").unwrap();
+    let deletion = (source.storage).delete_expired_rounds(Duration::ZERO, Timestamp(0) + CENTURY);
+    assert!(deletion.unwrap());
+    source.update_state(ROUND);
+    let is_lost = |reply: &Reply| matches!(reply, Reply::Summary(summary) if summary.has_ending);
+    run_backfill_with_lost_replies(source, &target, is_lost, |_| {});
+    assert!(target.storage.read_ending(ROUND).unwrap().is_some());
+}
+
+#[test]
+fn lost_replies_keep_the_selection_of_an_unawarded_round_pending() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = create_source_and_target(directory.path());
+    std::fs::remove_file(directory.path().join("source/data/round-1/lane-openings")).unwrap();
+    let is_lost = |reply: &Reply| matches!(reply, Reply::Selection(_));
+    run_backfill_with_lost_replies(source, &target, is_lost, |_| {});
+}
+
+#[test]
+fn failed_transfer_from_peers_of_the_previous_release_keeps_the_documents_pending() {
+    let directory = tempfile::tempdir().unwrap();
+    let [source, target] = create_source_and_target(directory.path());
+    std::fs::remove_file(directory.path().join("source/data/round-1/lane-openings")).unwrap();
+    let (observed, (sender, pending_parts)) = (target.clone(), unbounded());
+    let _backfill = start_backfill(source, &target, move |reply| match reply {
+        Reply::Summary(_) => *reply = Reply::Awarded(Vec::new()),
+        Reply::State(state) => *state = ArchiveState::Expired,
+        Reply::Plan(bytes) => {
+            _ = sender.send(observed.find_pending());
+            bytes.clear();
+        }
+        _ => {}
+    });
+    // The fourth transfer is the first of the second pass.
+    for index in 0..4 {
+        let pending = pending_parts.recv_timeout(TIMEOUT).unwrap();
+        assert!(pending.is_some(), "ready after {index} failed transfers");
+    }
+}
+
+/// In the fixture, the node has only the manifest of round 2.
+#[test]
+fn lost_replies_keep_the_manifest_of_an_abandoned_round_pending() {
+    let (directory, round) = (tempfile::tempdir().unwrap(), RoundId(2));
+    let roots = ["source", "target"].map(|name| directory.path().join(name));
+    let [source, target] = roots.each_ref().map(|root| {
+        let inventory = open_fixture("0.3.0", root);
+        let (mut file, identity) = (
+            inventory.committee.file().clone(),
+            inventory.identity.clone(),
+        );
+        drop(inventory);
+        file.first_round = RoundId(3);
+        open_inventory(root, &Committee::new(file).unwrap(), &identity)
+    });
+    let state = crate::storage::Abandonment::Confirmed;
+    (source.storage.store_abandonment(round, state, Timestamp(0))).unwrap();
+    source.list_rounds().for_each(|id| source.inspect_round(id));
+    std::fs::remove_dir_all(roots[1].join("data/round-2")).unwrap();
+    let is_lost = |reply: &Reply| matches!(reply, Reply::Abandonment(_));
+    let (observed, plan_count) = (target.clone(), AtomicUsize::new(0));
+    run_backfill_with_lost_replies(source, &target, is_lost, move |reply| {
+        // Each peer's first transfer fails.
+        if let Reply::Plan(bytes) = reply
+            && observed.storage.is_abandoned(round)
+            && plan_count.fetch_add(1, Ordering::Relaxed) < 3
+        {
+            bytes.clear();
+        }
+    });
+    assert!(target.storage.read_archive_plan(round).unwrap().is_some());
+}
