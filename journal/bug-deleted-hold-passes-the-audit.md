@@ -13,4 +13,4 @@ The manifest's version is what could tell a verifier to expect one.
 **Fix.** In [format version 4](format-version-4.md), the result and a cancelled round's checkpoint have the hash of the adopted proposals and the held closes.
 Both verifiers recompute it from the archive's records, so a deleted or added one fails. For older rounds they say that no certificate covers the holds.
 
-**Tests.** `result_certifies_every_hold_and_proposal` and its neighbours, and `remove_holds` and its neighbours, which run on both verifiers.
+**Tests.** `result_certifies_every_hold_and_proposal` and its neighbours, and `remove_holds` and its neighbours, which run on both verifiers. `known_issue_hold_is_deleted_from_a_version_3_archive` is the expected failure.

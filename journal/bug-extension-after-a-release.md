@@ -13,6 +13,6 @@ A version that waited for every earlier record failed `restored_nodes_find_an_ex
 
 **Not taken.** Nodes could each approve only one of the two. That needs no new rule of the log, but a 10/11 split of the approvals would then adopt neither.
 
-**Limit.** A round of version 3 keeps the old rules, since nodes of 0.3.0 apply its log too: `known_issue_version_3_round_is_extended_after_its_release`.
+**Limit.** A round of version 3 keeps the old rules, since nodes of 0.3.0 apply its log too: `known_issue_version_3_round_is_extended_after_its_release`, `known_issue_version_3_round_is_released_after_its_hold_has_expired`.
 
 **Tests.** `only_the_first_of_a_release_and_an_extension_is_adopted`, `release_is_not_adopted_once_the_hold_has_expired`.

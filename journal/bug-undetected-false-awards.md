@@ -28,6 +28,8 @@ body as the exchange's fault. Opening `ahead` instead would reveal others' answe
 **Fix.** In [format version 4](format-version-4.md), a yes that wins gets that proof, and every notice of a lane has the size of the longer proof. A cheaper answer
 wins whatever the counts are, so it gets none.
 
+**Limit.** A round of version 3 or earlier keeps the gap, for those reasons: `known_issue_version_3_notice_tells_a_loser_that_it_won`. Nodes open no such round once one of version 4 has ended.
+
 **A trap.** A lane's notices with and without re-listing share a keystream. Both bodies were zeros, so their XOR showed nothing. With a proof in one of them, it would show
 who won. A re-listed lane's body is therefore pseudorandom.
 

@@ -68,7 +68,7 @@ pub fn create_committee() -> Committee {
     Committee::new(file).expect("the committee is valid")
 }
 
-fn create_manifest(lane_count: usize) -> Manifest {
+fn create_manifest(lane_count: usize, format: Format) -> Manifest {
     let create_lane = |index| Lane {
         id: format!("L{index}"),
         origin: "Zürich".to_owned(),
@@ -83,6 +83,7 @@ fn create_manifest(lane_count: usize) -> Manifest {
         public_key: get_carrier_key(index).public_key(),
     };
     Manifest {
+        format,
         title: "Week 7".to_owned(),
         close_time: CLOSE_TIME,
         grace_ms: Manifest::DEFAULT_GRACE_MS,
@@ -201,8 +202,12 @@ fn sign_transport_keys(secrets: &[TransportSecret], rng: &mut ChaCha20Rng) -> Ve
 impl Fixture {
     /// Runs key generation, with one dealer disqualified, and adopts an extension.
     pub fn open_round(lane_count: usize) -> Self {
+        Self::open_round_with_format(lane_count, Format::CURRENT)
+    }
+
+    pub fn open_round_with_format(lane_count: usize, format: Format) -> Self {
         let (committee, mut rng) = (create_committee(), ChaCha20Rng::seed_from_u64(1));
-        let manifest = Arc::new(create_manifest(lane_count));
+        let manifest = Arc::new(create_manifest(lane_count, format));
         let secrets = [(); 4].map(|()| TransportSecret::generate(&mut rng));
         let transport_keys: Vec<_> = secrets
             .iter()
@@ -448,7 +453,9 @@ impl Fixture {
         self.records.extend(records);
         let events = self.collect_events();
         let has_manifest = events.proposals.len() > 1;
-        let events = events.get_digest(Format::CURRENT).filter(|_| has_manifest);
+        let events = events
+            .get_digest(self.round.manifest().format)
+            .filter(|_| has_manifest);
         let conclusion = Conclusion::from_cancellation(digest, defaulters, events);
         self.checkpoint = Some(certify_statement(Checkpoint {
             round: ROUND,

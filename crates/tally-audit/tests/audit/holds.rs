@@ -1,5 +1,5 @@
 use tally_audit::HoldEnd;
-use tally_protocol::{Motion, RecordBody, Timestamp};
+use tally_protocol::{Format, Motion, RecordBody, Timestamp};
 
 use crate::fixture::*;
 use crate::public::convert_to_public;
@@ -70,4 +70,23 @@ fn hold_that_the_log_did_not_decide_fails() {
     let close_time = EXTENDED_CLOSE_TIME;
     (fixture.records).extend(QUORUM.map(|node| sign_record(node, RecordBody::Hold { close_time })));
     fixture.assert_finding(&["outage holds"]);
+}
+
+/// No certificate of such a round covers its records.
+#[test]
+#[should_panic(expected = "known issue: a version 3 archive is valid without its hold")]
+fn known_issue_hold_is_deleted_from_a_version_3_archive() {
+    let mut fixture = Fixture::open_round_with_format(4, Format::V3).hold_closes();
+    fixture.cancel_round();
+    let run_audit = |fixture: &Fixture| {
+        let mut archive = fixture.encode_archive();
+        archive[tally_protocol::archive::MAGIC.len() - 1] = 3;
+        audit_bytes(&create_committee(), &archive)
+    };
+    assert_eq!(run_audit(&fixture).unwrap().holds.len(), 2);
+    (fixture.records).retain(|entry| !matches!(get_record_body(entry), RecordBody::Hold { .. }));
+    assert!(
+        run_audit(&fixture).is_err(),
+        "known issue: a version 3 archive is valid without its hold"
+    );
 }

@@ -202,6 +202,18 @@ fn known_issue_version_3_round_is_extended_after_its_release() {
     );
 }
 
+/// The same holds for this rule.
+#[test]
+#[should_panic(expected = "known issue: a version 3 round is released after its hold has expired")]
+fn known_issue_version_3_round_is_released_after_its_hold_has_expired() {
+    let (mut round, close_time) = (HeldRound::new(Format::V3), CLOSE_TIME);
+    round.order_records(1..=7, RecordBody::HoldExpired { close_time });
+    assert!(
+        !round.approve_motion(RELEASE),
+        "known issue: a version 3 round is released after its hold has expired"
+    );
+}
+
 #[test]
 fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() {
     let mut node = Harness::new(Limits::default(), StoredState::default());

@@ -110,3 +110,24 @@ fn notices_with_and_without_relisting_do_not_reveal_a_win_proof() {
         );
     }
 }
+
+/// A notice of version 3 has a size that the nodes' stored standings fix, and no room for the proof.
+#[test]
+#[should_panic(expected = "known issue: a version 3 round accepts an award beyond the demand")]
+fn known_issue_version_3_notice_tells_a_loser_that_it_won() {
+    let mut round = TestRound::new(16, 3, AnswerScheme::Binary);
+    round.key = round.key.clone().with_win_proofs(false);
+    let lane = round.create_lane(&[5, 5, 5], CLEARING_STEP);
+    let (demand, supply) = (2, 3);
+    assert_ne!(
+        decide_lane(demand, &round.decrypt_lane(&lane))[2],
+        Decision::Awarded
+    );
+    let position = &round.list_positions(&lane, LaneBounds { demand, supply })[2];
+    let notice = round.seal_notice(position, Decision::Awarded, round.count_answers(&lane, 2));
+    assert_ne!(
+        position.open_notice(&lane[2].secret, &notice),
+        Some(Ok(Decision::Awarded)),
+        "known issue: a version 3 round accepts an award beyond the demand"
+    );
+}
