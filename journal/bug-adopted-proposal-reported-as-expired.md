@@ -7,7 +7,7 @@ A model found it by reading, and a test on four node processes confirmed it.
 **Cause.** Nodes list only the current round's proposals, and the command took a later round for the expiry of any proposal but a cancellation.
 
 **Fix.** A cancellation of an ended round is decided by that round's certified ending. For any other proposal the command downloads and audits the public archive,
-whose checkpoint certifies the adopted proposals from version 4 on. Without an archive it exits with 3.
+whose checkpoint certifies the adopted proposals from version 4 on. Without an archive, [other documents decide](bug-amendment-of-an-old-round-stayed-unknown.md).
 
 **A first fix that was wrong.** It inferred the decision from the round's final state. A model saw by reading that a release then counted as `adopted` if its hold had run out without it,
 and a test on four node processes confirmed that. Likewise an extension that was never adopted could be `superseded`, and an adopted one of a cancelled round was `expired`.

@@ -3,16 +3,20 @@
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
-use tally_client::RoundStatus;
-use tally_protocol::api::Phase;
-use tally_protocol::{Cancellation, Manifest, Motion, Proposal, RoundEnding, RoundId, Timestamp};
+use tally_client::{Client, RoundStatus};
+use tally_protocol::api::{NodeStatus, Phase};
+use tally_protocol::{
+    Cancellation, Manifest, Motion, Proposal, RoundEnding, RoundId, Statement, Timestamp,
+};
 
 use super::proposal::{Decision, ProposalArguments, Proposer};
 use crate::exit::ExitStatus;
-use crate::network::block_on;
+use crate::network::{block_on, collect_statuses};
 use crate::output::Output;
 use crate::round::describe_phase;
 use crate::time::{format_deadline, parse_duration, parse_time};
+
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Move the current round's close to a later time. Bids already made stay valid
 #[derive(clap::Args)]
@@ -85,7 +89,7 @@ impl ReasonArguments {
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tally exchange release --round 12")]
 pub struct ReleaseArguments {
-    /// The round. Without it, the round that is held now.
+    /// The round, so that a repeated command cannot end a later hold. Without it, the hold in effect now.
     #[arg(long, value_name = "NUMBER")]
     round: Option<u64>,
     #[command(flatten)]
@@ -186,6 +190,40 @@ fn end_round(
     })
 }
 
+/// Fails if the log has a release of `round` for an earlier close, and none for `close_time`. A command
+/// that repeats that release must not end the hold of a later outage.
+async fn check_earlier_releases(
+    client: &Client,
+    round: RoundId,
+    close_time: Timestamp,
+) -> anyhow::Result<()> {
+    let committee = client.committee();
+    let has_release = |status: &NodeStatus, close_time| {
+        let motion = Motion::Release { close_time };
+        let digest = Proposal { round, motion }.get_digest(committee);
+        (status.proposals.iter()).any(|proposal| proposal.digest == digest)
+    };
+    let is_repeat = |status: &&NodeStatus| {
+        let mut close_times = (status.proposals.iter()).filter_map(|proposal| proposal.close_time);
+        !has_release(status, close_time) && close_times.any(|time| has_release(status, time))
+    };
+    let statuses = collect_statuses(client, STRAGGLER_TIMEOUT).await;
+    let (repeats, others): (Vec<_>, Vec<_>) = (statuses.iter())
+        .filter(|status| (status.round, status.close_time) == (round, Some(close_time)))
+        .partition(is_repeat);
+    if others.len() >= committee.weak_quorum() {
+        Ok(())
+    } else if repeats.len() >= committee.weak_quorum() {
+        Err(ExitStatus::Failed.attach(anyhow!(
+            "an extension has overtaken the release of round {round} for an earlier close; to end the hold of its present close too, run the command without --round"
+        )))
+    } else {
+        Err(ExitStatus::Unavailable.attach(anyhow!(
+            "too few nodes say whether round {round} has a release for an earlier close"
+        )))
+    }
+}
+
 pub fn release_round(arguments: ReleaseArguments, output: &Output) -> anyhow::Result<ExitStatus> {
     block_on(async {
         let proposer = Proposer::new(&arguments.proposal)?;
@@ -205,10 +243,14 @@ pub fn release_round(arguments: ReleaseArguments, output: &Output) -> anyhow::Re
                 return Err(ExitStatus::Failed.attach(error));
             }
         };
+        let is_closing = (status.round, status.phase) == (round, Phase::Closing);
+        if is_closing && arguments.round.is_some() {
+            check_earlier_releases(&proposer.client, round, close_time).await?;
+        }
         let motion = Motion::Release { close_time };
         let report = proposer.propose(Proposal { round, motion }, output).await?;
         output.print_result(&serde_json::json!({ "proposal": report }), || {
-            let effect = match (status.round, status.phase) == (round, Phase::Closing) {
+            let effect = match is_closing {
                 true => format!("Round {round} is released. Its totals are being decrypted."),
                 false => format!("Round {round} was released."),
             };

@@ -179,6 +179,38 @@ impl Proposer {
         Ok(download.await?.1.adopted_proposals)
     }
 
+    /// Decides `proposal` by the documents that outlast its round's archive, if they show whether it is in
+    /// effect. `final_close` is `None` for a cancelled round. It fails if the proposal is either superseded or expired.
+    async fn decide_by_effect(
+        &self,
+        Proposal { round, motion }: &Proposal,
+        final_close: Option<Timestamp>,
+    ) -> anyhow::Result<Option<Decision>> {
+        let fail = |cause| {
+            let error = anyhow!("round {round} {cause}, so the proposal has no effect");
+            Err(ExitStatus::Failed.attach(error))
+        };
+        let Some(final_close) = final_close else {
+            return fail("was cancelled");
+        };
+        let is_adopted = match motion {
+            _ if is_undone(motion, Some(final_close), false) => return fail("closed later"),
+            Motion::Extend { close_time } => {
+                let terms = self.client.get_terms(*round).await?;
+                *close_time == final_close && terms.manifest().close_time < final_close
+            }
+            Motion::WithdrawLanes { lanes, .. } => {
+                let terms = self.client.get_terms(*round).await?;
+                let summaries = self.client.get_lane_summaries(&terms).await?;
+                (lanes.iter()).all(|lane| {
+                    (summaries.get(lane.0 as usize)).is_some_and(|summary| summary.is_withdrawn)
+                })
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Decision::from_ended_round(is_adopted)))
+    }
+
     /// Decides `proposal` by the certified documents of its ended round, and returns the close of a completed
     /// one too. A round can end, and take its proposals with it, between two polls.
     async fn decide_by_ending(
@@ -198,12 +230,17 @@ impl Proposer {
             return Ok((Decision::from_ended_round(is_adopted), final_close));
         }
         let round = proposal.round;
-        let digests = self.fetch_adopted_proposals(round, output).await;
-        let digests = digests.map_err(|error| {
-            ExitStatus::Unavailable.attach(error.context(format!(
-                "round {round} has ended, and only its archive tells whether it had adopted the proposal"
-            )))
-        })?;
+        let digests = match self.fetch_adopted_proposals(round, output).await {
+            Ok(digests) => digests,
+            Err(error) => {
+                let decision = self.decide_by_effect(proposal, final_close).await?;
+                return decision.map(|decision| (decision, final_close)).ok_or_else(|| {
+                    ExitStatus::Unavailable.attach(error.context(format!(
+                        "round {round} has ended, and only its archive tells whether it had adopted the proposal"
+                    )))
+                });
+            }
+        };
         let is_adopted = digests.contains(&proposal.get_digest(self.client.committee()));
         let decision =
             match is_adopted && is_undone(&proposal.motion, final_close, cancellation.is_some()) {

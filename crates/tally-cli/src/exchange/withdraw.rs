@@ -9,7 +9,7 @@ use super::proposal::Proposer;
 use crate::exit::ExitStatus;
 use crate::network::block_on;
 use crate::output::Output;
-use crate::round::{describe_phase, find_lanes, format_lanes};
+use crate::round::{describe_phase, explain_cancellation, find_lanes, format_lanes, is_cancelled};
 
 /// Withdraw lanes before the close. They are never decrypted, and this cannot be undone
 #[derive(clap::Args)]
@@ -33,7 +33,13 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
             let error = anyhow!("round {round} {}", describe_phase(&status));
             return Err(ExitStatus::Unavailable.attach(error));
         }
-        let terms = proposer.client.get_terms(round).await?;
+        let terms = match proposer.client.get_terms(round).await {
+            // A round that was cancelled before it had keys has no terms.
+            Err(_) if is_cancelled(&proposer.client, round).await => {
+                return Err(explain_cancellation(&proposer.client, round).await);
+            }
+            result => result?,
+        };
         let lanes = find_lanes(terms.manifest(), &arguments.lane_ids)?;
         let effect = format!(
             "Withdrawn from round {round}, and never decrypted: {}.",

@@ -65,6 +65,18 @@ impl Workspace {
         self.restart_nodes(&NODES);
     }
 
+    /// Has every node export `round`, and waits until retention has deleted its archive.
+    pub fn delete_archives(&mut self, round: u64) {
+        NODES.iter().for_each(|node| self.wait_for_readiness(*node));
+        let line = format!("node export --round {round} --archive {round}.archive");
+        self.run_as_operators(&line, &NODES, 0);
+        self.end_retention_period();
+        for node in NODES {
+            let path = self.get_path(&format!("data-{node}/round-{round}/batches-0"));
+            wait_until(|| (!path.exists()).then_some(()));
+        }
+    }
+
     /// Deletes files of round 1 while all nodes are stopped, and starts them.
     fn delete_everywhere(&mut self, names: &[&str]) {
         NODES.into_iter().for_each(|node| self.stop_node(node));

@@ -221,6 +221,62 @@ fn repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round
     // Its lane is withdrawn, but by another proposal.
     let report = workspace.run_json("exchange withdraw-lane M --round 1 --reason Other", 1);
     assert_eq!(report["proposal"]["decision"], "expired");
+
+    workspace.wait_for_round_everywhere(2);
+    workspace.delete_archives(1);
+    for line in &lines[..2] {
+        let report = workspace.run_json(line, 0);
+        assert_eq!(report["proposal"]["decision"], "adopted", "{line}");
+    }
+    workspace.assert_output(lines[2], 3, "only its archive tells");
+    for line in [
+        "exchange withdraw-lane L M --round 1 --reason Grid",
+        "exchange extend --round 1 --close +1h",
+    ] {
+        let report = workspace.run_json(line, 1);
+        assert_eq!(report["proposal"]["decision"], "expired", "{line}");
+    }
+    let earlier = jiff::Timestamp::from_millisecond(close_time as i64 - 1).unwrap();
+    let line = format!("exchange extend --round 1 --close {earlier}");
+    workspace.assert_output(&line, 1, "closed later");
+}
+
+#[test]
+fn repeated_release_does_not_end_the_hold_of_a_later_close() {
+    let (mut workspace, close_time) = open_round("--close +40s");
+    for node in 1..=4 {
+        let mut config = workspace.load_config(node);
+        config.policy.require_operator_approval = true;
+        workspace.write_file(&format!("node-{node}.toml"), config.to_toml().unwrap());
+    }
+    let propose = |workspace: &Workspace, line: &str| {
+        let line = format!("{line} --timeout 1s");
+        let is_logged = |report: &Value| report["proposal"]["answers"].is_object();
+        workspace.wait_for_json(&line, is_logged)["proposal"].take()
+    };
+    let approve = |workspace: &Workspace, proposal: &Value| {
+        let digest = proposal["digest"].as_str().unwrap();
+        for node in 1..=3 {
+            let line = format!("node approve {digest} --config node-{node}.toml");
+            workspace.wait_for_json(&line, |report| report["error"].is_null());
+        }
+    };
+    let line = "exchange release --round 1";
+    cause_hold(&mut workspace, &close_time);
+    let first = propose(&workspace, line);
+    let close_time = (get_wall_time().0 / 1_000 + 40) * 1_000;
+    let close = jiff::Timestamp::from_millisecond(close_time as i64).unwrap();
+    let extension = propose(&workspace, &format!("exchange extend --close {close}"));
+    approve(&workspace, &extension);
+    workspace.wait_for_status(|status| status["close_time"] == close_time);
+    cause_hold(&mut workspace, &json!(close_time));
+
+    workspace.assert_output(&format!("{line} --timeout 1s"), 1, "without --round");
+    let second = propose(&workspace, "exchange release");
+    assert_ne!(second["digest"], first["digest"]);
+    approve(&workspace, &second);
+    let repeat = workspace.run_json(line, 0);
+    assert_eq!(repeat["proposal"]["digest"], second["digest"]);
 }
 
 #[test]

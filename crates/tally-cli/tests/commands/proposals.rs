@@ -221,3 +221,22 @@ fn proposal_that_its_first_node_confirms_and_drops_is_resent_to_another() {
     });
     workspace.run_command("exchange extend --by 1h", 0);
 }
+
+#[test]
+fn amendments_of_a_cancelled_round_fail_without_its_manifest_or_its_archive() {
+    let mut workspace = start_workspace(40_000);
+    workspace.run_command("exchange cancel --round 1 --reason Holiday", 0);
+    workspace.wait_for_round_everywhere(2);
+    let assert_amendments_fail = |workspace: &Workspace| {
+        for amendment in [
+            "withdraw-lane L --reason Grid",
+            "release",
+            "extend --close +1h",
+        ] {
+            workspace.run_command(&format!("exchange {amendment} --round 1"), 1);
+        }
+    };
+    assert_amendments_fail(&workspace);
+    workspace.delete_archives(1);
+    assert_amendments_fail(&workspace);
+}
