@@ -12,7 +12,7 @@ Titles, values and subtitles share one grammar: filler words are removed, and an
 
 Matching single words refuses `Fuel included: N` and `Quote no.`, so the whole phrase decides.
 
-The words are English, so `nein` under `Mitfahren` was bid. Now a column with an unknown title is an error if its answers differ between rows and one of them is in another language. A lane sheet is exempt, since it publishes such a column as a detail. `differing_answers_in_another_language_need_a_known_title` shows it.
+The words are English, so `nein` under `Mitfahren` was bid. Now a column with an unknown title is an error if its answers differ between rows and one of them is in another language. `differing_answers_in_another_language_need_a_known_title` shows it.
 
 Marks and answers under other unknown titles [are now refused too](bug-exclusions-in-unknown-words.md).
 

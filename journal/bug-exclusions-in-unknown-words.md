@@ -16,7 +16,7 @@
 
 An ignored row is also an error if any characters join an id and a valid price, or if it has a lane's route and one of its numbers.
 
-**Cost.** A column of answers about an unlisted subject needs `reference` in its title. A roster keeps the old rule: its columns are about any subject, and a status can be corrected.
+**Cost.** A column of answers about an unlisted subject needs `reference` in its title. Lane sheets and rosters [got the rule later](bug-unknown-question-about-a-lane-or-a-carrier.md).
 
 **Needless errors** that the first model saw are gone: `Bids and decoys`, `J` under `Rep`, `do not bid below 1500`, and a worksheet of dropped lanes with miles.
 
@@ -37,6 +37,4 @@ Of the 559 sheets, about 20 still have an unexpected result. Most are notes such
 **No reader can find the rest.** The notes `over the pass` and `over my dead body` have one structure, and so have the subtitles `Southeast` and `Wishful thinking`. Only their meaning differs.
 Places, customers and remarks are open sets, so a list of harmless ones would refuse most ordinary sheets. The preview shows each such row as a bid.
 
-The columns of a lane sheet are published as details, so `N` under `Live` is one. An incomplete last lane whose id starts with `Total` is taken for a total.
-
-**Expected failures:** `known_issue_exclusion_in_unknown_words_is_refused`, `known_issue_unknown_question_about_a_lane_or_a_carrier_is_refused`.
+**Expected failure:** `known_issue_exclusion_in_unknown_words_is_refused`.

@@ -51,7 +51,7 @@ pub use prices::{
     DECOY, Offer, OfferError, OtherRound, is_lane_id, parse_offer, read_offers, write_lane_sheet,
     write_lanes,
 };
-pub use receipts::{read_receipts, write_receipts};
+pub use receipts::{MAX_RECEIPTS_FILE_SIZE, read_receipts, write_receipts};
 pub use results::{write_awards, write_curves, write_results};
 pub use roster::{
     CarrierStatus, RosterEntry, RosterSheet, read_roster, read_roster_sheet, write_roster,

@@ -10,6 +10,10 @@ use crate::identifiers::check_row_count;
 use crate::ignored::check_ignored_keys;
 use crate::{Column, Errors, Format, Row, SheetError, Table, Value, WriteError, write_table};
 
+/// The largest file of receipts. A duplicate's row has two certificates, which take under 14 kB in
+/// base64 if all 64 nodes of the largest committee sign them.
+pub const MAX_RECEIPTS_FILE_SIZE: usize = Manifest::MAX_LANES * 15_000;
+
 const HEADER: [&str; 7] = [
     "lane_id", "status", "reason", "bid_id", "receipt", "round", "evidence",
 ];
@@ -37,7 +41,7 @@ pub fn read_receipts(bytes: &[u8]) -> Result<Vec<ReceiptRow>, Errors> {
         "round" | "evidence" => Column::optional(name, &[]),
         _ => Column::required(name, &[]),
     });
-    let table = Table::read(bytes, &columns)?;
+    let table = Table::read_with_limit(bytes, &columns, MAX_RECEIPTS_FILE_SIZE)?;
     check_row_count(&table, Manifest::MAX_LANES)?;
     let [.., receipt, _, _] = columns;
     let default_round = table.rows().find_map(|row| {

@@ -56,10 +56,14 @@ fn get_record_shape(grid: &Grid, header: &HeaderMatch, columns: &[Column]) -> Re
 }
 
 /// Returns each worksheet, or the text split at each delimiter up to the first that gives a header.
-fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch)>, SheetError> {
-    if bytes.len() > MAX_FILE_SIZE {
+fn read_grids(
+    bytes: &[u8],
+    columns: &[Column],
+    max_size: usize,
+) -> Result<Vec<(Grid, HeaderMatch)>, SheetError> {
+    if bytes.len() > max_size {
         return Err(SheetError::new(format!(
-            "the file is larger than {MAX_FILE_SIZE} bytes"
+            "the file is larger than {max_size} bytes"
         )));
     }
     if bytes.starts_with(b"\xd0\xcf\x11\xe0") {
@@ -72,7 +76,7 @@ fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch
         (grid, header)
     };
     if bytes.starts_with(b"PK\x03\x04") {
-        let mut grids = read_workbook(bytes)?;
+        let mut grids = read_workbook(bytes, max_size)?;
         if grids.len() > 1 {
             grids.retain(|grid| !is_past_period(&grid.name));
         }
@@ -84,12 +88,13 @@ fn read_grids(bytes: &[u8], columns: &[Column]) -> Result<Vec<(Grid, HeaderMatch
             &text,
             delimiter,
             HEADER_SEARCH_ROW_COUNT,
+            max_size,
             None,
         )?);
         if header.is_complete() {
             let shape = get_record_shape(&grid, &header, columns);
             return Ok(vec![(
-                read_delimited(&text, delimiter, usize::MAX, Some(&shape))?,
+                read_delimited(&text, delimiter, usize::MAX, max_size, Some(&shape))?,
                 header,
             )]);
         }
@@ -201,7 +206,16 @@ impl Table {
     /// The header is the first row, or pair of rows, that has every required column. Rows above it,
     /// blank rows, repetitions of it, and footnotes below the table are ignored.
     pub fn read(bytes: &[u8], columns: &[Column]) -> Result<Self, Errors> {
-        let (mut found, others): (Vec<_>, Vec<_>) = read_grids(bytes, columns)?
+        Self::read_with_limit(bytes, columns, MAX_FILE_SIZE)
+    }
+
+    /// As [`Self::read`], where the file and the text of its cells can each have `max_size` bytes.
+    pub(crate) fn read_with_limit(
+        bytes: &[u8],
+        columns: &[Column],
+        max_size: usize,
+    ) -> Result<Self, Errors> {
+        let (mut found, others): (Vec<_>, Vec<_>) = read_grids(bytes, columns, max_size)?
             .into_iter()
             .partition(|(_, header)| header.is_complete());
         let (grid, header) = found

@@ -56,7 +56,7 @@ fn parse_flag(cell: &Cell) -> Option<bool> {
 }
 
 /// Returns the answer in `cell` if it is in another language.
-fn parse_foreign_flag(cell: &Cell) -> Option<bool> {
+pub(super) fn parse_foreign_flag(cell: &Cell) -> Option<bool> {
     const MAX_ANSWER_LENGTH: usize = 6;
     let text = cell
         .as_text()

@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use super::columns::is_placeholder;
-use super::has_other_subject;
+use super::columns::{is_placeholder, parse_foreign_flag};
+use super::{has_other_subject, is_among};
 use crate::grid::{Cell, Content};
 use crate::header::Header;
 use crate::words::{has_word, is_listed, split_words};
 use crate::{Row, SheetError};
 
-const MARKS: &str = "x y yes true ✓ ✔ ☑ ☒ ✅ √";
+const MARKS: &str = "x y t true ok go bid keep in * ✓ ✔ ☑ ☒ ✅ √";
 /// These values fit a column of answers.
-const UNDECIDED_WORDS: &str = "maybe tbd tbc later pending unsure ? ??";
+const UNDECIDED_WORDS: &str = "maybe tbd tbc later pending unsure";
 const CROSSES: &str = "n no false ✗ ✘ ✖ ❌ ☐";
+/// These values are answers only beside a mark, since `Drop` is also a trailer and `F` a flatbed.
+const POSSIBLE_CROSSES: &str = "f drop out";
 /// A title with one of these words names a property of a lane or a price.
-const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook unload preload preloaded dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip solo teams flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered won held hauled strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed";
+const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook unload preload preloaded dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip solo teams flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous gefahrgut direction adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered won held hauled strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed w9 1099 minority woman women veteran diverse diversity mbe wbe dbe union factoring quickpay ach api";
 /// These words do so only in a title that decides nothing: `Manager`, but not `Manager OK`.
 const GENERIC_WORDS: &str = "load trip driver drivers owner new existing current core key spot contract customer shipper rep dispatcher contact manager initials pickup delivery";
 const DECISION_WORDS: &str = "approve approved approval ok okay accept accepted keep take want use select selected send go run haul";
@@ -31,32 +33,70 @@ pub(super) fn has_known_subject(title: &str) -> bool {
         || has_word(title, PROPERTY_WORDS)
         || has_word(title, GENERIC_WORDS) && (!has_word(title, DECISION_WORDS) || is_about_party)
         || has_word(title, "live") && has_word(title, "load")
-        || has_word(title, "all") && has_word(title, "in")
+        || has_word(title, "all out") && has_word(title, "in")
 }
 
-/// Counts the marks in the unused columns of the priced rows.
+/// Counts the marks in the unused columns of the rows that count.
 #[derive(Default)]
 pub(crate) struct MarkFinder<'a> {
     row_count: usize,
-    /// By column index. It is `None` for a column that has other values or a known subject.
+    /// By column index. It is `None` for a column that has a known subject.
     columns: BTreeMap<u32, Option<MarkColumn<'a>>>,
 }
 
+#[derive(Default)]
 struct MarkColumn<'a> {
     header: Option<&'a Header>,
     mark_count: usize,
     cross_count: usize,
+    /// The number of [`POSSIBLE_CROSSES`].
+    possible_cross_count: usize,
+    other_count: usize,
     /// Whether it has a 0, and whether it has a 1.
     digit_flags: [bool; 2],
     first_row_number: u32,
 }
 
 impl MarkColumn<'_> {
+    fn add_cell(&mut self, row: Row, cell: &Cell) {
+        let text = match cell.content {
+            Content::Boolean(true) => "true",
+            Content::Boolean(false) => "false",
+            Content::Number(0.0, _) => "0",
+            Content::Number(1.0, _) => "1",
+            _ => (cell.as_text().unwrap_or_default()).trim_end_matches(['\u{fe0f}', '.', '!', '?']),
+        };
+        let is_undecided =
+            is_listed(text, UNDECIDED_WORDS) || text.is_empty() && cell.as_text().is_some();
+        let starts_with_yes = (split_words(text).next()).is_some_and(|word| is_listed(word, "yes"));
+        // A data frame's export numbers its rows from 0, in a first column without a title.
+        let is_row_index =
+            self.header.is_none() && (row.number(), cell.column_index, text) == (2, 0, "0");
+        match parse_foreign_flag(cell) {
+            Some(true) => self.mark_count += 1,
+            Some(false) => self.cross_count += 1,
+            _ if is_listed(text, MARKS) || starts_with_yes => self.mark_count += 1,
+            _ if is_listed(text, CROSSES) || is_among(text, "nogo") => self.cross_count += 1,
+            _ if is_listed(text, POSSIBLE_CROSSES) => self.possible_cross_count += 1,
+            _ if is_undecided => {}
+            _ if matches!(text, "0" | "1") && !is_row_index => {
+                self.digit_flags[usize::from(text == "1")] = true
+            }
+            _ => self.other_count += 1,
+        }
+    }
+
+    /// Among other values, as in a column of states or directions, only both answers are evidence.
     fn divides_rows(&self, row_count: usize) -> bool {
         let has_counts = (self.header)
             .is_some_and(|header| header.has_word(COUNT_WORDS) || header.title.contains('#'));
-        (1..row_count).contains(&self.mark_count.max(self.cross_count))
-            || self.digit_flags == [true; 2] && !has_counts
+        let no_count = self.cross_count + self.possible_cross_count;
+        if self.mark_count > 0 && no_count > 0 {
+            return self.mark_count + no_count >= self.other_count;
+        }
+        self.other_count + self.possible_cross_count == 0
+            && ((1..row_count).contains(&self.mark_count.max(self.cross_count))
+                || self.digit_flags == [true; 2] && !has_counts)
     }
 }
 
@@ -77,38 +117,26 @@ impl<'a> MarkFinder<'a> {
                     });
                 (!is_known).then_some(MarkColumn {
                     header,
-                    mark_count: 0,
-                    cross_count: 0,
-                    digit_flags: [false; 2],
                     first_row_number: row.number(),
+                    ..MarkColumn::default()
                 })
             });
-            let text = match cell.content {
-                Content::Boolean(true) => "true",
-                Content::Boolean(false) => "false",
-                Content::Number(0.0, _) => "0",
-                Content::Number(1.0, _) => "1",
-                _ => (cell.as_text().unwrap_or_default()).trim_end_matches('\u{fe0f}'),
-            };
-            match entry {
-                Some(column) if is_listed(text, MARKS) => column.mark_count += 1,
-                Some(column) if is_listed(text, CROSSES) => column.cross_count += 1,
-                Some(_) if is_listed(text, UNDECIDED_WORDS) => {}
-                Some(column) if matches!(text, "0" | "1") => {
-                    column.digit_flags[usize::from(text == "1")] = true
-                }
-                _ => *entry = None,
+            if let Some(column) = entry {
+                column.add_cell(row, cell);
             }
         }
     }
 
-    /// Fails if a column of marks divides the rows.
-    pub fn finish(self) -> Result<(), SheetError> {
+    /// Fails if a column of marks divides the rows. `items` says what they are, such as `lanes`, and
+    /// `remedy` how to select them instead.
+    pub fn finish(self, items: &str, remedy: &str) -> Result<(), SheetError> {
         for (index, column) in self.columns {
             if let Some(column) = column
                 && column.divides_rows(self.row_count)
             {
-                let message = "this column marks only some of the priced rows, or has yes and no, so it may include or exclude them; title it \"Include\" or \"Exclude\", or add \"reference\" to its title if it does neither";
+                let message = format!(
+                    "this column marks only some of the {items}, or has yes and no, so it may include or exclude them; {remedy}, or add \"reference\" to its title if it does neither"
+                );
                 let row_number =
                     (column.header).map_or(column.first_row_number, |header| header.row_number);
                 return Err(SheetError::at_cell(row_number, index, message));

@@ -24,6 +24,8 @@ const TERM_WORDS: &str =
 /// With one of these words, a clause is about an earlier round, a driver's conduct or some days.
 const OTHER_CONTEXT_WORDS: &str = "previously ago formerly did didn driver drivers scale gps app email emails paperwork invoice invoices holidays nights mondays tuesdays wednesdays thursdays fridays saturdays sundays";
 
+const COMPARISON_WORDS: &str = "same like again";
+
 /// Returns whether `text` is only a list such as `Bids and decoys`.
 pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
     const BID_WORDS: &str = "bids prices rates quotes offers";
@@ -63,9 +65,24 @@ pub(super) fn is_met_price_limit(text: &str, price: Option<Price>) -> bool {
 }
 
 /// Returns whether `clause` is about earlier rounds, as `never bid this one before` is.
+/// A comparison with them, or a reason after `do not`, is about this one.
 pub(super) fn is_history(clause: &str) -> bool {
-    has_word(clause, "last previous")
-        || (split_words(clause).next_back()).is_some_and(|word| is_listed(word, "before"))
+    let words = Vec::from_iter(split_words(clause).take(MAX_WORD_COUNT));
+    (has_word(clause, "last previous")
+        || words.last().is_some_and(|word| is_listed(word, "before")))
+        && !has_word(clause, COMPARISON_WORDS)
+        && !(0..words.len()).any(|index| is_prohibited(&words, index))
+}
+
+/// Returns whether `words[index]` is negated for the present: `do not bid`, `won't bid`, `not bidding`.
+fn is_prohibited(words: &[&str], index: usize) -> bool {
+    match words[..index] {
+        [.., negation] if is_listed(negation, "dont wont") => true,
+        [.., verb, negation] if is_listed(verb, "do don will won") => is_listed(negation, "not t"),
+        [.., verb, _] if is_listed(verb, "was were") => false,
+        [.., negation] => is_listed(negation, "not") && is_listed(words[index], "bidding quoting"),
+        [] => false,
+    }
 }
 
 impl Exclusion {
@@ -78,6 +95,7 @@ impl Exclusion {
             let rest = &words[index + 1..];
             let has_other_object = rest.first().is_some_and(|next| {
                 !is_filler(next)
+                    && !is_listed(next, COMPARISON_WORDS)
                     && !is_listed(next, "before after there anything again below under less")
             }) || !is_listed(word, "bid bidding")
                 && has_known_subject(&rest.join(" "));
@@ -89,6 +107,28 @@ impl Exclusion {
         let describes_decoy = is_listed(word, "decoy decoys placeholder dummy")
             && self.classify_word("decoy").is_none();
         is_listed(word, self.unambiguous_words) && !is_name && !describes_decoy
+    }
+
+    /// Returns whether `words[index]` is a command about the row, so that the other words are its reason
+    /// whatever they mention: `no driver do not bid`, `skip this week no drivers`.
+    fn is_row_command(&self, words: &[&str], index: usize) -> bool {
+        let (word, rest) = (words[index], &words[index + 1..]);
+        if is_prohibited(words, index) {
+            // Whatever follows these verbs is a reason, and no object.
+            return is_listed(word, self.negatable_words)
+                && (is_listed(word, "use bid bidding") || self.is_excluding_word(words, index));
+        }
+        let has_reason = || {
+            rest.first().is_some_and(|next| {
+                is_negation(next)
+                    || is_listed(next, "this these")
+                        && rest.get(1).is_some_and(|noun| is_filler(noun))
+            }) || rest.iter().any(|word| is_listed(word, "too"))
+        };
+        is_listed(word, self.unambiguous_words)
+            && self.is_excluding_word(words, index)
+            && (is_listed(word, "dnb dnu")
+                || index == 0 && (is_listed(word, "withdrawn discontinued") || has_reason()))
     }
 
     /// Returns whether `words` deny the row itself, with any verb: `can't do this lane`.
@@ -123,6 +163,9 @@ impl Exclusion {
                 && has_word(&phrase, "hold exclude excluded remove delete pass")
                 && self.is_excluding_clause(&phrase)
         };
+        if (0..words.len()).any(|index| self.is_row_command(&words, index)) {
+            return true;
+        }
         ((0..words.len()).any(|index| self.is_excluding_word(&words, index))
             || self.is_denial(&words)
             || is_command()

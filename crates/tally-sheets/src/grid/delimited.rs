@@ -35,6 +35,7 @@ pub(crate) fn read_delimited(
     text: &str,
     delimiter: u8,
     row_limit: usize,
+    max_text_size: usize,
     shape: Option<&RecordShape>,
 ) -> Result<Grid, SheetError> {
     // The parser accepts an unclosed quote, which hides every later row. It then also hides this one.
@@ -46,7 +47,7 @@ pub(crate) fn read_delimited(
         .has_headers(false)
         .flexible(true)
         .from_reader(text.as_bytes().chain(END.as_bytes()));
-    let (mut grid, mut budget) = (Grid::default(), Budget::default());
+    let (mut grid, mut budget) = (Grid::default(), Budget::new(max_text_size));
     grid.is_comma_delimited = delimiter == b',';
     let (mut record, mut number) = (csv::StringRecord::new(), 0);
     let fail = |error: csv::Error| SheetError::new(error.to_string());

@@ -22,7 +22,7 @@ pub(crate) use self::workbook::read_workbook;
 use crate::money::is_amount;
 use crate::{Errors, SheetError};
 
-/// The largest file that is read. A roster of 500,000 carriers takes about 45 MB.
+/// The largest file that is read, except for receipts. A roster of 500,000 carriers takes about 45 MB.
 pub const MAX_FILE_SIZE: usize = 128 << 20;
 /// The most rows that are not blank in one file.
 const MAX_ROW_COUNT: usize = 600_000;
@@ -232,9 +232,17 @@ struct Budget {
     row_count: usize,
     cell_count: usize,
     text_size: usize,
+    max_text_size: usize,
 }
 
 impl Budget {
+    fn new(max_text_size: usize) -> Self {
+        Self {
+            max_text_size,
+            ..Self::default()
+        }
+    }
+
     fn add_row(&mut self) -> Result<(), SheetError> {
         self.row_count += 1;
         check_limit(self.row_count, MAX_ROW_COUNT, "rows")
@@ -244,7 +252,7 @@ impl Budget {
         self.cell_count += count;
         self.text_size += count * text_length;
         check_limit(self.cell_count, MAX_CELL_COUNT, "cells")?;
-        check_limit(self.text_size, MAX_FILE_SIZE, "bytes of text")
+        check_limit(self.text_size, self.max_text_size, "bytes of text")
     }
 
     fn add_cell(&mut self, cell: &Cell) -> Result<(), SheetError> {

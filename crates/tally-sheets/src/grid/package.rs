@@ -13,8 +13,8 @@ use super::layout::{Layout, LayoutReader};
 use super::{FormatCode, MAX_COLUMN_COUNT, check_limit};
 use crate::SheetError;
 
-/// A roster of 500,000 carriers expands to about 140 MB.
-const MAX_EXPANDED_SIZE: usize = 256 << 20;
+/// What a file can expand to beyond its limit of text. A roster of 500,000 carriers expands to about 140 MB.
+const MAX_MARKUP_SIZE: usize = 128 << 20;
 /// A cell holds at most 32,767 characters.
 const MAX_XML_TEXT_SIZE: usize = 1 << 20;
 const MAX_SHEET_COUNT: usize = 1_000;
@@ -122,7 +122,7 @@ pub(super) fn parse_position(name: &str) -> Option<Position> {
 
 impl<'a> Package<'a> {
     /// Refuses a file that expands past a limit, before anything is allocated for its content.
-    pub fn open(bytes: &'a [u8]) -> Result<Self, SheetError> {
+    pub fn open(bytes: &'a [u8], max_text_size: usize) -> Result<Self, SheetError> {
         let mut package = Self {
             archive: ZipArchive::new(Cursor::new(bytes)).map_err(create_unreadable_error)?,
             part_names: Vec::new(),
@@ -130,7 +130,7 @@ impl<'a> Package<'a> {
             read_parts: HashSet::new(),
             properties: WorkbookProperties::default(),
         };
-        package.check_sizes()?;
+        package.check_sizes(max_text_size + MAX_MARKUP_SIZE)?;
         // Any part with such a name can be the one that the cell reader takes.
         for index in 0..package.part_names.len() {
             match &package.part_names[index] {
@@ -261,8 +261,8 @@ impl<'a> Package<'a> {
     }
 
     /// The declared sizes can be false, so every part is also expanded through a fixed buffer.
-    fn check_sizes(&mut self) -> Result<(), SheetError> {
-        let check_size = |size| check_limit(size, MAX_EXPANDED_SIZE, "bytes after decompression");
+    fn check_sizes(&mut self, max_expanded_size: usize) -> Result<(), SheetError> {
+        let check_size = |size| check_limit(size, max_expanded_size, "bytes after decompression");
         check_size(
             self.archive
                 .decompressed_size()

@@ -46,12 +46,12 @@ fn convert_styles(styles: &[Style]) -> Vec<CellStyle> {
 
 /// Streams the cells, since a stray one at the far corner of a sheet would make a dense range take
 /// hundreds of gigabytes.
-pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Vec<Grid>, SheetError> {
-    let mut package = Package::open(bytes)?;
+pub(crate) fn read_workbook(bytes: &[u8], max_text_size: usize) -> Result<Vec<Grid>, SheetError> {
+    let mut package = Package::open(bytes, max_text_size)?;
     let needs_calculation = package.properties.needs_calculation;
     let box_texts: Arc<[String]> = std::mem::take(&mut package.properties.box_texts).into();
     let mut workbook = Xlsx::new(Cursor::new(bytes)).map_err(create_unreadable_error)?;
-    let (mut grids, mut budget, mut formatted_count) = (Vec::new(), Budget::default(), 0);
+    let (mut grids, mut budget, mut formatted_count) = (Vec::new(), Budget::new(max_text_size), 0);
     let (mut styles, default_style) = (None, CellStyle::default());
     for sheet in workbook.sheets_metadata().to_vec() {
         if sheet.typ != SheetType::WorkSheet || sheet.visible != SheetVisible::Visible {

@@ -40,6 +40,12 @@ fn has_title(header: &Header, title: &str) -> bool {
     normalize_name(&header.title).eq(normalize_name(title))
 }
 
+/// Returns whether the column of `header` is a known detail, or `options` say what to do with it.
+pub(super) fn is_explained(header: &Header, options: &LaneOptions) -> bool {
+    let mut titles = (options.published_columns.iter()).chain(&options.omitted_columns);
+    is_known_detail(header) || titles.any(|title| has_title(header, title))
+}
+
 /// Returns the columns to publish, and adds a warning for each that is left out by default.
 pub(super) fn select_details<'a>(
     table: &'a Table,

@@ -5,10 +5,10 @@ mod notes;
 
 use tally_protocol::{Lane, Manifest, Price};
 
-use self::details::{is_known_detail, select_details};
+use self::details::{is_explained, is_known_detail, select_details};
 use self::notes::{check_ignored_rows, read_stated_currencies};
 use crate::currency::Relevance;
-use crate::exclusion::{ExclusionChecker, LANE_EXCLUSION};
+use crate::exclusion::{ExclusionChecker, LANE_EXCLUSION, MarkFinder};
 use crate::header::Header;
 use crate::identifiers::{
     IdShapes, UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count,
@@ -97,6 +97,7 @@ pub fn read_lanes(
     let exclusions = ExclusionChecker::new(&LANE_EXCLUSION, &table, table.other_headers());
     let currencies = read_stated_currencies(&table);
     let (mut lanes, mut ids) = (Vec::new(), UniqueColumn::new(LANE));
+    let mut marks = MarkFinder::default();
     for row in table.rows() {
         if errors.is_full()
             || errors
@@ -143,9 +144,16 @@ pub fn read_lanes(
             errors.record(check_not_split(row, &lane));
             errors.record(sections.check_row(row, &lane.id, LANE));
             errors.record(exclusions.check_cells(row, row.list_other_cells()));
+            marks.add_row(row, row.list_other_cells(), |index| {
+                let header = table.find_other_header(index);
+                exclusions.has_flag_column(index)
+                    || header.is_some_and(|header| is_explained(header, options))
+            });
             lanes.push(lane);
         }
     }
+    let remedy = "delete the excluded rows, pass --omit-column or --publish-column";
+    errors.record(marks.finish("lanes", remedy));
     if lanes.is_empty() && errors.0.is_empty() {
         return Err(SheetError::new("the sheet has no lane below its header").into());
     }

@@ -1,5 +1,7 @@
 //! Accounts for the rows of a lane sheet that are no lanes.
 
+use std::collections::HashSet;
+
 use super::{AMOUNT_COLUMNS, DEMAND, MIN_PRICE, PRICE_STEP};
 use crate::grid::Cell;
 use crate::identifiers::IdShapes;
@@ -8,8 +10,8 @@ use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::money::is_amount;
 use crate::stated_currency::StatedCurrencies;
 use crate::table::is_total_label;
-use crate::words::has_digit;
-use crate::{Currency, Errors, Row, Table};
+use crate::words::{has_digit, has_word, split_words};
+use crate::{Currency, Errors, Row, SheetError, Table};
 
 /// Returns whether `row` has a code with a digit as its id, and words as its origin and destination.
 fn has_route(row: Row) -> bool {
@@ -20,6 +22,36 @@ fn has_route(row: Row) -> bool {
             .map(get_text)
             .into_iter()
             .all(|text| text.is_some_and(is_location))
+}
+
+/// Returns the origin and the destination of `row`, except for labels and counts such as `12 cities`.
+fn list_locations<'a>(row: Row<'a>) -> impl Iterator<Item = &'a str> {
+    let cells = [ORIGIN, DESTINATION].map(|column| row.find_cell(column));
+    let texts = (cells.into_iter().flatten())
+        .filter(|cell| !cell.is_merged_left)
+        .filter_map(Cell::as_text);
+    texts.filter(|text| {
+        text.starts_with(char::is_alphabetic)
+            && !text.ends_with(':')
+            && !is_total_label(text)
+            && !has_word(text, "all lanes origins destinations")
+    })
+}
+
+/// Returns whether a `row` that starts with a `label` such as `Total Fuels` has a lane's route, or one end
+/// of it and further evidence. `known_locations` are those of the table's lanes.
+fn is_lane_with_total_label(row: Row, label: &str, known_locations: &HashSet<&str>) -> bool {
+    let has_price = [MIN_PRICE, PRICE_STEP]
+        .into_iter()
+        .any(|column| row.find_cell(column).is_some_and(Cell::is_amount));
+    let has_name = split_words(label)
+        .next_back()
+        .is_some_and(|word| !is_total_label(word));
+    match Vec::from_iter(list_locations(row))[..] {
+        [origin, destination] if origin != destination => true,
+        [location, ..] => has_name && (has_price || known_locations.contains(location)),
+        [] => false,
+    }
 }
 
 /// Returns whether `row` has most of a lane in the table's columns.
@@ -77,23 +109,25 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
     let (mut errors, prefix) = (Errors::default(), find_id_prefix(table).unwrap_or_default());
     // Among ids such as `L1`, `Q1` is a quarter.
     let is_id = |text: &str| shapes.has_match(text) && text.starts_with(prefix);
+    let known_locations = HashSet::from_iter(table.rows().flat_map(list_locations));
     for row in table.ignored_rows() {
-        let is_total = row
-            .list_texts()
-            .next()
-            .is_some_and(|text| is_total_label(text) && !shapes.has_match(text));
-        if row.number() != table.header_number()
-            && !is_total
-            && (has_aligned_lane(row) || has_lane_values(row, is_id))
-            && let Some(cell) = row.list_cells().next()
-        {
-            errors.add(create_ignored_error(
-                table,
-                row,
-                cell.column_index,
-                "the values of a lane",
-            ));
-        }
+        let total_label = (row.list_texts().next())
+            .filter(|text| is_total_label(text) && !shapes.has_match(text));
+        let is_lane = match total_label {
+            _ if row.number() == table.header_number() => false,
+            Some(label) => is_lane_with_total_label(row, label, &known_locations),
+            None => has_aligned_lane(row) || has_lane_values(row, is_id),
+        };
+        let Some(cell) = row.list_cells().next().filter(|_| is_lane) else {
+            continue;
+        };
+        errors.add(match total_label {
+            Some(_) if row.number() > table.header_number() => {
+                let message = "this may be an incomplete lane; complete the row, or clear its origin and destination if it is a total";
+                SheetError::at_cell(row.number(), cell.column_index, message)
+            }
+            _ => create_ignored_error(table, row, cell.column_index, "the values of a lane"),
+        });
     }
     errors
 }

@@ -282,7 +282,7 @@ pub fn read_offers(
     }
     // If the wrong column was read, the errors in its cells would mislead.
     alternatives.finish()?;
-    errors.record(marks.finish());
+    errors.record(marks.finish("priced rows", "title it \"Include\" or \"Exclude\""));
     note_reader.check_ignored_cells(&notes, &offers, &mut errors);
     note_reader.check_shifted_prices(&echo_checker, &mut errors);
     errors.record(note_reader.check_other_worksheets(|lane| priced_lanes.contains(&lane)));

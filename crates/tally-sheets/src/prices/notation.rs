@@ -5,7 +5,6 @@ use tally_protocol::{LaneIndex, Manifest};
 use super::{PRICE, create_offer, has_price};
 use crate::exclusion::has_other_subject;
 use crate::grid::Cell;
-use crate::header::Header;
 use crate::money::{parse_amount, split_currency};
 use crate::words::{has_digit, has_word, is_listed, split_words};
 use crate::{DecimalSeparator, Row, SheetError, Table};
@@ -14,8 +13,11 @@ use crate::{DecimalSeparator, Row, SheetError, Table};
 const POINT_GROUPED_CURRENCIES: &str = "ARS BRL CLP COP UYU";
 const COUNT_WORDS: &str = "truck trucks loads capacity count qty quantity volume units miles km days hours trailer trailers length ft terms priority rank margin pct percent";
 /// Under a title with one of these words, two digits are usual by themselves.
-const CHARGE_OR_CODE_WORDS: &str =
-    "charge charges pay stop wait tonu week wk month zone dock door code";
+const CHARGE_WORDS: &str = "charge charges pay stop wait tonu";
+/// Under one of these, they can also start with 0, unless the title names a quantity too.
+const CODE_WORDS: &str = "week wk month zone dock door code";
+/// A price below this amount is a rate, which is rarely whole.
+const MAX_RATE: u64 = 100;
 /// The cents that prices usually have.
 const USUAL_CENTS: &str = "25 50 75 90 95 99";
 
@@ -71,6 +73,9 @@ pub(super) struct CentsFinder {
     has_text: bool,
     /// Whether its title names a quantity.
     has_quantity_title: bool,
+    /// Whether it names a charge, a code or another subject, so that only strong evidence counts.
+    has_number_title: bool,
+    has_code_title: bool,
 }
 
 fn get_digits(cell: &Cell) -> Option<&str> {
@@ -85,16 +90,14 @@ impl CentsFinder {
         let Some(index) = header.map(|header| header.column_index + 1) else {
             return finder;
         };
-        let has_own_numbers = |header: &Header| {
-            has_other_subject(&header.title)
-                || header.has_word(CHARGE_OR_CODE_WORDS)
-                || header.title.contains(['%', '$'])
-        };
-        if table.find_other_header(index).is_some_and(has_own_numbers) {
-            return finder;
+        if let Some(header) = table.find_other_header(index) {
+            finder.has_quantity_title = header.has_word(COUNT_WORDS);
+            finder.has_code_title = header.has_word(CODE_WORDS) && !finder.has_quantity_title;
+            finder.has_number_title = has_other_subject(&header.title)
+                || header.has_word(CHARGE_WORDS)
+                || header.has_word(CODE_WORDS)
+                || header.title.contains(['%', '$']);
         }
-        finder.has_quantity_title =
-            (table.find_other_header(index)).is_some_and(|header| header.has_word(COUNT_WORDS));
         for row in table.rows().filter(|row| has_price(*row)) {
             finder.record_count += usize::from(row.field_count() > index);
             finder.has_short_record |= row.field_count() <= index;
@@ -124,14 +127,18 @@ impl CentsFinder {
                 create_offer(manifest, lane, Some(amount.price)).ok()?.step
             };
             let has_fine_grid = manifest.get_lane(lane)?.price_step < "1".parse().ok()?;
-            let is_suspect =
+            let is_rate = whole.parse().is_ok_and(|whole: u64| whole < MAX_RATE);
+            let has_strong_evidence = cents.len() == 2
+                && (cents.starts_with('0') && !self.has_code_title
+                    || has_fine_grid && is_rate
+                    || self.has_short_record);
+            let has_weak_evidence =
                 self.has_text && !self.has_quantity_title && self.other_number_count <= 1
                     || cents.len() == 2
-                        && (cents.starts_with('0')
-                            || has_fine_grid
-                            || self.has_short_record
+                        && (has_fine_grid
                             || self.other_number_count == 0
                                 && (self.record_count > 1 || !self.has_quantity_title));
+            let is_suspect = has_strong_evidence || has_weak_evidence && !self.has_number_title;
             // The column's own number would follow the cents.
             let is_shifted =
                 (row.find_cell_at(index + 1)).is_none_or(|cell| get_digits(cell).is_some());

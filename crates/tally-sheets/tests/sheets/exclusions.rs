@@ -1,5 +1,7 @@
 //! Rows that a cell, a subtitle or a note leaves out.
 
+use tally_sheets::{LaneOptions, read_lanes};
+
 use crate::fixture::*;
 
 /// Returns the result for two priced rows with `values` under `title`.
@@ -445,13 +447,52 @@ fn known_issue_exclusion_in_unknown_words_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lane or a carrier is excluded in unknown words")]
-fn known_issue_unknown_question_about_a_lane_or_a_carrier_is_refused() {
-    assert!(
-        count_lanes("HEADER,Live\nL1,x,y,900,5,1,Y\nL2,x,z,900,5,1,N").is_err()
-            && count_carriers("id,key,Vetted\nMC-1,KEY,Y\nMC-2,KEY,N").is_err(),
-        "known issue: a lane or a carrier is excluded in unknown words"
+fn marks_or_answers_on_some_lanes_need_a_known_subject_or_an_option() {
+    let create_sheet = |title: &str, [first, second]: [&str; 2]| {
+        format!("{LANE_HEADER},{title}\nL1,x,y,900,5,1,{first}\nL2,x,z,900,5,1,{second}")
+    };
+    for (title, marks) in [
+        ("Live", ["Y", "N"]),
+        ("Ausschreiben", ["ja", "nein"]),
+        ("Shortlist", ["x", ""]),
+        ("Suppress", ["0", "1"]),
+    ] {
+        let sheet = create_sheet(title, marks);
+        assert_error_contains(count_lanes(&sheet), "cell G1: this column marks only some");
+        let reference = create_sheet(&format!("{title} reference"), marks);
+        assert_eq!(count_lanes(&reference), Ok(2));
+        let (mut publishing, mut omitting) = <(LaneOptions, LaneOptions)>::default();
+        publishing.published_columns.push(title.to_owned());
+        omitting.omitted_columns.push(title.to_owned());
+        for options in [publishing, omitting] {
+            assert!(read_lanes(sheet.as_bytes(), 256, &options).is_ok());
+        }
+    }
+    for title in ["Hazmat", "Backhaul", "Incumbent", "Loads", "Temperature"] {
+        assert_eq!(count_lanes(&create_sheet(title, ["1", "0"])), Ok(2));
+    }
+    assert_eq!(count_lanes(&create_sheet("Live", ["Y", "Y"])), Ok(2));
+}
+
+#[test]
+fn marks_or_answers_on_some_carriers_need_a_known_subject_or_a_status() {
+    let read_roster = |title: &str, [first, second]: [&str; 2]| {
+        count_carriers(&format!(
+            "id,key,{title}\nMC-1,KEY,{first}\nMC-2,KEY,{second}"
+        ))
+    };
+    for (title, marks) in [("Vetted", ["Y", "N"]), ("Do not invite", ["", "x"])] {
+        assert_error_contains(read_roster(title, marks), "cell C1: this column marks only");
+        assert_eq!(read_roster(&format!("{title} reference"), marks), Ok(2));
+    }
+    assert_eq!(
+        read_roster("Vetted,status", ["Y,active", "N,active"]),
+        Ok(2)
     );
+    assert!(read_roster("Vetted,status", ["Y,active", "N,"]).is_err());
+    for title in ["Hazmat", "SmartWay", "Owner operator", "Woman owned", "W9"] {
+        assert_eq!(read_roster(title, ["Y", "N"]), Ok(2), "{title}");
+    }
 }
 
 #[test]
@@ -641,4 +682,93 @@ fn ordinary_text_that_resembles_an_exclusion_or_a_split_price_is_read() {
     ] {
         assert_eq!(count_lanes(template), Ok(1), "{template}");
     }
+}
+
+#[test]
+fn command_excludes_its_row_whatever_its_reason_mentions() {
+    for text in [
+        "do not bid same as last week",
+        "don't bid this week lost money last time",
+        "no driver do not bid",
+        "lost money last time don't quote",
+        "skip this week no drivers",
+        "skip no reefer",
+        "DNB no driver",
+        "skip tolls too high",
+        "decoy like last week",
+        "no bid same as last week",
+        "not bidding lost it last time",
+        "won't bid drivers hate it",
+    ] {
+        assert_error_contains(read_column("Notes", ["", text]).map(|_| text), "cell C3");
+    }
+    for text in [
+        "skipped last week",
+        "decoy last week",
+        "did not bid last week",
+        "skip last stop",
+        "skip the scale house",
+        "do not send invoices by email",
+        "disregard the old fuel surcharge",
+    ] {
+        assert_eq!(read_column("Notes", ["", text]), Ok(2), "{text}");
+    }
+    assert_error_contains(
+        read_note_rows("Do not bid these like last week"),
+        "below the title",
+    );
+    assert_error_contains(
+        count_bids("lane,price\nCHI-DAL,1850\nCHI-DAL do not bid same as last week"),
+        "subject to the note",
+    );
+    for text in ["do not publish same as last week", "withdrawn last week"] {
+        let result = count_lanes(&format!("HEADER,Notes\nL1,x,y,900,5,1,{text}"));
+        assert_error_contains(result.map(|_| text), "cell G2");
+    }
+    for text in ["DNU last load stolen", "do not use driver issues"] {
+        let result = count_carriers(&format!("id,key,Notes\nMC-1,KEY,{text}"));
+        assert_error_contains(result.map(|_| text), "cell C2");
+    }
+}
+
+#[test]
+fn other_values_do_not_hide_a_column_of_answers() {
+    let read_values = |title, [first, second, third]: [&str; 3]| {
+        count_bids(format!(
+            "lane;price;{title}\nCHI-DAL;1850;{first}\nATL-MIA;1900;{second}\nDEN-SEA;2000;{third}"
+        ))
+    };
+    for values in [
+        ["Yes", "No", "Yes - if reload"],
+        ["Yes", "No", "ask Joe"],
+        ["Yes", "", "Yes - if reload"],
+        ["yes", "no", "maybe?"],
+        ["Bid", "No", "Bid"],
+        ["OK", "NO", "OK"],
+        ["Go", "No go", "Go"],
+        ["Keep", "Drop", "Keep"],
+        ["Y", "No.", "Y"],
+        ["in", "out", "in"],
+        ["T", "F", "T"],
+        ["*", "", "*"],
+        ["OK", "", "OK"],
+    ] {
+        let result = read_values("Pick", values).map(|_| values);
+        assert_error_contains(result, "marks only some of the priced");
+    }
+    for (title, values) in [
+        ("Heading", ["N", "S", "N"]),
+        ("State", ["OK", "OK", "TX"]),
+        ("Type", ["Drop", "Live", "Drop"]),
+        ("Type", ["Drop", "", "Drop"]),
+        ("Type", ["V", "F", "R"]),
+        ("Direction", ["in", "out", "in"]),
+        ("Slot", ["0", "1", "2"]),
+    ] {
+        assert_eq!(read_values(title, values), Ok(3), "{values:?}");
+    }
+    let indexed = ",lane,price\n0,CHI-DAL,1850.0\n1,ATL-MIA,1900.0";
+    assert_eq!(count_bids(indexed), Ok(2));
+    let directions = "HEADER,In/Out\nL1,x,y,900,5,1,In\nL2,x,z,900,5,1,Out";
+    assert_eq!(count_lanes(directions), Ok(2));
 }

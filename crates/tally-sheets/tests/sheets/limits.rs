@@ -2,8 +2,8 @@
 
 use std::io::{Cursor, Write};
 
-use tally_protocol::RoundId;
 use tally_protocol::rows::ReceiptRow;
+use tally_protocol::{Reason, RoundId};
 use tally_sheets::{Errors, Format, read_receipts, write_receipts};
 use zip::write::SimpleFileOptions;
 
@@ -87,5 +87,25 @@ fn text_that_is_copied_for_each_style_or_worksheet_is_limited() -> TestResult {
         count_bids(replace_xml(&workbook, &[("</cellXfs>", &styles)])?),
         Ok(0)
     );
+    Ok(())
+}
+
+/// Each row is a duplicate with two certificates.
+#[test]
+fn receipts_beyond_the_limits_of_other_sheets_are_read_back() -> TestResult {
+    let row = ReceiptRow {
+        lane_id: "L1".to_owned(),
+        status: "refused".to_owned(),
+        reason: Some(Reason::Duplicate),
+        bid_id: "ab".repeat(32).parse()?,
+        receipt: Some("r".repeat(4_800)),
+        round: RoundId(7),
+        evidence: Some("e".repeat(4_800)),
+    };
+    // These take over 256 MiB, the limit of another workbook after decompression.
+    let rows = vec![row; 30_000];
+    for format in [Format::Csv, Format::Xlsx] {
+        assert!(read_receipts(&write_receipts(format, &rows)?)? == rows);
+    }
     Ok(())
 }

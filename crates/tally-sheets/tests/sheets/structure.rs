@@ -579,3 +579,59 @@ fn row_with_a_point_for_its_delimiter_is_refused() {
         "cell A3",
     );
 }
+
+#[test]
+fn strong_evidence_of_cents_overrules_the_title_of_the_next_column() {
+    for title in ["loads per week", "trucks/wk", "team", "tolls"] {
+        let read_rows = |rows| count_bids(format!("lane,price,{title}\nCHI-DAL,{rows}"));
+        for rows in [
+            "1850,05\nATL-MIA,1900,12",
+            "1850,37\nATL-MIA,1900\n12,1900,12",
+        ] {
+            assert_error_contains(read_rows(rows), "cell C2: this number may be");
+        }
+        assert_eq!(read_rows("1850,50\nATL-MIA,1900,25"), Ok(2), "{title}");
+    }
+    assert_eq!(count_bids("lane,price,week\nCHI-DAL,1850,05"), Ok(1));
+    let mut manifest = create_manifest(&["A", "B"]);
+    for (lane, min_price) in manifest.lanes.iter_mut().zip(["1", "1850"]) {
+        (lane.min_price, lane.price_step) = (min_price.parse().unwrap(), "0.01".parse().unwrap());
+    }
+    let read_row = |row| {
+        let text = format!("lane,price,tolls\n{row}");
+        tally_sheets::read_offers(&manifest, text.as_bytes(), None)
+    };
+    assert_error_contains(read_row("A,2,15"), "cell C2");
+    assert!(read_row("B,1850,15").is_ok());
+}
+
+#[test]
+fn lane_whose_id_starts_like_a_total_is_not_ignored() {
+    const TABLE: &str = "HEADER\nL1,Reno,Tulsa,900,5,1";
+    for row in [
+        "Total Fuels,Boise,Omaha,900,,",
+        "Total Fuels,Boise,Omaha,,,",
+        "Total Fuels,Tulsa,,900,5,",
+        "Sum Chemicals,,Reno,,,2",
+        "Total,Boise,Omaha,,,2",
+    ] {
+        let result = count_lanes(&format!("{TABLE}\n{row}"));
+        assert_error_contains(result.map(|_| row), "A3: this may be an incomplete lane");
+    }
+    let row = "Total Fuels,Boise,Omaha,900,5,1";
+    assert_eq!(count_lanes(&format!("{TABLE}\n{row}")), Ok(2));
+    assert_error_contains(count_lanes(&format!("{row}\n{TABLE}")), "above the header");
+    for row in [
+        "Total,All,All,,,4",
+        "Total,all origins,all destinations,,,4",
+        "Total,1 origin,1 destination,,,4",
+        "Total lanes,1,Total demand,4",
+        "Total,Lanes:,1",
+        "Total Reno,,,,,4",
+        "Total,Reno,,,,4",
+        "Total demand,this week,,,,4",
+        "Average,,,900,5,1",
+    ] {
+        assert_eq!(count_lanes(&format!("{TABLE}\n{row}")), Ok(1), "{row}");
+    }
+}

@@ -288,7 +288,15 @@ fn other_worksheet_is_checked_for_unpriced_lanes_and_short_statements() -> TestR
 
 #[test]
 fn worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price() -> TestResult {
-    for name in ["Not bidding", "Dropped lanes"] {
+    let excluding = [
+        "Not bidding",
+        "Dropped lanes",
+        "Excluded",
+        "Skip",
+        "Do not submit",
+    ];
+    let others = ["Scratch", "Draft", "Backup", "Exclusions", "Decoys"];
+    for name in excluding.into_iter().chain(others) {
         let read_workbook = |lane_id| -> TestResult<_> {
             let mut workbook = rust_xlsxwriter::Workbook::new();
             let table = [["lane", "price"], ["CHI-DAL", "1850"]];
@@ -297,8 +305,12 @@ fn worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price() -> TestResul
             other.write_row_matrix(0, 0, [["Lane", "Miles"], [lane_id, "1320"]])?;
             Ok(count_bids(workbook.save_to_buffer()?))
         };
-        assert_eq!(read_workbook("DEN-SEA")?, Ok(1));
-        assert_error_contains(read_workbook("CHI-DAL")?, "seems to exclude");
+        if excluding.contains(&name) {
+            assert_eq!(read_workbook("DEN-SEA")?, Ok(1));
+            assert_error_contains(read_workbook("CHI-DAL")?, "seems to exclude");
+        } else {
+            assert_eq!(read_workbook("CHI-DAL")?, Ok(1), "{name}");
+        }
     }
     Ok(())
 }

@@ -216,11 +216,10 @@ impl NoteReader<'_> {
                 prices.any(|price| create_offer(self.manifest, *lane, Some(price)).is_ok())
             };
             if PRICE_EXCLUSION.classify_sheet_title(&grid.name) == Some(false)
-                && has_word(
-                    &grid.name,
-                    "bid bids bidding quoting lane lanes declined dnb",
-                )
                 && !has_word(&grid.name, "decoy decoys scratch")
+                // `Exclusions` alone can list what the prices leave out.
+                && (!has_word(&grid.name, "excl exclusion exclusions")
+                    || has_word(&grid.name, "bid bids lane lanes"))
             {
                 if let Some((row, _)) = rows.find(|(_, lane)| is_in_table(*lane)) {
                     return Err(SheetError::new(format!(

@@ -1,0 +1,13 @@
+# A lane whose id starts with `Total` was dropped
+
+**Found** by a model, testing the commands. `exchange create` exited with 0 and left out an incomplete last row such as `Total Fuels,Boise,Omaha,900,,`. It only counted one row as a footnote.
+A complete such lane above the header vanished too.
+
+**Cause.** A row with the label of a total was exempt from the search for lanes in ignored rows.
+
+**Fix.** A total has no route. Such a row is an error if it has two different locations. With one, it is an error if its label has a further word, and it has a price or another lane has that location.
+`All`, counts and labels are no locations.
+
+**Limit.** `Total Fuels,,,900,5,1`, with no route at all, has the form of `Total rates,,,900,5,1`. It is ignored, with the warning about footnotes.
+
+**Test.** `lane_whose_id_starts_like_a_total_is_not_ignored`.
