@@ -18,4 +18,5 @@ from one node. The derived limits also work with nodes that are not upgraded.
 lanes with a demand above 4,000 each reaches that, and the command then refuses the selection.
 
 **Tests.** `limits_of_the_declarations_and_the_openings_follow_from_the_round`,
-`carrier_recovers_a_list_of_bids_that_exceeds_the_nodes_buffer_budget`.
+`carrier_recovers_a_list_of_bids_that_exceeds_the_nodes_buffer_budget`. The first also requires that a reader downloads one copy of the openings. It used to repeat that download until no slow
+transfer had got a second source. Now the reader's clock is paused, so one download decides.

@@ -23,6 +23,6 @@ Splitting a notice would need a new signed format. The check is in the command a
 
 The limits of the client's window, of fetch requests and of caches pace a transfer, and refuse nothing.
 
-**Not covered.** Receipts of over 30,000 duplicates, each with two certificates, need to be split into two files. A dispute that has a manifest, a notice and openings all near their limits exceeds 128 MiB.
+The limits of receipts, disputes and proofs [were raised later](bug-large-receipts-and-disputes-were-unreadable.md).
 
 **Tests.** `dry_run_refuses_a_round_whose_largest_notice_nodes_could_not_transfer`, `objections_of_one_node_take_a_bounded_part_of_the_status`.

@@ -51,7 +51,17 @@ impl InputErrors {
         path: &Path,
         parse: impl FnOnce(&[u8]) -> Result<T, Errors>,
     ) -> T {
-        let bytes = read_file(path, MAX_FILE_SIZE as u64);
+        self.read_sheet_with_limit(path, MAX_FILE_SIZE, parse)
+    }
+
+    /// As [`Self::read_sheet`], for a file of at most `max_size` bytes.
+    pub fn read_sheet_with_limit<T: Default>(
+        &mut self,
+        path: &Path,
+        max_size: usize,
+        parse: impl FnOnce(&[u8]) -> Result<T, Errors>,
+    ) -> T {
+        let bytes = read_file(path, max_size as u64);
         let bytes =
             bytes.map_err(|error| SheetError::new(format!("cannot read it: {error}")).into());
         let result = bytes.and_then(|bytes| parse(&bytes));

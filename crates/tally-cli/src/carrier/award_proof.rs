@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
-use tally_client::{AwardProof, AwardRecord, MAX_DOCUMENT_SIZE};
+use tally_client::{AwardProof, AwardRecord};
 use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{Committee, VerifiedRound};
 
@@ -70,7 +70,7 @@ pub fn verify_award(
     path: &Path,
     output: &Output,
 ) -> anyhow::Result<ExitStatus> {
-    let proof: AwardProof = read_file(path, MAX_DOCUMENT_SIZE as u64)
+    let proof: AwardProof = read_file(path, AwardProof::MAX_SIZE as u64)
         .and_then(|bytes| Ok(decode_versioned(&bytes)?))
         .with_context(|| format!("cannot read --award {}", path.display()))?;
     let proven = proof.verify(committee).map_err(|error| {

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, ensure};
 use serde::Serialize;
 use tally_audit::Report;
-use tally_client::{Client, Dispute, Evidence, MAX_DOCUMENT_SIZE, RowEvidence, Subject, Verdict};
+use tally_client::{Client, Dispute, Evidence, RowEvidence, Subject, Verdict};
 use tally_protocol::api::decode_base64;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::rows::ReceiptRow;
 use tally_protocol::{Committee, Digest, ItemId, ItemKind, Reason, Refusal, Signed, VerifiedRound};
-use tally_sheets::{is_lane_id, read_receipts};
+use tally_sheets::{MAX_RECEIPTS_FILE_SIZE, is_lane_id, read_receipts};
 
 use super::progress::{describe_kind, fetch_ending};
 use super::verify::audit_round;
@@ -29,7 +29,7 @@ pub fn verify_dispute(
     let read_dispute = || {
         anyhow::Ok(decode_versioned::<Dispute>(&read_file(
             path,
-            MAX_DOCUMENT_SIZE as u64,
+            Dispute::MAX_SIZE as u64,
         )?)?)
     };
     let dispute =
@@ -177,7 +177,7 @@ pub fn verify_receipts(
     output: &Output,
 ) -> anyhow::Result<ExitStatus> {
     let mut errors = InputErrors::default();
-    let rows = errors.read_sheet(path, read_receipts);
+    let rows = errors.read_sheet_with_limit(path, MAX_RECEIPTS_FILE_SIZE, read_receipts);
     errors.into_result()?;
     let id = rows
         .first()

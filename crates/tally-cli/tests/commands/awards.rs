@@ -356,6 +356,11 @@ fn exchange_can_neither_omit_a_notice_nor_pass_over_a_winner_unprovably() {
             1,
             "proves nothing",
         );
+
+        // The notice stands for a manifest, a notice and openings that are all near their limits.
+        dispute.notice.statement.sealed = vec![0; tally_client::MAX_DOCUMENT_SIZE];
+        workspace.write_file("changed.dispute", encode_versioned(&dispute));
+        workspace.run_command("carrier verify --dispute changed.dispute", 1);
     }
 }
 

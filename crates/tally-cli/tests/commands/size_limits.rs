@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tally_client::{Awards, Call, Document, MAX_DOCUMENT_SIZE, Request, Socket, SocketLayer};
 use tally_protocol::encoding::encode_versioned;
@@ -10,8 +11,7 @@ use tally_protocol::{
     ExchangeSigned, LaneIndex, LaneOpenings, NodeId, Notice, PublishedDeclarations,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::runtime::{Handle, Runtime};
-use tokio::task::block_in_place;
+use tokio::runtime::Runtime;
 
 use crate::awards::{CARRIERS, connect_client, run_as_carriers, submit_bids};
 use crate::rounds::prepare_exchange;
@@ -33,6 +33,23 @@ impl SocketLayer for ByteCounter {
         });
         Box::new(tokio::io::join(reader, output))
     }
+}
+
+/// Runs `future` on a clock that stands still, so that no download gets a second source however slow it is.
+fn run_without_timers<T: Send>(future: impl Future<Output = T> + Send) -> T {
+    let run = || {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder
+            .enable_all()
+            .start_paused(true)
+            .build()
+            .expect("a runtime");
+        // A paused clock skips to the next timer unless a blocking task runs.
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        runtime.spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(120)));
+        runtime.block_on(future)
+    };
+    std::thread::scope(|scope| scope.spawn(run).join().expect("the future completes"))
 }
 
 /// Lanes with a huge demand and no bids stand for the 13,400 short lanes that need as much room.
@@ -63,15 +80,17 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
         let (nodes, errors) = client.publish_awards(round.id(), &publication).await;
         assert!(nodes.len() >= 3, "{errors:?}");
 
-        // A download that is slow on a busy machine gets a second source, so it is repeated if it exceeds the limit.
-        crate::operators::wait_until(|| {
-            let counter = Arc::new(ByteCounter::default());
+        let counter = Arc::new(ByteCounter::default());
+        let copy = run_without_timers(async {
             let reader = client.create_separate(counter.clone());
-            let copy = reader.find_openings(&round, &published.checkpoint.statement);
-            let copy = block_in_place(|| Handle::current().block_on(copy));
-            assert!(copy.unwrap().as_ref() == Some(&publication.openings.statement));
-            (counter.0.load(Ordering::Relaxed) < 3 * max_size).then_some(())
+            (reader.find_openings(&round, &published.checkpoint.statement)).await
         });
+        assert!(copy.unwrap().as_ref() == Some(&publication.openings.statement));
+        let received_size = counter.0.load(Ordering::Relaxed);
+        assert!(
+            received_size < max_size + 100_000,
+            "{received_size} of {max_size}"
+        );
 
         summaries[0].bid_count = 2_000_000;
         let declarations = Arc::make_mut(&mut published.declarations);
@@ -82,7 +101,7 @@ fn limits_of_the_declarations_and_the_openings_follow_from_the_round() {
         let request = Request {
             node: NodeId(1),
             call: Call::Document(document),
-            sent_at: std::time::Duration::ZERO,
+            sent_at: Duration::ZERO,
         };
         let size = encode_versioned(&published).len();
         assert!((MAX_DOCUMENT_SIZE..=request.max_response_size()).contains(&size));
@@ -172,9 +191,30 @@ fn notices_are_posted_although_their_derivation_outlasts_the_nodes_idle_timeout(
     let writer = std::thread::spawn(move || {
         // This returns once the command has opened the pipe.
         let mut pipe = std::fs::File::create(path).unwrap();
-        std::thread::sleep(std::time::Duration::from_millis(timeout_ms * 3 / 2));
+        std::thread::sleep(Duration::from_millis(timeout_ms * 3 / 2));
         pipe.write_all(roster.as_bytes()).unwrap();
     });
     workspace.run_command("exchange award --round 1 --roster pipe.csv", 0);
     writer.join().unwrap();
+}
+
+/// Blank lines stand for the receipts of 30,000 duplicates.
+#[test]
+fn receipts_of_over_128_mib_are_verified() {
+    let mut workspace = prepare_exchange();
+    workspace.start_committee(|_, _| ());
+    workspace.write_file(
+        "lanes.csv",
+        "lane_id,origin,destination,min_price,price_step,demand\nL,x,y,100,10,1\n",
+    );
+    workspace.write_file("prices.csv", "lane_id,price\nL,100\n");
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    workspace.run_command("carrier submit prices.csv --directory A", 0);
+    workspace.run_command("carrier status --directory A --output receipts.csv", 0);
+    let padding = (" ".repeat(999) + "\n").repeat(MAX_DOCUMENT_SIZE / 1_000 + 1);
+    workspace.write_file(
+        "receipts.csv",
+        workspace.read_text("receipts.csv") + &padding,
+    );
+    workspace.run_command("carrier verify --receipts receipts.csv", 0);
 }

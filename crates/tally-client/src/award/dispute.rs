@@ -78,6 +78,9 @@ pub enum DisputeError {
 }
 
 impl Dispute {
+    /// The longest encoding, which has four downloaded documents.
+    pub const MAX_SIZE: usize = 4 * crate::MAX_DOCUMENT_SIZE;
+
     /// Checks the dispute offline.
     pub fn verify(&self, committee: &Committee) -> Result<ProvenFault, DisputeError> {
         let round = VerifiedRound::new(committee, self.round.clone())?;

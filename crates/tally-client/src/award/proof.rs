@@ -135,6 +135,9 @@ pub enum AwardProofError {
 }
 
 impl AwardProof {
+    /// The longest encoding, which has four downloaded documents. The rest fits beside the standing.
+    pub const MAX_SIZE: usize = 4 * crate::MAX_DOCUMENT_SIZE;
+
     /// Checks the proof offline.
     pub fn verify(&self, committee: &Committee) -> Result<ProvenAwards, AwardProofError> {
         let round = VerifiedRound::new(committee, self.round.clone());
