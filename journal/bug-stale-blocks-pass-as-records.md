@@ -14,7 +14,13 @@ The one case in which a path is reused for other content, a successor's first ro
 
 **Cost.** A file cannot be renamed within its directory. Release 0.3.0 still reads every record, but takes a tagged segment as synced to its end. So it finds a torn batch when it reads it, and not at its start.
 
-**Limits.** Records that 0.3.0 or earlier wrote have no tag, and still pass, since their files must open: `known_issue_untagged_block_of_a_deleted_log_passes_as_intact`.
+**Untagged records.** Those of 0.3.0 and earlier still passed anywhere, since their files must open. On four node processes, an upgraded node took 12 blocks of the previous round's log for the current round's.
+A flag for "this directory has tags" would drop what 0.3.0 writes after a rollback. But every release rewrites `owner.toml` at its start, and drops what it does not know. So that file now lists the lengths of the open round's
+files as the old release left them, and untagged records count only below those. Without an intact list, the node measures again, and so hides no record. The same nodes then took none of the 12 blocks, and kept every bid
+through an upgrade, a rollback and a second upgrade within one round. Ended rounds are exempt, so that an operator can still copy one from an old backup.
+
+**Limits.** A block that a crash exposed while the old release was running cannot be told from that file's own.
 No program can make up for `nobarrier`, or for a drive that ignores flushes. No real power loss was tested.
 
-**Tests.** `blocks_of_another_file_are_no_records`, `blocks_of_a_replaced_committee_are_overwritten_before_they_are_freed` and `records_stay_intact_in_moved_directories` in `tally-node`.
+**Tests.** `blocks_of_another_file_are_no_records`, `untagged_block_of_a_deleted_log_is_no_record`, `untagged_records_count_only_where_an_earlier_release_has_written`,
+`blocks_of_a_replaced_committee_are_overwritten_before_they_are_freed` and `records_stay_intact_in_moved_directories` in `tally-node`.

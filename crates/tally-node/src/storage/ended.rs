@@ -18,6 +18,7 @@ use super::batches::BatchWriter;
 use super::commits::CommitLog;
 use super::files::create_directory;
 use super::log::Log;
+use super::record::RecordCodec;
 use super::{BatchIndex, Cache, Storage, get_available_bytes};
 
 /// A round's batches and caches.
@@ -134,7 +135,7 @@ impl Storage {
     fn open_files(&self, round: RoundId, batches: Arc<BatchIndex>) -> Result<RoundFiles> {
         Ok(RoundFiles {
             batches,
-            cache: self.open_cache(round)?,
+            cache: self.open_cache(round, self.codec)?,
             round,
             damaged_rounds: self.damaged_rounds.clone(),
         })
@@ -187,10 +188,10 @@ impl Storage {
         })
     }
 
-    pub(super) fn open_cache(&self, round: RoundId) -> Result<Cache> {
+    pub(super) fn open_cache(&self, round: RoundId, codec: RecordCodec) -> Result<Cache> {
         Cache::open(
             &self.data_rounds.get_path(round.0),
-            self.codec,
+            codec,
             self.get_chain().get_round_committee(round),
         )
     }

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{Committee, Digest, RoundId, SigningKey};
+use tally_replica::Directory;
 
 use super::chain::read_stored_chain;
 use super::commits::LOG_FILE_NAME;
@@ -16,6 +17,7 @@ use super::files::{
 use super::keys::{erase_round, has_key_share};
 use super::owner::Owner;
 use super::record::RecordCodec;
+use super::untagged::UntaggedFiles;
 use super::{
     BatchIndex, CHECKPOINTS_FILE_NAME, Ending, LAST_ENDING_FILE_NAME, PLAN_FILE_NAME, ROUND_PREFIX,
     Storage,
@@ -156,12 +158,13 @@ fn erase_files(directory: &Path) -> Result<()> {
 
 /// Makes `owner` the owner of both directories. The committee that it succeeds has usually begun to
 /// wait for a manifest in the new committee's first round, and those files are deleted.
+/// Returns the codec for the rounds that have not ended.
 pub(super) fn claim_directories(
     owner: &Owner,
     key_rounds: &Series,
     data_rounds: &Series,
     codec: RecordCodec,
-) -> Result<()> {
+) -> Result<RecordCodec> {
     let directories = [&*key_rounds.directory, &data_rounds.directory];
     let unused_successor = find_unused_successor(owner, directories, codec)?;
     let in_keys = owner.check_directory(&key_rounds.directory, unused_successor)?;
@@ -178,6 +181,11 @@ pub(super) fn claim_directories(
         erase_files(&key_path)?;
         erase_round(&key_path)?;
     }
-    owner.write(&key_rounds.directory)?;
-    owner.write(&data_rounds.directory)
+    let (next_round, mut lengths) = (read_next_round(directories, codec)?, Vec::new());
+    for (rounds, directory) in [(key_rounds, Directory::Key), (data_rounds, Directory::Data)] {
+        let untagged = UntaggedFiles::load(rounds, directory, next_round)?;
+        owner.write(&rounds.directory, &untagged)?;
+        lengths.extend(untagged.list_lengths());
+    }
+    Ok(codec.limit_untagged_records(lengths))
 }

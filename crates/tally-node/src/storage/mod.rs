@@ -23,6 +23,7 @@ mod stalls;
 mod succession_keys;
 #[cfg(test)]
 mod tests;
+mod untagged;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,6 +96,8 @@ pub(crate) struct Storage {
     /// Locked while a file of standings is written or opened.
     award_stores: Mutex<BTreeMap<RoundId, Weak<AwardStore>>>,
     codec: RecordCodec,
+    /// For the current round, whose files a crash can leave with the blocks of deleted ones.
+    round_codec: RecordCodec,
     key_rounds: Series,
     data_rounds: Series,
     checkpoint_log: Mutex<Log>,
@@ -129,7 +132,7 @@ impl Storage {
         let codec = RecordCodec::new(identity);
         let key_rounds = Series::new(key_directory, ROUND_PREFIX);
         let data_rounds = Series::new(data_directory, ROUND_PREFIX);
-        claim_directories(
+        let round_codec = claim_directories(
             &Owner::new(committee, identity.public_key()),
             &key_rounds,
             &data_rounds,
@@ -150,6 +153,7 @@ impl Storage {
             chain: RwLock::new((Self::read_chain(key_directory, committee)?, Bytes::new())),
             award_stores: Mutex::default(),
             codec,
+            round_codec,
             key_rounds,
             data_rounds,
             checkpoint_log: Mutex::new(checkpoint_log),
@@ -214,7 +218,7 @@ impl Storage {
             checkpoints,
             ..StoredState::default()
         };
-        let round = self.get_current_round();
+        let (round, codec) = (self.get_current_round(), self.round_codec);
         // Later rounds stay: with an old data directory, their secrets are still needed.
         for number in self
             .key_rounds
@@ -224,32 +228,32 @@ impl Storage {
         {
             erase_round(&self.key_rounds.get_path(number))?;
         }
-        let key_store = KeyStore::open(&self.key_rounds.get_path(round.0), self.codec, &mut state)?;
+        let key_store = KeyStore::open(&self.key_rounds.get_path(round.0), codec, &mut state)?;
 
         let directory = self.data_rounds.get_path(round.0);
         create_directory(&directory)?;
-        let (batches, ids) = BatchIndex::load(&directory, self.codec)?;
+        let (batches, ids) = BatchIndex::load(&directory, codec)?;
         let batches = Arc::new(batches);
-        let (commits, records) = CommitLog::open(&directory, self.codec)?;
+        let (commits, records) = CommitLog::open(&directory, codec)?;
         (state.batches, state.commits) = (ids, records);
-        let (uptimes, records) = Log::open(&directory.join("uptime"), self.codec)?;
+        let (uptimes, records) = Log::open(&directory.join("uptime"), codec)?;
         state.uptimes = records;
-        let (omissions, records) = Log::open(&directory.join("omissions"), self.codec)?;
+        let (omissions, records) = Log::open(&directory.join("omissions"), codec)?;
         state.omissions = records;
-        let (announcements, records) = Log::open(&directory.join("announcements"), self.codec)?;
+        let (announcements, records) = Log::open(&directory.join("announcements"), codec)?;
         state.announcements = records;
         // The replica lays a damaged plan out again.
         state.archive_plan = self.read_archive_plan(round)?;
-        let cache = Arc::new(self.open_cache(round)?);
+        let cache = Arc::new(self.open_cache(round, codec)?);
         let data_store = DataStore {
-            batches: BatchWriter::new(&directory, self.codec, batches.clone()),
+            batches: BatchWriter::new(&directory, codec, batches.clone()),
             commits,
             uptimes,
             omissions,
             announcements,
             cache: cache.clone(),
             plan_path: self.get_plan_path(round),
-            codec: self.codec,
+            codec,
         };
         Ok(OpenRound {
             cache,

@@ -9,8 +9,9 @@ use tally_protocol::{Committee, Digest, PublicKey, RoundId};
 
 use super::ROUND_PREFIX;
 use super::files::{PathContext, Series, allow_missing, create_directory, replace_file};
+use super::untagged::UntaggedFiles;
 
-const FILE_NAME: &str = "owner.toml";
+pub(super) const FILE_NAME: &str = "owner.toml";
 const FORMAT_VERSION: u32 = 1;
 
 /// The content of `owner.toml`.
@@ -74,11 +75,9 @@ impl Owner {
         Ok(Some(stored))
     }
 
-    pub fn write(&self, directory: &Path) -> Result<()> {
-        replace_file(
-            &directory.join(FILE_NAME),
-            &[toml::to_string(self)?.as_bytes()],
-        )
+    pub fn write(&self, directory: &Path, untagged: &UntaggedFiles) -> Result<()> {
+        let text = format!("{}\n{}", toml::to_string(self)?, untagged.to_toml()?);
+        replace_file(&directory.join(FILE_NAME), &[text.as_bytes()])
     }
 }
 

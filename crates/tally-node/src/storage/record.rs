@@ -119,14 +119,33 @@ impl Record {
 
 /// Writes and checks headers with one node's checksum key.
 #[derive(Clone, Copy)]
-pub(super) struct RecordCodec([u8; 32]);
+pub(super) struct RecordCodec {
+    key: [u8; 32],
+    /// The files that can have untagged records, and the offsets below which they can. `None` allows any.
+    untagged_lengths: Option<&'static [(FileTag, u64)]>,
+}
 
 impl RecordCodec {
     pub fn new(identity: &SigningKey) -> Self {
-        Self(blake3::derive_key(
-            "tally v1 storage checksum",
-            identity.as_seed(),
-        ))
+        Self {
+            key: blake3::derive_key("tally v1 storage checksum", identity.as_seed()),
+            untagged_lengths: None,
+        }
+    }
+
+    /// Returns a codec that reads untagged records only within `lengths`. It leaks that short list, so call
+    /// it once per start.
+    pub fn limit_untagged_records(self, lengths: Vec<(FileTag, u64)>) -> Self {
+        Self {
+            untagged_lengths: Some(lengths.leak()),
+            ..self
+        }
+    }
+
+    fn allows_untagged_record(&self, file_tag: FileTag, offset: u64) -> bool {
+        self.untagged_lengths.is_none_or(|lengths| {
+            (lengths.iter()).any(|(tag, length)| *tag == file_tag && offset < *length)
+        })
     }
 
     pub fn encode_header(&self, header: &Header, offset: u64) -> [u8; HEADER_SIZE] {
@@ -135,7 +154,7 @@ impl RecordCodec {
         (MARKER, header)
             .serialize(&mut &mut *fields)
             .expect("the fields have a fixed size");
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        let mut hasher = blake3::Hasher::new_keyed(&self.key);
         hasher
             .update(&offset.to_le_bytes())
             .update(fields)
@@ -146,8 +165,9 @@ impl RecordCodec {
 
     fn decode_header(&self, bytes: &[u8], offset: u64, file_tag: FileTag) -> Option<Record> {
         let header = Header::deserialize(&mut bytes.strip_prefix(&MARKER)?).ok()?;
-        let is_intact = [file_tag, FileTag::ABSENT].contains(&header.file_tag)
-            && self.encode_header(&header, offset) == bytes;
+        let is_own = header.file_tag == file_tag
+            || header.file_tag == FileTag::ABSENT && self.allows_untagged_record(file_tag, offset);
+        let is_intact = is_own && self.encode_header(&header, offset) == bytes;
         is_intact.then_some(Record { offset, header })
     }
 

@@ -738,20 +738,53 @@ fn records_stay_intact_in_moved_directories() {
     assert_eq!([state.commits, state.votes], [["a"], ["b"]]);
 }
 
-/// Releases up to 0.3.0 wrote no tags, and their files must still open.
+/// Writes a block with one record without a tag, as releases up to 0.3.0 did, to the log `name`.
+fn write_untagged_block(disk: &Disk, name: &str, block_index: usize, payload: &[u8]) {
+    let offset = (block_index * BLOCK_SIZE) as u64;
+    let header = Header::for_payload(payload, super::record::FileTag::ABSENT);
+    let header = RecordCodec::new(&create_key(1)).encode_header(&header, offset);
+    let mut block = [&header[..], payload].concat();
+    block.resize(2 * BLOCK_SIZE, 0);
+    disk.open_file(name).write_all_at(&block, offset).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known issue: an untagged record passes in any log")]
-fn known_issue_untagged_block_of_a_deleted_log_passes_as_intact() {
+fn untagged_block_of_a_deleted_log_is_no_record() {
     let disk = Disk::new();
     drop(disk.open_round());
-    let header = Header::for_payload(b"a", super::record::FileTag::ABSENT);
-    let header = RecordCodec::new(&create_key(1)).encode_header(&header, 0);
-    let block = [&header[..], b"a"].concat();
-    fs::write(disk.get_path("keys/round-1/votes-0"), block).unwrap();
-    assert!(
-        disk.open_round().state.votes.is_empty(),
-        "known issue: an untagged record passes in any log"
-    );
+    write_untagged_block(&disk, "keys/round-1/votes-0", 0, b"a");
+    assert!(disk.open_round().state.votes.is_empty());
+}
+
+#[test]
+fn untagged_records_count_only_where_an_earlier_release_has_written() {
+    let (disk, names) = (Disk::new(), ["keys/owner.toml", "data/owner.toml"]);
+    let logs = ["keys/round-1/votes-0", "data/round-1/commits"];
+    let edit_owner = |name, edit: &dyn Fn(&str) -> String| {
+        let text = fs::read_to_string(disk.get_path(name)).unwrap();
+        fs::write(disk.get_path(name), edit(&text)).unwrap();
+    };
+    let run_earlier_release = |block_index, payload| {
+        for (name, log) in names.into_iter().zip(logs) {
+            edit_owner(name, &|text| text.split('[').next().unwrap().to_owned());
+            write_untagged_block(&disk, log, block_index, payload);
+        }
+    };
+    let assert_records = |expected: &[&str]| {
+        let state = disk.open_round().state;
+        assert_eq!([state.votes, state.commits], [expected, expected]);
+    };
+    drop(disk.open_round());
+    run_earlier_release(0, b"a");
+    assert_records(&["a"]);
+    (logs.iter()).for_each(|log| write_untagged_block(&disk, log, 1, b"stale"));
+    assert_records(&["a"]);
+    run_earlier_release(1, b"b");
+    assert_records(&["a", "b"]);
+    // Neither the other directory's table nor a damaged one hides a record.
+    fs::copy(disk.get_path(names[0]), disk.get_path(names[1])).unwrap();
+    edit_owner(names[0], &|text| text.replace("= 4161", "= 4061"));
+    assert_records(&["a", "b"]);
 }
 
 /// Returns a committee of round 1 whose first node has the succession key `secret`.
