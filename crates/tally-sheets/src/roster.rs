@@ -9,8 +9,8 @@ use crate::exclusion::{CARRIER_EXCLUSION, ExclusionChecker, MarkFinder};
 use crate::grid::Cell;
 use crate::header::{Header, filter_headers};
 use crate::identifiers::{
-    IdShapes, SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
-    split_tokens,
+    IdShapes, SimilarIds, UniqueColumn, check_not_comment, check_not_subtitle, check_row_count,
+    get_manifest_text, split_tokens,
 };
 use crate::ignored::{check_ignored_keys, create_ignored_error};
 use crate::sections::Sections;
@@ -128,6 +128,12 @@ pub fn read_roster_sheet(bytes: &[u8]) -> Result<RosterSheet, Errors> {
             .as_ref()
             .filter(|_| status == Some(CarrierStatus::Active))
         {
+            errors.record(check_not_comment(
+                row,
+                ID,
+                &shapes,
+                "delete it, suspend the carrier",
+            ));
             errors.record(sections.check_row(row, id, ID));
         }
         let revoked_keys = errors.record(get_revoked_keys(row)).unwrap_or_default();

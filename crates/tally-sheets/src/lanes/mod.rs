@@ -11,8 +11,8 @@ use crate::currency::Relevance;
 use crate::exclusion::{ExclusionChecker, LANE_EXCLUSION, MarkFinder};
 use crate::header::Header;
 use crate::identifiers::{
-    IdShapes, UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count,
-    get_manifest_text,
+    IdShapes, UniqueColumn, check_manifest_text, check_not_comment, check_not_subtitle,
+    check_row_count, get_manifest_text,
 };
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::sections::Sections;
@@ -142,6 +142,7 @@ pub fn read_lanes(
         if let Some(lane) = create_lane() {
             errors.record(check_max_price(row, &lane, step_count, separator));
             errors.record(check_not_split(row, &lane));
+            errors.record(check_not_comment(row, LANE, &shapes, "delete it"));
             errors.record(sections.check_row(row, &lane.id, LANE));
             errors.record(exclusions.check_cells(row, row.list_other_cells()));
             marks.add_row(row, row.list_other_cells(), |index| {

@@ -772,3 +772,29 @@ fn other_values_do_not_hide_a_column_of_answers() {
     let directions = "HEADER,In/Out\nL1,x,y,900,5,1,In\nL2,x,z,900,5,1,Out";
     assert_eq!(count_lanes(directions), Ok(2));
 }
+
+#[test]
+fn row_that_is_commented_out_is_refused() {
+    let read_ids = |first: &str, second: &str| {
+        let lanes = format!("HEADER\n{first},x,y,900,5,1\n{second},x,z,900,5,1");
+        let roster = format!("id,key,status\n{first},KEY,active\n{second},KEY,active");
+        [count_lanes(&lanes), count_carriers(&roster)]
+    };
+    for (first, second) in [
+        ("MC-1", "# MC-4"),
+        ("MC-1", "#MC-4"),
+        ("MC-1", "// MC-4"),
+        ("1001", "#1002"),
+        ("#1001", "##1002"),
+    ] {
+        for result in read_ids(first, second) {
+            assert_error_contains(result, "cell A3: the row seems to be commented out");
+        }
+    }
+    for (first, second) in [("#1001", "#1002"), ("MC-1", "#1002"), ("MC #1", "MC #2")] {
+        assert_eq!(read_ids(first, second), [Ok(2), Ok(2)], "{second}");
+    }
+    assert_eq!(count_carriers("id,key,status\n#MC-4,KEY,suspended"), Ok(1));
+    let footnote = "HEADER\nL1,x,y,900,5,1\n# Exported by the planning system";
+    assert_eq!(count_lanes(footnote), Ok(1));
+}
