@@ -37,4 +37,7 @@ Of the 559 sheets, about 20 still have an unexpected result. Most are notes such
 **No reader can find the rest.** The notes `over the pass` and `over my dead body` have one structure, and so have the subtitles `Southeast` and `Wishful thinking`. Only their meaning differs.
 Places, customers and remarks are open sets, so a list of harmless ones would refuse most ordinary sheets. The preview shows each such row as a bid.
 
+**A failed attempt** inverted the rule, so that no list of excluding words was needed. Refusing every short subtitle without a known subject failed 15 of the reader's 130 tests, and refusing every such note 19.
+Most are sheets that must be read, such as those of `notes_totals_and_repeated_headers_are_ignored` and `csv_dialects_give_the_same_offers`.
+
 **Expected failure:** `known_issue_exclusion_in_unknown_words_is_refused`.
