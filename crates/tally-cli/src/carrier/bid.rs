@@ -257,8 +257,11 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
         options,
     } = arguments.input;
     let session = Session::open(options, DefaultRound::Current, output)?;
-    let mut carrier = session.lock_carrier()?;
+    let mut carrier = session.read_carrier()?;
     let offers = read_sheet(&session, &carrier, &sheet, &sheet_options, output)?;
+    // The lock follows the question, as in `run_submit`.
+    carrier = session.lock_carrier()?;
+    check_offers(&session, &carrier, &offers)?;
     encrypt_offers(&session, &mut carrier, &offers, false, output)?;
     let preview = Preview::new(&session, &carrier, &offers);
     output.print_result(&preview, || {

@@ -10,6 +10,7 @@ use tally_protocol::api::Phase;
 use tally_protocol::{ItemKind, LaneIndex, LaneSummary, Price, Reason, Timestamp, get_wall_time};
 use tokio::time::error::Elapsed;
 
+use super::confirmed::LaneStep;
 use super::recover::{recover_items, recover_items_within};
 use super::retry::Retry;
 use super::send::{SendOptions, prove_in_parallel, send_items};
@@ -140,9 +141,18 @@ impl<'a> Claimant<'a> {
         lanes
     }
 
-    fn confirm_bids(&mut self) {
-        for lane in self.list_unconfirmed_lanes() {
-            self.carrier.book.confirm_bid(lane);
+    /// Returns each lane of [`Self::list_unconfirmed_lanes`] with the price of its bid.
+    fn list_unconfirmed_bids(&self) -> Vec<LaneStep> {
+        let lanes = self.list_unconfirmed_lanes().into_iter();
+        Vec::from_iter(lanes.map(|lane| (lane, self.carrier.book.lanes()[&lane].step())))
+    }
+
+    /// Confirms those of `bids` that the book still has.
+    fn confirm_bids(&mut self, bids: &[LaneStep]) {
+        for (lane, step) in bids {
+            if self.carrier.book.lanes().get(lane).map(SavedLane::step) == Some(*step) {
+                self.carrier.book.confirm_bid(*lane);
+            }
         }
     }
 
@@ -346,7 +356,7 @@ fn load_claimant<'a>(
         output.print_message(&format!("Warning: {message}."));
     }
     if arguments.confirm_recovered {
-        claimant.confirm_bids();
+        claimant.confirm_bids(&claimant.list_unconfirmed_bids());
     }
     let unconfirmed = claimant.list_rows(claimant.list_unconfirmed_lanes());
     let is_declared = claimant.list_undeclared_bids().is_empty() && unconfirmed.is_empty();
@@ -387,9 +397,10 @@ fn claim_round<'a>(
         return retry.run_step(may_be_running, load_claimant);
     }
 
-    let mut declined_lanes = Vec::new();
+    let (mut confirmed_bids, mut declined_bids) = (Vec::new(), Vec::new());
     retry.run_step(may_be_running, || {
         let mut claimant = load_claimant()?;
+        claimant.confirm_bids(&confirmed_bids);
         let check_step = |is_finished: bool, cause: &'static str| match is_finished
             || retry.get_remaining_time().is_zero()
             || !may_be_running()
@@ -404,16 +415,21 @@ fn claim_round<'a>(
         };
         // The question follows this device's declarations, so that it cannot make them late.
         declare_bids(&mut claimant)?;
-        let unconfirmed = claimant.list_unconfirmed_lanes();
-        if !unconfirmed.is_empty() && unconfirmed != declined_lanes {
-            let table = format_rows(&claimant.list_rows(unconfirmed.clone()));
+        let unconfirmed = claimant.list_unconfirmed_bids();
+        if !unconfirmed.is_empty() && unconfirmed != declined_bids {
+            let table = format_rows(&claimant.list_rows(claimant.list_unconfirmed_lanes()));
             let question =
                 format!("{table}\nThese bids are from another device. Are they all yours?");
+            // An unanswered question must not block other commands, which may change the book meanwhile.
+            claimant.carrier.release_lock();
             if output.ask_confirmation(&question) == Some(true) {
-                claimant.confirm_bids();
+                confirmed_bids.extend(unconfirmed);
+                claimant.carrier = session.lock_carrier()?;
+                claimant.confirm_bids(&confirmed_bids);
                 declare_bids(&mut claimant)?;
             } else {
-                declined_lanes = unconfirmed;
+                declined_bids = unconfirmed;
+                claimant.carrier = session.read_carrier()?;
             }
         }
         check_step(

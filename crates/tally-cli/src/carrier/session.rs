@@ -71,6 +71,11 @@ impl Carrier {
     pub fn is_locked(&self) -> bool {
         self.lock.is_some()
     }
+
+    /// Lets other commands change the saved bids. The book must not be saved afterwards.
+    pub fn release_lock(&mut self) {
+        self.lock = None;
+    }
 }
 
 /// Chooses and loads the round of a [`Session`].

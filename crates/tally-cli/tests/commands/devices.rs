@@ -1,6 +1,8 @@
 //! One key on several devices, one of which may be a thief's.
 
 use std::fs::File;
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -15,6 +17,7 @@ use tokio::runtime::Runtime;
 
 use crate::carrier::{list_field, open_round};
 use crate::proxy::forward_request;
+use crate::workspace::Workspace;
 
 /// Starts a proxy for the node at `api_url`, and returns its URL. If `should_omit` is set, it clears
 /// that and lists only the carrier's first submission.
@@ -124,4 +127,80 @@ fn bids_of_a_copied_key_are_shown_and_need_confirming_and_the_exchange_is_warned
     workspace.assert_output("exchange award --dry-run", 0, "Warning: winners whose key");
     let next = workspace.run_json("exchange create --lanes next.csv --close +1h --dry-run", 0);
     assert_eq!(list_field(&next["lanes"], "demand"), json!([2, 2]));
+}
+
+/// A command on a pseudoterminal that waits for a confirmation. Dropping it ends the command.
+struct Question(Child);
+
+impl Question {
+    fn start_command(workspace: &Workspace, line: &str) -> Self {
+        let script =
+            "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
+        let inner = workspace.create_command(line);
+        let mut command = Command::new("python3");
+        for (name, value) in inner.get_envs() {
+            match value {
+                Some(value) => command.env(name, value),
+                None => command.env_remove(name),
+            };
+        }
+        (command.args(["-c", script]).arg(inner.get_program()))
+            .args(inner.get_args())
+            .current_dir(inner.get_current_dir().expect("it has a directory"))
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped());
+        let mut question = Self(command.spawn().expect("python3 starts"));
+        let mut lines = BufReader::new(question.0.stdout.as_mut().expect("it is a pipe")).lines();
+        assert!(
+            lines.any(|line| line.is_ok_and(|line| line.contains("[y/N]"))),
+            "{line}"
+        );
+        question
+    }
+
+    fn send_answer(mut self, answer: &str, expected_code: i32) {
+        writeln!(self.0.stdin.as_mut().expect("it is a pipe"), "{answer}")
+            .expect("the command waits");
+        let text = std::io::read_to_string(self.0.stdout.as_mut().expect("it is a pipe"))
+            .expect("the output is UTF-8");
+        assert_eq!(
+            self.0.wait().expect("it has started").code(),
+            Some(expected_code),
+            "{text}"
+        );
+    }
+}
+
+impl Drop for Question {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn unanswered_question_blocks_no_other_command() {
+    let ids = ["A", "B", "C", "D", "E"];
+    let workspace = open_round(&ids, "--close +40s");
+    workspace.write_file("prices.csv", "lane_id,price\n007,120\n");
+    workspace.write_file("old.csv", "round_id,lane_id,price\n7,TIE,120\n");
+    workspace.keep_round_open(|| {
+        let preparation =
+            Question::start_command(&workspace, "carrier prepare old.csv --directory A");
+        for id in ids {
+            workspace.run_command(&format!("carrier submit prices.csv --directory {id}"), 0);
+        }
+        preparation.send_answer("n", 2);
+    });
+
+    let [first, second] = ["A", "B"].map(|id| {
+        let directory = format!("--directory {id}-laptop");
+        workspace.run_command(&format!("carrier restore {id}/secret.key {directory}"), 0);
+        Question::start_command(&workspace, &format!("carrier claim --wait 5m {directory}"))
+    });
+    workspace.run_command("carrier claim --confirm-recovered --directory A-laptop", 0);
+    // The other command has declared the bid meanwhile, so none is omitted.
+    first.send_answer("n", 0);
+    second.send_answer("y", 0);
+    let report = workspace.run_json("carrier claim --directory B-laptop", 0);
+    assert_eq!(report["claims"]["accepted_count"], 1);
 }
