@@ -317,13 +317,13 @@ fn resumed_transfer_uploads_only_what_is_missing() {
 /// One copy takes 0.52 s, so the uplink has no time for a third.
 #[test]
 fn stalled_upload_of_the_last_second_is_copied_only_to_a_node_that_answers() {
-    let [.., (scenario, _)] = create_scenarios(1_000, 20);
-    let scenario = Scenario {
-        start_times: vec![ms(0); 100],
-        ..scenario
-    };
-    let run = set_known_close(scenario.with_fault(Fault::Paused, 5, ms(0)), ms(1_200)).run();
-    assert_eq!(run.count_items(None), 100 * 20);
+    let [_, (proxied, _), _, (direct, _)] = create_scenarios(1_000, 20);
+    for mut scenario in [proxied, direct] {
+        scenario.start_times = vec![ms(0); 100];
+        let proxy = scenario.proxy;
+        let run = set_known_close(scenario.with_fault(Fault::Paused, 5, ms(0)), ms(1_200)).run();
+        assert_eq!(run.count_items(None), 100 * 20, "{proxy:?}");
+    }
 }
 
 /// Returns the bids that 20 carriers lose to six faulty nodes, of 1.6 s of upload with 2.9 s left.
@@ -410,6 +410,30 @@ fn larger_truncated_upload_has_as_many_accepted_bids() {
 fn truncated_upload_to_a_busy_node_loses_one_submission_of_each_request() {
     let accepted_count = count_truncated_bids(3_000, None, ms(800));
     assert!(accepted_count >= 5 * 130, "{accepted_count}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the close cuts off 32 parallel requests to a proxy")]
+fn known_issue_truncated_upload_to_a_busy_node_behind_a_proxy_loses_most_bids() {
+    let count_accepted =
+        |bid_count| count_truncated_bids(bid_count, Some(Proxy::Streaming), ms(800));
+    assert!(count_accepted(300) >= 5 * 130);
+    assert!(
+        count_accepted(3_000) >= 5 * 100,
+        "known issue: the close cuts off 32 parallel requests to a proxy"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the close cuts off more than one request to a proxy")]
+fn known_issue_truncated_upload_has_fewer_accepted_bids_behind_a_proxy() {
+    let [direct_count, proxied_count] =
+        [None, Some(Proxy::Streaming)].map(|proxy| count_truncated_bids(600, proxy, ms(0)));
+    assert!(proxied_count * 10 >= direct_count * 9, "{proxied_count}");
+    assert!(
+        proxied_count >= direct_count,
+        "known issue: the close cuts off more than one request to a proxy"
+    );
 }
 
 #[test]
