@@ -5,7 +5,7 @@ A complete such lane above the header vanished too.
 
 **Cause.** A row with the label of a total was exempt from the search for lanes in ignored rows.
 
-**Fix.** A total has no route. Such a row is an error if it has two different locations. With one, it is an error if its label has a further word, and it has a price or another lane has that location.
+**Fix.** A total has no route. Such a row is an error if it has two different locations. With one, it is an error if its label has a further word, and another lane has that location, or it is a name beside a price.
 `All`, counts and labels are no locations.
 
 **Limit.** `Total Fuels,,,900,5,1`, with no route at all, has the form of `Total rates,,,900,5,1`. It is ignored, with the warning about footnotes.

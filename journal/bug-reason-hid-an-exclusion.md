@@ -8,4 +8,6 @@ The same held for subtitles, lane sheets and rosters.
 **Fix.** The form of the verb decides. A prohibition (`do not`, `won't`, `not bidding`), an abbreviation such as `DNB`, and a leading `skip` whose object is the row exclude it whatever else the clause mentions.
 A comparison with an earlier round is about this one.
 
+**A first version** also refused `won't haul on Sundays` and `do not use fax`. After other verbs than `bid`, a subject now restricts the command unless it follows as a reason, after `no`, `too` or `this week`.
+
 **Test.** `command_excludes_its_row_whatever_its_reason_mentions`.

@@ -23,8 +23,10 @@ const TERM_WORDS: &str =
     "minimum minimums change changes notes comments limit limits restrictions volume";
 /// With one of these words, a clause is about an earlier round, a driver's conduct or some days.
 const OTHER_CONTEXT_WORDS: &str = "previously ago formerly did didn driver drivers scale gps app email emails paperwork invoice invoices holidays nights mondays tuesdays wednesdays thursdays fridays saturdays sundays";
-
+/// With one of these words, an earlier round is only a comparison: `no bid same as last week`.
 const COMPARISON_WORDS: &str = "same like again";
+/// With one of these words, `do not use` is about a way to reach a carrier.
+const CONTACT_WORDS: &str = "fax email phone cell number address app portal";
 
 /// Returns whether `text` is only a list such as `Bids and decoys`.
 pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
@@ -113,22 +115,25 @@ impl Exclusion {
     /// whatever they mention: `no driver do not bid`, `skip this week no drivers`.
     fn is_row_command(&self, words: &[&str], index: usize) -> bool {
         let (word, rest) = (words[index], &words[index + 1..]);
-        if is_prohibited(words, index) {
-            // Whatever follows these verbs is a reason, and no object.
-            return is_listed(word, self.negatable_words)
-                && (is_listed(word, "use bid bidding") || self.is_excluding_word(words, index));
-        }
-        let has_reason = || {
-            rest.first().is_some_and(|next| {
-                is_negation(next)
-                    || is_listed(next, "this these")
-                        && rest.get(1).is_some_and(|noun| is_filler(noun))
-            }) || rest.iter().any(|word| is_listed(word, "too"))
+        let has_reason = match rest {
+            [next, ..] if is_negation(next) => true,
+            [next, noun, ..] if is_listed(next, "this these") && is_filler(noun) => true,
+            _ => rest.iter().any(|word| is_listed(word, "too")),
         };
+        if is_prohibited(words, index) {
+            let rest = rest.join(" ");
+            // In `won't haul on Sundays`, the later words restrict the command.
+            let is_restricted = has_other_subject(&rest) || has_word(&rest, OTHER_CONTEXT_WORDS);
+            return is_listed(word, self.negatable_words)
+                && (is_listed(word, "bid bidding")
+                    || is_listed(word, "use") && !has_word(&rest, CONTACT_WORDS)
+                    || has_reason
+                    || self.is_excluding_word(words, index) && !is_restricted);
+        }
         is_listed(word, self.unambiguous_words)
             && self.is_excluding_word(words, index)
             && (is_listed(word, "dnb dnu")
-                || index == 0 && (is_listed(word, "withdrawn discontinued") || has_reason()))
+                || index == 0 && (is_listed(word, "withdrawn discontinued") || has_reason))
     }
 
     /// Returns whether `words` deny the row itself, with any verb: `can't do this lane`.

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use super::{AMOUNT_COLUMNS, DEMAND, MIN_PRICE, PRICE_STEP};
+use crate::currency::is_currency_word;
 use crate::grid::Cell;
 use crate::identifiers::IdShapes;
 use crate::ignored::{create_ignored_error, list_fields};
@@ -49,7 +50,12 @@ fn is_lane_with_total_label(row: Row, label: &str, known_locations: &HashSet<&st
         .is_some_and(|word| !is_total_label(word));
     match Vec::from_iter(list_locations(row))[..] {
         [origin, destination] if origin != destination => true,
-        [location, ..] => has_name && (has_price || known_locations.contains(location)),
+        [location, ..] if known_locations.contains(location) => has_name,
+        [location, ..] => {
+            let is_proper_noun =
+                location.starts_with(char::is_uppercase) && !is_currency_word(location);
+            has_name && has_price && is_proper_noun
+        }
         [] => false,
     }
 }

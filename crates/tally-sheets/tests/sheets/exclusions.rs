@@ -468,7 +468,15 @@ fn marks_or_answers_on_some_lanes_need_a_known_subject_or_an_option() {
             assert!(read_lanes(sheet.as_bytes(), 256, &options).is_ok());
         }
     }
-    for title in ["Hazmat", "Backhaul", "Incumbent", "Loads", "Temperature"] {
+    for title in [
+        "Hazmat",
+        "Backhaul",
+        "Incumbent",
+        "High value",
+        "Floor loaded",
+        "Loads",
+        "Temperature",
+    ] {
         assert_eq!(count_lanes(&create_sheet(title, ["1", "0"])), Ok(2));
     }
     assert_eq!(count_lanes(&create_sheet("Live", ["Y", "Y"])), Ok(2));
@@ -490,7 +498,15 @@ fn marks_or_answers_on_some_carriers_need_a_known_subject_or_a_status() {
         Ok(2)
     );
     assert!(read_roster("Vetted,status", ["Y,active", "N,"]).is_err());
-    for title in ["Hazmat", "SmartWay", "Owner operator", "Woman owned", "W9"] {
+    for title in [
+        "Hazmat",
+        "SmartWay",
+        "Owner operator",
+        "Woman owned",
+        "W9",
+        "C-TPAT",
+        "Quick pay",
+    ] {
         assert_eq!(read_roster(title, ["Y", "N"]), Ok(2), "{title}");
     }
 }
@@ -693,6 +709,7 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
         "lost money last time don't quote",
         "skip this week no drivers",
         "skip no reefer",
+        "don't quote this week no driver",
         "DNB no driver",
         "skip tolls too high",
         "decoy like last week",
@@ -707,6 +724,8 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
         "decoy last week",
         "did not bid last week",
         "skip last stop",
+        "won't haul on Sundays",
+        "do not quote for weekends",
         "skip the scale house",
         "do not send invoices by email",
         "disregard the old fuel surcharge",
@@ -724,6 +743,12 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
     for text in ["do not publish same as last week", "withdrawn last week"] {
         let result = count_lanes(&format!("HEADER,Notes\nL1,x,y,900,5,1,{text}"));
         assert_error_contains(result.map(|_| text), "cell G2");
+    }
+    for text in ["do not use fax", "don't use old address"] {
+        assert_eq!(
+            count_carriers(&format!("id,key,Notes\nMC-1,KEY,{text}")),
+            Ok(1)
+        );
     }
     for text in ["DNU last load stolen", "do not use driver issues"] {
         let result = count_carriers(&format!("id,key,Notes\nMC-1,KEY,{text}"));

@@ -628,6 +628,8 @@ fn lane_whose_id_starts_like_a_total_is_not_ignored() {
         "Total lanes,1,Total demand,4",
         "Total,Lanes:,1",
         "Total Reno,,,,,4",
+        "Total cost,estimated,,900,,",
+        "Total spend,USD,,900,,",
         "Total,Reno,,,,4",
         "Total demand,this week,,,,4",
         "Average,,,900,5,1",
