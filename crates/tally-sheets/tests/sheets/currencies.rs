@@ -116,3 +116,11 @@ fn amount_in_a_note_checks_the_currency_but_never_sets_it() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn known_detail_does_not_set_the_currency_of_a_lane() -> TestResult {
+    let text = format!("Rates in GBP\n{LANE_HEADER},Pallets\nL1,x,y,900,5,1,EUR");
+    let sheet = tally_sheets::read_lanes(text.as_bytes(), 256, &Default::default())?;
+    assert_eq!(sheet.lanes[0].currency, "GBP");
+    Ok(())
+}
