@@ -34,10 +34,12 @@ Bulk overloads of ten nodes on 200 kB/s, with 50 lanes for each of 30 carriers, 
 3,925 and 3,829 with a 7/3 split, and 3,876 and 3,925 with three nodes paused. Two of the nine runs with this rule sealed about 3.7 s later.
 
 **Costs.** Every node verifies one signature for each batch. Two equal groups of several submissions are stored twice.
-One node admits about a million bids in a round, and more only if all firms raise `max_origin_bytes`. A round of format 3 has no such bound on submissions.
+One node admits about a million bids in a round, and more only if all firms raise `max_origin_bytes`. A round of format 3 has no such bound on submissions, since its batches name no origin and release 0.3.0 must read them:
+`known_issue_six_peers_exceed_their_quotas_in_a_version_3_round` shows that. Nodes open no such round once one of format 4 has ended.
 
 **Tests.** `certificates_do_not_renew_an_origins_quota`, `six_peers_get_only_their_quotas_stored_whoever_relays_them`, and the five after it. The simulator's
-`MutatedMessages` has [no pace](rare-seeds.md) any more, and signs its mutations. Its scenarios scale `max_origin_bytes` to their rounds, so that it reaches the quota.
+`MutatedMessages` has [no pace](rare-seeds.md) any more, and signs three in four of its mutated batches. Its scenarios scale `max_origin_bytes` to their rounds, so that it reaches the quota.
+`unsigned_mutated_batches_do_no_harm_under_the_default_limits` signs none, and keeps the default.
 
 **Still open.** A round's blocks and ids stay in memory. The quotas bound their number, but only at tens of millions. Malicious nodes can keep the log busy with small batches, and as leaders pad
 each block to 16 kB with ids that the log ignores. `known_issue_ignored_ids_of_blocks_stay_in_memory` in `tally-replica` shows the padding.

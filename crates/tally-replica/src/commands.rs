@@ -71,7 +71,7 @@ impl Replica {
             }
             if !self
                 .mempool
-                .has_spare_quota(&self.context, self.node(), true)
+                .has_spare_quota(&self.context, self.node(), None)
             {
                 return fail(
                     ErrorCode::Overloaded,

@@ -498,8 +498,10 @@ impl Replica {
                 self.add_record(&batch);
             } else {
                 // Peers may refuse the batch of an origin near its quota, so a resend is published again.
-                let has_spare_quota =
-                    |origin| self.mempool.has_spare_quota(&self.context, origin, false);
+                let has_spare_quota = |origin| {
+                    self.mempool
+                        .has_spare_quota(&self.context, origin, batch.id().kind)
+                };
                 if batch
                     .origin()
                     .is_none_or(|origin| origin == self.context.node || has_spare_quota(origin))

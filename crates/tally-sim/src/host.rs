@@ -124,7 +124,7 @@ fn get_origin_quota(scenario: &Scenario) -> u64 {
     let is_mutating = |(_, behaviour): &(NodeId, crate::MaliciousBehaviour)| {
         *behaviour == crate::MaliciousBehaviour::MutatedMessages
     };
-    if !scenario.malicious.iter().any(is_mutating) {
+    if !scenario.signs_mutated_batches || !scenario.malicious.iter().any(is_mutating) {
         return Limits::default().max_origin_bytes;
     }
     let quotas = scenario.rounds.iter().map(|plan| {

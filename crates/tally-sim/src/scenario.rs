@@ -35,6 +35,9 @@ pub struct Scenario {
     /// Whether every element with a bid counts as hard, so that the nodes search for it together.
     /// The nodes then also exchange reports in a round of one chunk.
     pub has_shared_search: bool,
+    /// Whether nodes that mutate a batch of submissions mostly sign it as its origin. Such batches
+    /// multiply, so `max_origin_bytes` is then scaled to the rounds.
+    pub signs_mutated_batches: bool,
     /// The nodes on the portable backend. The others use the fastest of the processor.
     pub portable_nodes: NodeSet,
     /// The nodes whose policy has `allow_extension = false`.
@@ -325,6 +328,7 @@ impl Scenario {
             carrier_logged_refusals: 1,
             has_tight_limits: false,
             has_shared_search: false,
+            signs_mutated_batches: true,
             portable_nodes: (2..=node_count).step_by(2).map(NodeId).collect(),
             extension_declining_nodes: NodeSet::default(),
             grace_ms: 2_000,

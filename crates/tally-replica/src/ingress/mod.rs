@@ -388,7 +388,7 @@ impl Ingress {
                     || self.batcher.get_omission(id).is_some()
             });
             (self.admission).check_quota(context, lane_count, carrier, refused_count)?;
-            if !mempool.has_spare_quota(context, context.node, false) {
+            if !mempool.has_spare_quota(context, context.node, Some(submission.header().kind)) {
                 let message = "this node has published most of its max_origin_bytes in this round";
                 return Err(ApiError::new(ErrorCode::Overloaded, message));
             }

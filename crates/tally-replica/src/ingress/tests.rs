@@ -824,6 +824,51 @@ fn entry_node_declines_submissions_before_its_peers_would_refuse_its_batches() {
     );
 }
 
+#[test]
+fn bids_cannot_use_up_the_quota_for_declarations() {
+    let mut entry = EntryNode::start_with_origin_quota();
+    for lane in 0..ORIGIN_QUOTA_ITEMS / 4 * 3 {
+        let batch = entry.node.sign_batch(1, entry.create_lane_submission(lane));
+        entry.node.receive(2, Message::Batch(batch));
+    }
+    entry.node.replica.ledger.stage = Stage::Open(Deadline {
+        kind: ItemKind::Claim,
+        time: CLOSE_TIME,
+    });
+    entry.node.poll();
+    let mut declare = |lane| {
+        let (key, items) = (derive_carrier_key(0), [entry.create_bid(0, lane, true)]);
+        let submission =
+            Submission::sign(&entry.node.committee, &key, ItemKind::Claim, ROUND, &items).unwrap();
+        entry.send_request(Request::Submit(submission.clone()), 0);
+        let error = entry.node.responses.drain(..).find_map(Result::err);
+        let batch = entry.node.sign_batch(1, submission);
+        entry.node.receive(2, Message::Batch(batch));
+        error.map(|error| error.code)
+    };
+    assert_eq!(
+        [0, 1].map(&mut declare),
+        [None, Some(ErrorCode::Overloaded)]
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a round of format 3 has no quota for submissions")]
+fn known_issue_six_peers_exceed_their_quotas_in_a_version_3_round() {
+    let mut entry = EntryNode::start_with_origin_quota();
+    entry.node.replica.context.has_batch_origins = false;
+    for lane in 0..120 {
+        let submissions = vec![entry.create_lane_submission(lane)];
+        let batch = Arc::new(Batch::from_submissions(ItemKind::Bid, submissions));
+        entry.node.acknowledge(2..=7, batch.id());
+        entry.node.receive(2, Message::Batch(batch));
+    }
+    assert!(
+        entry.list_stored_batches().count() <= 6 * ORIGIN_QUOTA_ITEMS as usize,
+        "known issue: a round of format 3 has no quota for submissions"
+    );
+}
+
 /// Other nodes may refuse the batch in which a malicious origin gave the submission to this one.
 #[test]
 fn resend_is_published_if_its_first_origin_is_near_its_quota() {

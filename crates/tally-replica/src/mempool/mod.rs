@@ -318,10 +318,18 @@ impl Mempool {
         }
     }
 
-    /// Returns whether `origin` has used under three quarters of its quota for records, or submissions.
-    /// Peers then store its batches, also if further ones reach them first.
-    pub fn has_spare_quota(&self, context: &Context, origin: NodeId, is_record: bool) -> bool {
-        self.quotas.get_total(origin, is_record) < context.limits().max_origin_bytes / 4 * 3
+    /// Returns whether `origin` may publish more submissions of `kind`, or records if that is `None`.
+    /// Peers then store its batches, also if further ones reach them first. Bids and declarations
+    /// share a quota, so an eighth of it is reserved for the latter.
+    pub fn has_spare_quota(
+        &self,
+        context: &Context,
+        origin: NodeId,
+        kind: Option<ItemKind>,
+    ) -> bool {
+        let eighth_count = if kind == Some(ItemKind::Claim) { 7 } else { 6 };
+        self.quotas.get_total(origin, kind.is_none())
+            < context.limits().max_origin_bytes / 8 * eighth_count
     }
 
     fn store_batch(&mut self, context: &mut Context, account: Account, batch: Arc<Batch>) {

@@ -25,6 +25,7 @@ pub(crate) struct Context<'a> {
     pub(super) wall_time: Timestamp,
     pub(super) committee: &'a Committee,
     pub(super) honest_nodes: NodeSet,
+    pub(super) signs_mutated_batches: bool,
     pub(super) replica: &'a Replica,
     pub(super) files: &'a RoundFiles,
     pub(super) record: &'a RoundRecord,

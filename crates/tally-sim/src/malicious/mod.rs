@@ -167,6 +167,7 @@ impl Simulation<'_> {
             wall_time,
             committee: &self.committee,
             honest_nodes: self.scenario.get_honest_nodes(),
+            signs_mutated_batches: self.scenario.signs_mutated_batches,
             replica,
             files: host.disk.current_files(),
             record: self.checker.get_round(round),

@@ -59,7 +59,7 @@ fn mutate_message(context: &mut Context, message: Message) -> Option<Message> {
     Some(Envelope::decode(bytes.into()).ok()?.message)
 }
 
-fn sign_again(context: &Context, message: Message) -> Message {
+fn sign_again(context: &mut Context, message: Message) -> Message {
     match message {
         Message::Consensus(ConsensusMessage::Vote(vote)) => {
             Message::Consensus(ConsensusMessage::Vote(context.sign(vote.statement)))
@@ -70,12 +70,15 @@ fn sign_again(context: &Context, message: Message) -> Message {
         Message::Acknowledge(signed) => {
             Message::Acknowledge(Arc::new(context.sign(signed.statement.clone())))
         }
-        Message::Batch(batch) => Message::Batch(Arc::new(match batch.record() {
-            Some(record) => Batch::from_record(context.sign(record.statement.clone())),
-            None => {
-                context.sign_batch(Batch::parse(batch.bytes().clone()).expect("it was decoded"))
+        Message::Batch(batch) => Message::Batch(match batch.record() {
+            Some(record) => Arc::new(Batch::from_record(context.sign(record.statement.clone()))),
+            None if context.signs_mutated_batches && context.random.random_bool(0.75) => {
+                let copy = Batch::parse(batch.bytes().clone()).expect("it was decoded");
+                Arc::new(context.sign_batch(copy))
             }
-        })),
+            // The mutation may have changed the origin or its signature.
+            None => batch,
+        }),
         message => message,
     }
 }

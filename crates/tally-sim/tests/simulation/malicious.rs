@@ -62,6 +62,13 @@ define_tests! {
     mutated_and_replayed_messages_do_no_harm: MutatedMessages, is_attributed = false;
 }
 
+#[test]
+fn unsigned_mutated_batches_do_no_harm_under_the_default_limits() {
+    let mut scenario = create_scenario(MaliciousBehaviour::MutatedMessages);
+    scenario.signs_mutated_batches = false;
+    run_attack(&scenario);
+}
+
 /// Node 1 misses key generation. The result needs its share, because another node is absent and
 /// the malicious ones stop at the close.
 #[test]
