@@ -23,6 +23,6 @@ An allocator that counted live bytes by size showed five causes.
 | With all | 306 to 308 MiB, and 358 to 370 MiB |
 
 **Cost.** Page faults during such a flood, which were not measured. Fewer large queries can wait at once.
-The Merkle paths of receipts are still charged only once their response is encoded. That needs the ids of decided items, which only their carriers know.
+[Four further causes](bug-http2-tables-exceed-the-memory-budget.md) were found afterwards.
 
 **Tests.** `pending_requests_take_no_more_memory_than_they_are_charged` compares the heap with the charges. `allocator_is_told_when_clients_hold_half_of_the_budget`.

@@ -16,7 +16,7 @@ use tally_protocol::api::{
 };
 use tally_protocol::encoding::decode_versioned;
 use tally_protocol::{
-    Answer, Answers, ItemId, Reason, RoundId, SignedProposal, Submission, SubmissionError,
+    Answer, Answers, Digest, ItemId, RoundId, SignedProposal, Submission, SubmissionError,
 };
 use tally_replica::Request;
 use tokio::sync::oneshot;
@@ -33,8 +33,15 @@ use crate::responder::Responder;
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
 const MAX_QUERY_SIZE: usize = 64 << 10;
-/// The memory of one item in [`Answers`], with its entry in a refusal.
-const ANSWER_SIZE: usize = size_of::<(ItemId, Answer)>() + size_of::<(ItemId, Reason)>();
+/// The capacity of a receipt's Merkle path in a full block.
+const PATH_CAPACITY: usize = 16;
+/// The memory of one item in [`Answers`], with a path, which is larger than an entry in a refusal.
+const ANSWER_SIZE: usize = size_of::<(ItemId, Answer)>() + PATH_CAPACITY * size_of::<Digest>();
+
+fn get_answers_size(request: &Request) -> usize {
+    let (_, _, ids) = request.get_subject();
+    ids.len() * ANSWER_SIZE
+}
 
 #[derive(Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -151,8 +158,7 @@ impl Api {
         reservation: Reservation,
     ) -> HttpResult<Response> {
         // The replica can answer all waiting requests at once, before any response is charged.
-        let (_, _, ids) = request.get_subject();
-        let _answers_reservation = connection.reserve(ids.len() * ANSWER_SIZE)?;
+        let _answers_reservation = connection.reserve(get_answers_size(&request))?;
         let had_ended = self.has_ended(request.get_subject().0);
         if let Some(answers) = self.answer_for_ended_round(&request).await? {
             return Ok(encode_answers(&answers));
@@ -191,10 +197,11 @@ pub(super) async fn post_submission(
     let wait = parse_wait(wait, lag)?;
     let (mut reader, mut parts) = (BodyReader::new(connection.clone(), body), Vec::new());
     for size in parse_preceding_sizes(pipeline)? {
-        let overhead = connection.charge_request(0)?;
+        let mut overhead = connection.charge_request(0)?;
         connection.wait_until_resumed().await;
         let (bytes, reservation) = reader.read_part(size).await?;
         let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
+        overhead.grow(get_answers_size(&request))?;
         let receiver = api.queue_request(request, (Duration::ZERO, false), read_at, reservation);
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.

@@ -1,14 +1,11 @@
 //! Charges request and response bodies to their connection.
 
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use hyper::body::{Frame, SizeHint};
 use tally_protocol::api::ErrorCode;
 
 use super::{Connection, HttpError, HttpResult, Reservation};
@@ -116,33 +113,11 @@ impl BodyReader {
                 }
             };
             self.connection.record_input();
+            let entries = &mut self.connection.activity.lock().table_entries;
+            let read_count = usize::from(!self.remainder.is_empty());
+            entries.frame_count = entries.frame_count.saturating_sub(read_count);
         }
         Ok(true)
-    }
-}
-
-/// A response's body, whose reads from disk its connection pays for.
-struct ResponseBody(Arc<Connection>, Body);
-
-impl HttpBody for ResponseBody {
-    type Data = Bytes;
-    type Error = axum::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        self.0
-            .clone()
-            .run_poll(|| Pin::new(&mut self.1).poll_frame(context))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.1.is_end_stream()
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.1.size_hint()
     }
 }
 
@@ -165,8 +140,12 @@ impl Connection {
     }
 
     /// Charges each frame of `body` until it is written, and keeps `overhead` until the last is.
-    pub(super) fn charge_response(self: Arc<Self>, body: Body, overhead: Reservation) -> Body {
-        let (overhead, body) = (Arc::new(overhead), ResponseBody(self.clone(), body));
+    pub(super) fn charge_response(
+        self: Arc<Self>,
+        body: Body,
+        overhead: impl Send + Sync + 'static,
+    ) -> Body {
+        let overhead = Arc::new(overhead);
         Body::new(body.map_frame(move |frame| {
             frame.map_data(|data| {
                 // A response cannot be refused any more.
@@ -174,25 +153,5 @@ impl Connection {
                 attach_guard(data, (reservation, overhead.clone()))
             })
         }))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use futures_util::stream;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn streamed_response_has_a_connection_that_pays_for_it() {
-        let read = async {
-            Connection::get_current()
-                .map(|_| "chunk")
-                .ok_or("nobody pays")
-        };
-        let connection = Connection::with_budget(100);
-        let overhead = connection.create_empty_reservation();
-        let body = connection.charge_response(Body::from_stream(stream::once(read)), overhead);
-        assert_eq!(body.collect().await.unwrap().to_bytes(), "chunk");
     }
 }

@@ -1,6 +1,8 @@
 //! One client's connection: its share of the server's [`Table`], and when it last made progress.
 
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +11,18 @@ use rustix::time::{ClockId, clock_gettime};
 use tally_protocol::api::ErrorCode;
 use tokio::time::{Instant, sleep_until};
 
+use super::frames::TableEntries;
 use super::table::{ConnectionId, Table};
 use super::{HttpError, HttpResult};
 
 tokio::task_local! {
-    /// The connection whose handler is running.
+    /// The connection that the task serves.
     static CURRENT_CONNECTION: Arc<Connection>;
+}
+
+/// Returns the processor time that this thread has used.
+pub(super) fn get_thread_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 pub(super) struct Activity {
@@ -31,8 +39,24 @@ pub(super) struct Activity {
     pub keeps_read_buffer: bool,
     /// The socket is neither read nor written before this time.
     pub paused_until: Instant,
+    /// The processor time that the connection has been charged.
+    pub charged_work: Duration,
     /// While the socket is full: the bytes of finished streams, whose last frames may be queued.
     pub blocked_bytes: Option<usize>,
+    /// The number of those streams.
+    pub blocked_stream_count: usize,
+    pub table_entries: TableEntries,
+}
+
+impl Activity {
+    pub fn remove_streams(&mut self, count: usize) {
+        let entries = &mut self.table_entries;
+        entries.stream_count = entries.stream_count.saturating_sub(count);
+        // The frames that a handler did not read are dropped with its stream.
+        if entries.stream_count == 0 {
+            entries.frame_count = 0;
+        }
+    }
 }
 
 /// Handlers find this among a request's extensions.
@@ -57,7 +81,10 @@ impl Connection {
             unhandled_plaintext: 0,
             keeps_read_buffer: false,
             paused_until: now,
+            charged_work: Duration::ZERO,
             blocked_bytes: None,
+            blocked_stream_count: 0,
+            table_entries: TableEntries::default(),
         });
         let limited_address = table.lock().get_limited_address(id);
         Arc::new(Self {
@@ -69,14 +96,11 @@ impl Connection {
         })
     }
 
-    /// Runs `handler` with this as the result of [`Self::get_current`].
-    pub async fn run_handler<T>(self: Arc<Self>, handler: impl Future<Output = T>) -> T {
-        CURRENT_CONNECTION.scope(self, handler).await
-    }
-
-    /// Does the same for one poll of a response's body.
-    pub(super) fn run_poll<T>(self: Arc<Self>, poll: impl FnOnce() -> T) -> T {
-        CURRENT_CONNECTION.sync_scope(self, poll)
+    /// Runs `task` with this as the result of [`Self::get_current`], and charges its processor time.
+    /// That covers TLS and the frames that reach no handler, whose cost their size does not show.
+    pub async fn run_task<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
+        let mut task = pin!(CURRENT_CONNECTION.scope(self.clone(), task));
+        poll_fn(|context| self.run_charged(|| task.as_mut().poll(context))).await
     }
 
     /// Returns the connection that pays for the work of this task. A spawned task has none.
@@ -112,7 +136,12 @@ impl Connection {
     }
 
     pub(super) fn release_blocked_bytes(&self) {
-        let byte_count = self.activity.lock().blocked_bytes.take();
+        let byte_count = {
+            let mut activity = self.activity.lock();
+            let stream_count = std::mem::take(&mut activity.blocked_stream_count);
+            activity.remove_streams(stream_count);
+            activity.blocked_bytes.take()
+        };
         self.release(byte_count.unwrap_or(0));
     }
 
@@ -138,17 +167,26 @@ impl Connection {
     pub fn charge_work(&self, cost: Duration) {
         let now = Instant::now();
         let pause = self.table.lock().charge_work(self.id, cost, now);
+        let mut activity = self.activity.lock();
+        activity.charged_work += cost;
         if !pause.is_zero() {
-            self.activity.lock().paused_until = now + pause;
+            activity.paused_until = now + pause;
         }
     }
 
-    /// Runs `work`, and charges its processor time. A wait for the disk or for a core costs nothing.
+    /// Runs `work`, and charges the part of its processor time that was not charged meanwhile.
+    /// A wait for the disk or for a core costs nothing.
     pub fn run_charged<T>(&self, work: impl FnOnce() -> T) -> T {
-        let get_time =
-            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let (start, output) = (get_time(), work());
-        self.charge_work(get_time().saturating_sub(start));
+        if self.limited_address.is_none() {
+            return work();
+        }
+        let get_charged_work = || self.activity.lock().charged_work;
+        let (start, earlier_work, output) = (get_thread_time(), get_charged_work(), work());
+        let charged_work = get_charged_work() - earlier_work;
+        let cost = get_thread_time().saturating_sub(start + charged_work);
+        if !cost.is_zero() {
+            self.charge_work(cost);
+        }
         output
     }
 

@@ -2,6 +2,7 @@
 
 mod body;
 mod connection;
+mod frames;
 mod metrics;
 mod plaintext;
 mod server;

@@ -8,11 +8,14 @@ use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::Connection;
+use super::frames::FrameCounter;
 use super::socket::FIXED_BUFFER_SIZE;
 
 pub(super) struct PlaintextStream<S> {
     pub stream: S,
     pub connection: Arc<Connection>,
+    pub frames: FrameCounter,
+    pub has_reached_end: bool,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for PlaintextStream<S> {
@@ -26,6 +29,13 @@ impl<S: AsyncRead + Unpin> AsyncRead for PlaintextStream<S> {
         let start = buffer.filled().len();
         ready!(Pin::new(&mut part).poll_read(context, buffer))?;
         let byte_count = buffer.filled().len() - start;
+        // HTTP/1 drops the handler at the end of the input, so it first gets a turn to take its body.
+        if byte_count == 0 && !std::mem::replace(&mut self.has_reached_end, true) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        (self.frames.charge_frames(&buffer.filled()[start..]))
+            .map_err(|error| io::Error::other(error.0.message))?;
         let mut activity = self.connection.activity.lock();
         activity.unhandled_plaintext = activity.unhandled_plaintext.saturating_add(byte_count);
         Poll::Ready(Ok(()))

@@ -12,7 +12,7 @@ use futures_util::FutureExt;
 use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
 use hyper::{Request, Version};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
@@ -22,6 +22,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::frames::{FrameCounter, OpenStream};
 use super::plaintext::PlaintextStream;
 use super::service::REPORT_INTERVAL;
 use super::socket::{ClientSocket, FIXED_BUFFER_SIZE};
@@ -39,15 +40,29 @@ const MAX_STREAMS: u32 = 1024;
 const STREAM_WINDOW_SIZE: u32 = 4 << 20;
 const CONNECTION_WINDOW_SIZE: u32 = 16 << 20;
 const MAX_HEADER_SIZE: u32 = 16 << 10;
+/// The size of an entry in a map of header fields. A request's overhead covers `FIXED_HEADER_COUNT`.
+const HEADER_ENTRY_SIZE: usize = 128;
+const FIXED_HEADER_COUNT: usize = 24;
 /// The processor time of a connection with its handshake.
 const CONNECTION_COST: Duration = Duration::from_micros(300);
+
+/// Spawns the task of an HTTP/2 stream, which its connection pays for.
+#[derive(Clone)]
+struct StreamExecutor;
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
+    fn execute(&self, task: F) {
+        let connection = Connection::get_current().expect("a connection's task starts its streams");
+        tokio::spawn(connection.run_task(task));
+    }
+}
 
 pub(crate) struct Server {
     router: TowerToHyperService<Router>,
     tls: Option<TlsAcceptor>,
     config: ApiConfig,
     metrics: HttpMetrics,
-    builder: auto::Builder<TokioExecutor>,
+    builder: auto::Builder<StreamExecutor>,
     table: Arc<Mutex<Table>>,
 }
 
@@ -58,7 +73,7 @@ impl Server {
         config: ApiConfig,
         metrics: HttpMetrics,
     ) -> Arc<Self> {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        let mut builder = auto::Builder::new(StreamExecutor);
         builder.http1().max_buf_size(4 * MAX_HEADER_SIZE as usize);
         builder
             .http2()
@@ -95,10 +110,11 @@ impl Server {
             if let Some((connection, eviction)) = self.admit_connection(address.ip()) {
                 let server = self.clone();
                 tokio::spawn(async move {
+                    let serving = server.serve_socket(socket, &connection);
                     tokio::select! {
                         biased;
                         _ = eviction => {}
-                        () = server.serve_socket(socket, &connection) => connection.close(),
+                        () = connection.clone().run_task(serving) => connection.close(),
                     }
                     connection.release_blocked_bytes();
                     drop(permit);
@@ -165,6 +181,8 @@ impl Server {
         let stream = PlaintextStream {
             stream,
             connection: connection.clone(),
+            frames: FrameCounter::new(connection.clone()),
+            has_reached_end: false,
         };
         let mut serving = pin!(self.builder.serve_connection(TokioIo::new(stream), service));
         // The second period serves the requests that crossed the notice of the shutdown.
@@ -187,10 +205,13 @@ impl Server {
         mut request: Request<Incoming>,
         connection: Arc<Connection>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        let headers = request.headers().iter();
-        let header_size: usize = headers
+        let headers = request.headers();
+        let field_size: usize = (headers.iter())
             .map(|(name, value)| name.as_str().len() + value.len() + 64)
             .sum();
+        let entry_count = headers.capacity().max(headers.len());
+        let header_size =
+            field_size + entry_count.saturating_sub(FIXED_HEADER_COUNT) * HEADER_ENTRY_SIZE;
         let target_size = request
             .uri()
             .path_and_query()
@@ -202,14 +223,15 @@ impl Server {
         connection.record_input();
         let overhead = connection.charge_request(header_size + target_size);
         let handler = RunningHandler::start(connection.clone());
+        let stream = OpenStream(connection.clone());
         request.extensions_mut().insert(connection.clone());
-        let response = connection.clone().run_handler(self.router.call(request));
+        let response = self.router.call(request);
         async move {
             let _handler = handler;
             Ok(match overhead {
                 Ok(overhead) => response
                     .await?
-                    .map(|body| connection.charge_response(body, overhead)),
+                    .map(|body| connection.charge_response(body, (overhead, stream))),
                 // Even a refusal would hold a stream until the client reads it.
                 Err(error) => {
                     connection.close();
@@ -235,5 +257,70 @@ impl Drop for RunningHandler {
         let mut activity = self.0.activity.lock();
         activity.handler_count -= 1;
         activity.last_output = Instant::now();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Body;
+    use axum::routing::{MethodRouter, get, post};
+    use futures_util::stream;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::super::connection::get_thread_time;
+    use super::*;
+    use crate::get_crypto_provider;
+
+    async fn start_server(handler: MethodRouter) -> (SocketAddr, HttpMetrics) {
+        let (router, metrics) = (Router::new().route("/", handler), HttpMetrics::default());
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let server = Server::new(router, None, ApiConfig::default(), metrics.clone());
+        tokio::spawn(server.run(listener));
+        (address, metrics)
+    }
+
+    #[tokio::test]
+    async fn handler_gets_a_body_after_which_the_client_stops_sending() {
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        let handler = async move |body: String| _ = sender.send(body.len());
+        let (address, _) = start_server(post(handler)).await;
+        for size in (1..400_000).step_by(10_000) {
+            let head = format!("POST / HTTP/1.1\r\nhost: node\r\ncontent-length: {size}\r\n\r\n");
+            let request = head + &"x".repeat(size);
+            let mut stream = TcpStream::connect(address).await.unwrap();
+            stream.write_all(request.as_bytes()).await.unwrap();
+            stream.shutdown().await.unwrap();
+            stream.read_to_end(&mut Vec::new()).await.unwrap();
+            assert_eq!(receiver.try_recv(), Ok(size));
+        }
+    }
+
+    /// The body takes more processor time than an address may run ahead, and charges none itself.
+    async fn create_costly_response() -> Body {
+        Body::from_stream(stream::once(async {
+            let end = get_thread_time() + Duration::from_millis(300);
+            while get_thread_time() < end {}
+            let connection = Connection::get_current();
+            connection.map(|_| "chunk").ok_or("nobody pays")
+        }))
+    }
+
+    #[tokio::test]
+    async fn address_pays_for_all_work_of_its_connection_and_streams() {
+        let _ = get_crypto_provider().install_default();
+        let builders = [
+            reqwest::Client::builder().http1_only(),
+            reqwest::Client::builder().http2_prior_knowledge(),
+        ];
+        for builder in builders {
+            let (address, metrics) = start_server(get(create_costly_response)).await;
+            let url = format!("http://{address}/");
+            let builder = builder.local_address(IpAddr::from([127, 0, 0, 2]));
+            let http = builder.no_proxy().tls_certs_only([]).build().unwrap();
+            let response = http.get(url).send().await.unwrap();
+            assert_eq!(response.text().await.unwrap(), "chunk");
+            assert!(metrics.throttled_operations.get() > 0);
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Answer, ItemId, Reason, Submission};
+use tally_protocol::{Answer, Digest, ItemId, Submission};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
@@ -15,13 +15,13 @@ use crate::http::{
 };
 
 const BUDGET: usize = 8 << 20;
-/// What [`send_waiting_query`] reserves: 8 KiB, its target, three headers, and one id with its answer.
+/// What [`send_waiting_query`] reserves: 8 KiB, its target, three headers, and one id with its answer and path.
 const WAITING_QUERY_SIZE: usize = (8 << 10)
     + 35
     + (8 + 15 + 16 + 3 * 64)
     + 32
     + size_of::<(ItemId, Answer)>()
-    + size_of::<(ItemId, Reason)>();
+    + 16 * size_of::<Digest>();
 const BYTE_EVICTIONS: &str = "tally_api_evictions_total{limit=\"max_buffered_bytes\"}";
 
 async fn get_metric(nodes: &TestCommittee, name: &str) -> usize {
