@@ -651,7 +651,11 @@ impl Delivery {
     /// Returns the message of `error`.
     fn handle_error(&mut self, context: &mut Context, node: NodeId, error: ApiError) -> String {
         self.is_over_quota = error.code == ErrorCode::QuotaExceeded;
-        context.state.is_closing = error.code == ErrorCode::Closing;
+        // Repeated uploads would fill the link over which a node catches up, and only an extension
+        // makes one useful after the deadline. A query shows that.
+        let is_overdue = (context.state.deadline).is_some_and(|deadline| context.now > deadline);
+        context.state.is_closing =
+            error.code == ErrorCode::Closing || error.code == ErrorCode::Recovering && is_overdue;
         if context.state.is_closing {
             self.polled.insert(node);
             self.closing.insert(node);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_client::*;
-use tally_protocol::api::{Storage, StorageState};
+use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{Answers, Item, ItemKind, LaneIndex, NodeId, Reason, Submission};
 
 use crate::fixture::*;
@@ -206,4 +206,51 @@ fn upload_that_was_acknowledged_before_the_deadline_is_not_reported_as_late() {
         }
         assert_eq!(transfer.get_items(0)[0].verdict.reason(), Some(expected));
     }
+}
+
+/// Every node is catching up until it learns of an extension.
+#[test]
+fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
+    let committee = create_offline_committee();
+    let options = DeliveryOptions {
+        deadline: Some(Duration::ZERO),
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let submissions = vec![create_submission(&committee, 0)];
+    let (mut now, extension_time) = (Duration::from_secs(1), Duration::from_secs(15));
+    let mut transfer = Transfer::new(&committee, submissions, now, options);
+    let mut upload_times = Vec::new();
+    while upload_times.len() < 2 && transfer.next_wakeup().is_some() {
+        let commands = transfer.poll_commands(now, &health);
+        now += Duration::from_millis(10);
+        for command in commands {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let response = match request.call {
+                Call::Heartbeats => continue,
+                Call::Submit { .. } => {
+                    upload_times.push(now);
+                    Response::Error(ApiError::new(ErrorCode::Recovering, "catching up"))
+                }
+                _ => Response::Answers(Answers {
+                    items: Vec::new(),
+                    refusal: None,
+                    storage: Some(Storage {
+                        state: StorageState::Missing,
+                        batch: None,
+                        is_admitting: now >= extension_time,
+                        has_quorum: true,
+                        is_lagging: false,
+                    }),
+                    delay: None,
+                }),
+            };
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+    }
+    let expected = extension_time..extension_time + Duration::from_secs(2);
+    assert!(expected.contains(&upload_times[1]), "{upload_times:?}");
 }
