@@ -1,14 +1,16 @@
-# A bid that waited for the confirmation of its node's clock is called `late`
+# A bid that waited for the confirmation of its node's clock was called `late`
 
-**Found by** the simulator: seeds 70005804 and 70008041 fail on `1a77ee8` and `09a37a7`. Real nodes were not run.
+**Found by** the simulator: seeds 70005804 and 70008041 fail on `1a77ee8` and `41c5dbf`.
 
-**How it shows.** A timely bid reaches a node just after its start, and waits for peers to confirm the clock. The node then crashes again, or its clock steps past
-the close. The bid is lost outside the proviso of P7, but its refusal says `late` instead of `not_recorded_before_close`.
+**How it showed.** A timely bid reaches a node just after its start, and waits for peers to confirm the clock. The node then crashes again, or its clock steps past
+the close. The bid is lost outside the proviso of P7, but its refusal said `late` instead of `not_recorded_before_close`.
 
-**Cause.** `StartupQueue` notes the ids of such a submission only when it answers with an error.
+**Cause.** `StartupQueue` noted the ids of such a submission only when it answered with an error. After a step the node also answered `closing`, so the client did not ask it for the reason.
 
-**Attempt.** Calling `add_declined` in `defer_request` made both seeds pass, but 3 of the 2,000 seeds of CI then failed, so it is not applied.
-Two panicked in the checker, which does not know every noted id: the submission is not yet authenticated at that point, which is the probable reason.
-Seed 1192 violated P7, and was not traced.
+**Fix.** The node authenticates the submission and notes its ids before the wait. If it does not admit it afterwards, it answers `recovering`.
 
-**Open,** with no expected failure yet.
+**What failed.** Noting the ids without authentication also stored those of other rounds and of forged submissions.
+
+**Cost.** A second check of the signature, in the first 2 s of a run. A late bid that a slow clock takes for timely in those 2 s is refused as `not_recorded_before_close`.
+
+**Test.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` in the simulator.

@@ -247,7 +247,12 @@ impl Replica {
                     read_at: now.monotonic.saturating_sub(age),
                 };
                 let view = self.close.get_view(&self.context);
-                if let Some(request) = self.startup_queue.defer_request(&view, request) {
+                if let Some(request) = self.startup_queue.defer_request(
+                    &view,
+                    self.checkpointer.round.as_deref(),
+                    &mut self.ingress.uncounted,
+                    request,
+                ) {
                     self.handle_request(request, age);
                 }
             }
@@ -434,13 +439,13 @@ impl Replica {
             self.take_stored_batches();
             self.advance_log(reconnected);
             let view = self.close.get_view(&self.context);
-            for mut request in self.startup_queue.take_requests(
-                &mut self.context,
-                &view,
-                &mut self.ingress.uncounted,
-            ) {
+            for mut request in self.startup_queue.take_requests(&mut self.context, &view) {
                 let age = now.monotonic - request.read_at;
                 request.max_wait = request.max_wait.saturating_sub(age);
+                // The clock has moved since the arrival. `closing` would state that the request was late.
+                if (self.close.get_past_view(&self.context, age).admission).is_none() {
+                    request.decline_request(&mut self.context);
+                }
                 self.handle_request(request, age);
             }
             self.serve_clients(Ingress::publish_batches);

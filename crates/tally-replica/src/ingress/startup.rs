@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tally_protocol::Submission;
+use tally_protocol::{Submission, VerifiedRound};
 
 use super::create_unconfirmed_error;
 use super::uncounted::UncountedItems;
@@ -23,6 +23,15 @@ pub(crate) struct ClientRequest {
     pub max_wait: Duration,
     pub reports_lag: bool,
     pub read_at: Duration,
+}
+
+impl ClientRequest {
+    /// Answers with an error after which the client asks this node for the reason of a refusal.
+    pub fn decline_request(&mut self, context: &mut Context) {
+        if let Some(id) = self.id.take() {
+            context.push_action(Action::Respond(id, Err(create_unconfirmed_error())));
+        }
+    }
 }
 
 pub(crate) struct StartupQueue {
@@ -49,11 +58,17 @@ impl StartupQueue {
     pub fn defer_request(
         &mut self,
         view: &CloseView,
+        round: Option<&VerifiedRound>,
+        uncounted: &mut UncountedItems,
         request: ClientRequest,
     ) -> Option<ClientRequest> {
         if self.is_waiting(view)
-            && matches!(&request.request, Request::Submit(submission) if view.is_admitting(submission.header().kind))
+            && let Request::Submit(submission) = &request.request
+            && view.is_admitting(submission.header().kind)
+            && round.is_some_and(|round| round.authenticate(submission).is_ok())
         {
+            // A crash or a step of the clock before the wait ends must not make the items `late`.
+            uncounted.add_declined(&submission.header().item_ids);
             self.requests.push(request);
             return None;
         }
@@ -85,24 +100,15 @@ impl StartupQueue {
 
     /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
     /// answered with an error, so that its client tries another node too, and stays queued.
-    pub fn take_requests(
-        &mut self,
-        context: &mut Context,
-        view: &CloseView,
-        uncounted: &mut UncountedItems,
-    ) -> Vec<ClientRequest> {
+    pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
         if !self.is_waiting(view) {
             self.retry_declined(view);
             return std::mem::take(&mut self.requests);
         }
         for request in &mut self.requests {
             let deadline = self.ends_at.min(request.read_at + request.max_wait);
-            if let Some(id) =
-                (request.id).take_if(|_| context.poll_deadline(Timer::ClientRequest, deadline))
-            {
-                // A crash before the wait ends must not make the items `late`.
-                uncounted.add_declined(request.request.get_subject().2);
-                context.push_action(Action::Respond(id, Err(create_unconfirmed_error())));
+            if request.id.is_some() && context.poll_deadline(Timer::ClientRequest, deadline) {
+                request.decline_request(context);
             }
         }
         Vec::new()

@@ -66,7 +66,7 @@ impl UncountedItems {
         self.items.extend(lists.flatten());
     }
 
-    /// Notes items that were on time by this node's clock, and were declined because it was unconfirmed.
+    /// Notes items that were on time by this node's clock, and were deferred or declined because it was unconfirmed.
     pub fn add_declined(&mut self, ids: &[ItemId]) {
         for id in ids {
             if self.items.len() < MAX_ITEM_COUNT && self.items.insert(*id) {

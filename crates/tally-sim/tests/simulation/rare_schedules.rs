@@ -4,7 +4,7 @@
 use tally_sim::Milestone::{Checkpoint, Close, Open, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
-use crate::{end_at, run_to_result};
+use crate::{end_at, run_to_end, run_to_result};
 
 #[test]
 fn node_that_still_verifies_dealings_is_needed_for_a_weak_certificate() {
@@ -141,4 +141,23 @@ fn submission_whose_batch_was_damaged_is_admitted_again() {
             Fault::CorruptBatches(tally_protocol::NodeId(4)),
         );
     run_to_result(&scenario);
+}
+
+/// Node 4 restarts alone, so the bids of the last moment wait for peers to confirm its clock. That
+/// clock has stepped past the close when they do.
+#[test]
+fn bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late() {
+    for seed in 0..16 {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        (scenario.grace_ms, scenario.rounds[0].carrier_count) = (1_000, 24);
+        let restarts = [
+            (select_nodes([4]), Close.offset_by(-250)),
+            (select_nodes(1..=3), Close.offset_by(-100)),
+        ];
+        let step = Fault::ClockStep(select_nodes([4]), 1_500);
+        let scenario = scenario
+            .with_outage(Close.offset_by(-320), restarts)
+            .with_fault(Close.offset_by(30), FaultEnd::After(2_000), step);
+        run_to_end(&scenario);
+    }
 }
