@@ -287,21 +287,9 @@ fn exchange_cancels_a_held_round() {
     assert_archived_hold(&workspace, &close_time, "cancelled");
 }
 
-/// `create` returns when one node has the round. A node that is killed before it has stored the
-/// round and its first uptime record counts all earlier time as downtime. The second record follows both.
-fn wait_for_stored_uptime(workspace: &Workspace, node: usize) {
-    let path = workspace.get_path(&format!("data-{node}/round-1/uptime"));
-    let read_log = || fs::read(&path).unwrap_or_default();
-    for _ in 0..2 {
-        let content = read_log();
-        workspace.wait_for_status(|_| read_log() != content);
-    }
-}
-
 #[test]
 fn restarted_nodes_take_bids_and_serve_documents_without_a_quorum() {
     let (mut workspace, close_time) = open_round("--close +40s --claim-period 30s");
-    (1..=2).for_each(|node| wait_for_stored_uptime(&workspace, node));
     let lose_quorum = |workspace: &mut Workspace| {
         (3..=4).for_each(|node| workspace.stop_node(node));
         (1..=2).for_each(|node| workspace.restart_node(node));

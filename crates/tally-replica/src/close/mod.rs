@@ -197,7 +197,13 @@ impl Close {
         }
 
         let Some(set) = &mut self.set else {
-            return self.opening.update_allowance(context, has_quorum);
+            self.opening.update_allowance(context, has_quorum);
+            if let Some(terms) = terms.filter(|_| self.stored_uptimes.is_empty()) {
+                let (kind, time) = (ItemKind::Bid, terms.close_time);
+                let start = self.get_measurement_start(time);
+                (self.opening).write_start(context, Deadline { kind, time }, start);
+            }
+            return;
         };
         let silent_peers = context.peers().difference(peers.live());
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
@@ -251,13 +257,17 @@ impl Close {
         ledger.deadline().max(earlier.filter(is_usable))
     }
 
-    fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {
-        let is_first = self.set.is_none() && self.synchronized_at < deadline.time;
-        let start = match is_first {
-            true => (self.synchronized_at).min(self.opening.get_allowance_end(deadline.time)),
+    /// Returns from when the time without a set for `deadline` is downtime.
+    fn get_measurement_start(&self, deadline: Timestamp) -> Timestamp {
+        let is_first = self.set.is_none() && self.synchronized_at < deadline;
+        match is_first {
+            true => (self.synchronized_at).min(self.opening.get_allowance_end(deadline)),
             false => self.synchronized_at,
-        };
-        let mut uptime = Uptime::new(deadline, start);
+        }
+    }
+
+    fn open_set(&self, round: Option<&VerifiedRound>, deadline: Deadline) -> OpenSet {
+        let mut uptime = Uptime::new(deadline, self.get_measurement_start(deadline.time));
         let had_outage = self
             .set
             .as_ref()

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tally_protocol::Timestamp;
 
-use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION};
+use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION, MIN_WRITE_INTERVAL, Uptime};
+use crate::Deadline;
 use crate::clock::subtract_duration;
 use crate::context::Context;
 
@@ -21,6 +22,8 @@ pub(super) struct Opening {
     allowance: Duration,
     /// The monotonic time of the last update, if the node had a quorum then.
     last_quorum: Option<Duration>,
+    /// The last `start` that [`Self::write_start`] has written.
+    written_start: Timestamp,
 }
 
 impl Opening {
@@ -40,6 +43,15 @@ impl Opening {
             let timeout = Duration::from_millis(limits.key_generation_timeout_ms);
             self.allowance =
                 (self.allowance + elapsed).min(BASE_ALLOWANCE + timeout * TIMEOUT_COUNT);
+        }
+    }
+
+    /// Stores that there was no downtime for `deadline` before `start`. A node that restarts without a
+    /// record counts all earlier time as downtime, since it cannot tell when the round began.
+    pub fn write_start(&mut self, context: &mut Context, deadline: Deadline, start: Timestamp) {
+        if start >= self.written_start + MIN_WRITE_INTERVAL {
+            self.written_start = start;
+            Uptime::new(deadline, start).write_record(context);
         }
     }
 

@@ -5,16 +5,17 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{Format, ItemKind, NodeId, RecordBody, Timestamp};
 
 use super::Environment;
-use super::uptime::{FINAL_WINDOW, MAX_SHORT_INTERRUPTION, OUTAGE_WINDOW, Uptime};
+use super::uptime::{
+    FINAL_WINDOW, MAX_SHORT_INTERRUPTION, MIN_WRITE_INTERVAL, OUTAGE_WINDOW, Uptime,
+};
 use crate::clock::{find_nth_highest, get_interval, subtract_duration};
 use crate::context::Context;
 use crate::ledger::{HoldDecision, Ledger};
 use crate::peers::Peers;
-use crate::{Directory, DowntimeReport, Message, UptimeReport, Write};
+use crate::{Directory, DowntimeReport, Message, UptimeReport};
 
 /// The heartbeat intervals that two nodes may need to confirm that they hear each other.
 const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
@@ -22,9 +23,7 @@ const HANDSHAKE_INTERVAL_COUNT: u32 = 3;
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The quorum uptime that a decision gets even if the hold is shorter, so that the archive records the outage.
 const MIN_DECISION_TIMEOUT: Duration = Duration::from_secs(5);
-/// The shortest interval between two writes of the measurements. A crash loses as much of them.
-const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
-/// The same within [`FINAL_WINDOW`], where a lost second would be half an outage.
+/// Replaces [`MIN_WRITE_INTERVAL`] within [`FINAL_WINDOW`], where a lost second would be half an outage.
 const FINAL_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_WRITES_PER_PERIOD: u32 = 1_000;
 /// The interval between two [`DowntimeReport`]s. A node that takes one over counts its age as downtime.
@@ -335,7 +334,7 @@ impl OutageMonitor {
         });
         if is_outdated {
             self.last_write = Some((now, self.uptime));
-            context.write(Write::Uptime(encode_versioned(&self.uptime).into()));
+            self.uptime.write_record(context);
         }
     }
 }

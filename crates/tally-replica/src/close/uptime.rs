@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{ItemKind, Timestamp};
 
 use crate::clock::{get_interval, subtract_duration};
-use crate::{Deadline, DowntimeReport, UptimeReport};
+use crate::context::Context;
+use crate::{Deadline, DowntimeReport, UptimeReport, Write};
 
 /// Downtime counts from this long before the close of bidding.
 pub(super) const OUTAGE_WINDOW: Duration = Duration::from_secs(120);
@@ -20,6 +22,8 @@ const FINAL_WEIGHT: u32 = 5;
 /// An interruption of up to this length counts only within [`FINAL_WINDOW`], and is no outage by
 /// itself even if it spans the deadline.
 pub(super) const MAX_SHORT_INTERRUPTION: Duration = Duration::from_secs(1);
+/// The shortest interval between two writes of the measurements. A crash loses as much of them.
+pub(super) const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The measurements for one deadline. They are stored in the data directory. A lost record makes
 /// the node report more downtime and less time with a quorum, which can only delay its seal.
@@ -49,6 +53,10 @@ impl Uptime {
             uptime.mark_outage();
         }
         uptime
+    }
+
+    pub fn write_record(&self, context: &mut Context) {
+        context.write(Write::Uptime(encode_versioned(self).into()));
     }
 
     pub fn mark_outage(&mut self) {

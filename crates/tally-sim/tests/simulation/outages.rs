@@ -417,3 +417,30 @@ fn restarts_hold_the_result_only_if_they_overlap() {
     }
     assert!(is_held(0, [(1, 5), (3, 4), (6, 7)]));
 }
+
+/// The nodes are down for 2 s, long before the close. They have stored no round, or no uptime in it.
+#[test]
+fn crash_as_a_short_round_opens_causes_no_hold() {
+    let starts = [
+        Milestone::Confirmation.offset_by(0),
+        Milestone::Open.offset_by(0),
+    ];
+    for (seed, start) in (0..8).zip(starts.into_iter().cycle()) {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        let plan = &mut scenario.rounds[0];
+        (plan.bidding_period_ms, plan.outage_hold_ms) = (40_000, HOLD_MS);
+        let crash = Fault::crash(scenario.nodes());
+        let report = run_to_result(&scenario.with_fault(start, FaultEnd::After(2_000), crash));
+        assert_eq!(report.held_close_count, 0, "{seed}");
+    }
+}
+
+#[test]
+fn long_outage_from_the_opening_of_a_short_round_holds_the_result() {
+    let mut scenario = Scenario::new(1, 4, 3);
+    let plan = &mut scenario.rounds[0];
+    (plan.bidding_period_ms, plan.outage_hold_ms) = (40_000, HOLD_MS);
+    let (start, crash) = (Milestone::Open.offset_by(0), Fault::crash(scenario.nodes()));
+    let report = run_to_result(&scenario.with_fault(start, FaultEnd::After(12_000), crash));
+    assert_eq!(report.held_close_count, 1);
+}
