@@ -136,6 +136,9 @@ pub struct History {
     /// layout is the same for every format.
     #[borsh(serialize_with = "serialize_result")]
     pub result: Option<(i64, ResultSummary)>,
+    /// Whether it was read from a file, so that `result` has no `events`.
+    #[borsh(skip)]
+    pub(crate) is_from_file: bool,
     /// When a node first reported that the set is closed.
     pub closed_set_ms: Option<i64>,
     /// What the links of limited bandwidth do to each bid, by the node that receives through them.
@@ -189,6 +192,7 @@ impl History {
             manifest,
             timeline: Timeline::default(),
             result: None,
+            is_from_file: false,
             closed_set_ms: None,
             link_effects: BTreeMap::new(),
             min_heartbeat_delays_ms: BTreeMap::new(),
@@ -335,7 +339,10 @@ impl History {
 
     /// Reads the history at `path`.
     pub fn read(path: &Path) -> Result<Self> {
-        let history: Self = read_value(path, MAGIC)?;
+        let history = Self {
+            is_from_file: true,
+            ..read_value(path, MAGIC)?
+        };
         let is_consistent = history.sends.iter().all(|(_, answer)| match answer {
             Answer::Unknown => true,
             Answer::WithoutEvidence(_) => false,

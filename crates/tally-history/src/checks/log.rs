@@ -111,8 +111,9 @@ pub(super) fn check_closed_set(run: &Run, check: &mut Check) {
         }
     }
     if let Some((_, mut summary)) = run.history.result {
-        // A history that was read from a file has no `events`.
-        summary.events = (summary.events).or_else(|| summaries.first()?.1.events);
+        if run.history.is_from_file {
+            summary.events = summaries.first().and_then(|(_, first)| first.events);
+        }
         summaries.push(("the client".to_owned(), summary));
     }
     for (source, summary) in &summaries {

@@ -33,7 +33,7 @@ pub(super) struct Arrival {
     pub(super) time: Duration,
     /// The latest close that the node had to know of.
     pub(super) close_time: Option<Timestamp>,
-    /// Whether it came before the close on the node's clock, and the node did not decline it.
+    /// Whether it came before its deadline on the node's clock, and the node did not decline it.
     pub(super) is_admitted: bool,
     /// Whether the node may decline it: its disk lacks the round, or a tight quota is used up.
     pub(super) is_excused: bool,
@@ -94,8 +94,11 @@ impl Checker<'_> {
         open.handled_at = Some(now);
         if let Request::Submit(submission) = &open.request {
             let (round, status) = (submission.header().round, replica.get_status());
-            let is_admitted =
-                round == status.round && Some(host.read_clocks(now).wall) < status.close_time;
+            let deadline = match submission.header().kind {
+                ItemKind::Bid => status.close_time,
+                ItemKind::Claim => status.claim_deadline,
+            };
+            let is_admitted = round == status.round && Some(host.read_clocks(now).wall) < deadline;
             let key = (open.client_index, id);
             let arrival = Arrival {
                 node,

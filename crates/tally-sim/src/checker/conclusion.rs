@@ -165,7 +165,7 @@ impl RoundRecord {
         Ok(())
     }
 
-    fn is_counted(&self, id: &ItemId, claims: &[Claim]) -> bool {
+    pub(super) fn is_counted(&self, id: &ItemId, claims: &[Claim]) -> bool {
         let ItemFacts {
             kind,
             carrier_index,
@@ -246,6 +246,7 @@ impl Checker<'_> {
                 report.cancellation_count += 1;
             } else {
                 self.check_claims(round, clients, &claims)?;
+                self.check_timely_claims(round, clients, &claims, report)?;
                 report.result_count += 1;
                 report.withdrawn_lane_count += record.model.withdrawn_lanes.len() as u64;
                 report.counted_bid_count += record.model.counted_bids.len() as u64;

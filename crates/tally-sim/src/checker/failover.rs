@@ -2,7 +2,9 @@
 //!
 //! P7 starts at the entry node, so it excuses a bid that a client left with nodes that are cut off.
 
-use tally_history::{History, NodeState, SendRecord};
+use std::ops::RangeInclusive;
+
+use tally_history::{History, NodeState, SendRecord, Timeline};
 use tally_protocol::{NodeId, NodeSet, RoundId};
 
 use super::{Checker, require};
@@ -67,21 +69,29 @@ impl Checker<'_> {
                 && (timeline.get_states(node, &(-FAILOVER_TIMEOUT_MS..=-1)))
                     .all(|state| state == timeline.get_state(node, -1))
         };
+        nodes.iter().all(is_steady) && !self.list_timely_groups(timeline, &interval).is_empty()
+    }
+
+    /// Returns the groups of at least a blocking minority of nodes that are all connected throughout
+    /// `interval`, with little delay and clock offset.
+    pub(super) fn list_timely_groups(
+        &self,
+        timeline: &Timeline,
+        interval: &RangeInclusive<i64>,
+    ) -> Vec<NodeSet> {
+        let max_error_ms = self.scenario.grace_ms / 4;
         let is_timely = |state: NodeState| {
-            state.added_delay_ms <= self.scenario.grace_ms / 4
-                && state.clock_offset_ms.abs() <= grace_ms / 4
+            state.added_delay_ms <= max_error_ms
+                && state.clock_offset_ms.abs() <= i64::from(max_error_ms)
         };
-        let timely_nodes: NodeSet = (nodes.iter())
-            .filter(|node| timeline.get_states(*node, &interval).all(is_timely))
+        let timely_nodes: NodeSet = (self.scenario.nodes().iter())
+            .filter(|node| timeline.get_states(*node, interval).all(is_timely))
             .collect();
-        let find_peers =
-            |node: NodeId| timeline.find_connected_nodes(node, timely_nodes, &interval);
-        nodes.iter().all(is_steady)
-            && timely_nodes.iter().map(find_peers).any(|group| {
-                group.len() >= self.committee.blocking_minority()
-                    && group
-                        .iter()
-                        .all(|node| group.difference(find_peers(node)).is_empty())
-            })
+        let find_peers = |node: NodeId| timeline.find_connected_nodes(node, timely_nodes, interval);
+        let is_group = |group: &NodeSet| {
+            group.len() >= self.committee.blocking_minority()
+                && (group.iter()).all(|node| group.difference(find_peers(node)).is_empty())
+        };
+        (timely_nodes.iter().map(find_peers).filter(is_group)).collect()
     }
 }

@@ -111,7 +111,11 @@ impl Checker<'_> {
     }
 
     /// Returns the time of `milestone` in `round`, if it was reached.
-    fn get_milestone_time(&self, round: RoundId, milestone: Milestone) -> Option<Duration> {
+    pub(super) fn get_milestone_time(
+        &self,
+        round: RoundId,
+        milestone: Milestone,
+    ) -> Option<Duration> {
         self.milestones
             .get(&(get_round_index(round), milestone))
             .copied()

@@ -14,6 +14,7 @@
 
 mod answers;
 mod awards;
+mod claims;
 mod conclusion;
 mod coverage;
 mod failover;

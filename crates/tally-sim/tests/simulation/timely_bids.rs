@@ -197,6 +197,21 @@ fn data_disks_that_stall_across_the_close_hold_the_result() {
     );
 }
 
+/// The other nodes are a weak quorum. They take the bids, so no hold is needed.
+#[test]
+fn data_disks_of_a_quorum_that_stall_across_the_close_lose_no_bid() {
+    let disks = Fault::SlowDisk(select_nodes(1..=4), Directory::Data, 80_000);
+    for start_ms in [-8_000, -2_500, -500] {
+        let scenario = add_carriers(Scenario::new(12, 6, 4), 3, 8_000).with_fault(
+            Close.offset_by(start_ms),
+            FaultEnd::At(Close.offset_by(30_000)),
+            disks.clone(),
+        );
+        let report = run_to_result(&scenario);
+        assert_eq!(report.counted_bid_count, report.timely_bid_count);
+    }
+}
+
 #[test]
 fn claim_period_does_not_run_while_disks_stop_the_log() {
     let mut scenario = Scenario::new(11, 7, 5);

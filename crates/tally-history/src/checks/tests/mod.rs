@@ -505,3 +505,22 @@ fn encoded_history_has_one_layout_with_and_without_events() {
     assert_eq!(borsh::to_vec(&run.history).unwrap(), expected);
     assert_eq!(run.get_failed_names(), ["round_has_one_closed_set"]);
 }
+
+#[test]
+fn only_a_history_from_a_file_may_lack_the_events() {
+    let mut run = Fixture::new();
+    let events = Some(Digest([1; 32]));
+    for inventory in &mut run.inventories {
+        inventory.result.as_mut().unwrap().events = events;
+        for record in &mut inventory.records {
+            if let RecordContent::Result(summary) = &mut record.content {
+                summary.events = events;
+            }
+        }
+    }
+    let result = run.get_archive().result.as_mut().unwrap();
+    Arc::get_mut(result).unwrap().certificate.statement.events = events;
+    assert_eq!(run.get_failed_names(), ["round_has_one_closed_set"]);
+    run.history.is_from_file = true;
+    assert!(run.get_failed_names().is_empty());
+}
