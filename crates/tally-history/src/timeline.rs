@@ -171,7 +171,7 @@ impl Timeline {
     }
 
     /// Returns whether `node` loses no data in `interval`.
-    pub(crate) fn keeps_data(&self, node: NodeId, interval: &RangeInclusive<i64>) -> bool {
+    pub fn keeps_data(&self, node: NodeId, interval: &RangeInclusive<i64>) -> bool {
         let count_losses = |time_ms: &i64| self.get_state(node, *time_ms).data_loss_count;
         count_losses(interval.end()) <= count_losses(interval.start())
     }

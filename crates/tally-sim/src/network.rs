@@ -49,8 +49,13 @@ impl Simulation<'_> {
         self.checker
             .observe_transmission(self.queue.now(), &envelope);
         for recipient in recipients.iter() {
-            let (copy_count, extra_delay_ms) =
-                self.draw_link_faults(sender, recipient, &envelope.message);
+            let (copy_count, extra_delay_ms) = self.draw_link_faults(sender, recipient, &envelope);
+            if let Message::Heartbeat(heartbeat) = &mut envelope.message {
+                heartbeat.is_bulk_down = self.faults.iterate_active(self.scenario).any(|fault| {
+                    matches!(fault, Fault::BulkDisconnection(..))
+                        && fault.blocks_link(sender, recipient)
+                });
+            }
             for _ in 0..copy_count {
                 let mut delay = self.draw_network_delay();
                 if *extra_delay_ms.end() > 0 {
@@ -136,14 +141,18 @@ impl Simulation<'_> {
         &mut self,
         sender: NodeId,
         recipient: NodeId,
-        message: &Message,
+        envelope: &Envelope,
     ) -> (u32, RangeInclusive<u64>) {
-        let has_submissions = matches!(message, Message::Batch(batch) if batch.id().kind.is_some());
+        let has_submissions =
+            matches!(&envelope.message, Message::Batch(batch) if batch.id().kind.is_some());
         let (mut copy_count, mut min_extra_delay_ms, mut max_extra_delay_ms) = (1, 0, 0);
         for fault in self.faults.iterate_active(self.scenario) {
-            if fault.blocks_link(sender, recipient)
-                && (has_submissions || !matches!(fault, Fault::BulkPartition(_)))
-            {
+            let is_affected = match fault {
+                Fault::BulkPartition(_) => has_submissions,
+                Fault::BulkDisconnection(..) => envelope.is_bulk(),
+                _ => true,
+            };
+            if is_affected && fault.blocks_link(sender, recipient) {
                 return (0, 0..=0);
             }
             if let Fault::SlowBulkLinks(nodes, max_delay_ms) = *fault

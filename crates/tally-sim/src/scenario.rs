@@ -223,6 +223,9 @@ pub enum Fault {
     /// Only batches of submissions are dropped between the nodes and all others, as on a congested
     /// link. Votes and seals can then overtake bids.
     BulkPartition(NodeSet),
+    /// The bulk channel between each node of one set and each of the other has no connection. It
+    /// carries no record either, and the transport reports that.
+    BulkDisconnection(NodeSet, NodeSet),
     /// Batches of submissions reach the nodes later than other messages, by between half of this
     /// many milliseconds and all of them.
     SlowBulkLinks(NodeSet, u64),
@@ -288,6 +291,11 @@ impl Fault {
         match self {
             Self::Partition(nodes) | Self::BulkPartition(nodes) => {
                 nodes.contains(sender) != nodes.contains(receiver)
+            }
+            Self::BulkDisconnection(first, second) => {
+                sender != receiver
+                    && (first.contains(sender) && second.contains(receiver)
+                        || second.contains(sender) && first.contains(receiver))
             }
             Self::OneWayPartition { from, to } => from.contains(sender) && to.contains(receiver),
             _ => false,

@@ -41,6 +41,8 @@ use crate::{BatchId, Deadline, DowntimeReport, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
+/// See [`is_log_stopped`].
+const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The parts of the replica that the close depends on.
 pub(crate) struct Environment<'a> {
@@ -211,7 +213,9 @@ impl Close {
             is_serving: environment.is_serving && set.get_view(context).is_clock_confirmed,
             ..*environment
         };
-        let elapsed = (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
+        let is_counting = has_quorum && !is_log_stopped(context, environment, voters);
+        let elapsed =
+            (set.monitor).update(context, environment, is_counting, set.state.is_sealed());
         set.has_quorum = has_quorum;
         let elapsed = if set.is_drain_suspended {
             Duration::ZERO
@@ -303,6 +307,16 @@ impl Close {
             relay: Relay::default(),
         }
     }
+}
+
+/// Returns whether lost bulk connections keep `voters` from ordering batches. Peers relay around a few
+/// lost ones, so the lack of a quorum of connections alone must not stop a hold or a claim period.
+fn is_log_stopped(context: &Context, environment: &Environment, voters: NodeSet) -> bool {
+    let Environment { peers, mempool, .. } = environment;
+    let connected = voters.difference(peers.select(|heartbeat| heartbeat.is_bulk_down));
+    connected.len() + 1 < context.committee().threshold()
+        && (peers.is_isolated(context)
+            || (mempool.availability).has_overdue_batch(context, ORDERING_TIMEOUT))
 }
 
 /// Returns the view of a set of `kind` that admits no items, and collects batches until `expiry`.

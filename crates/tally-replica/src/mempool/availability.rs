@@ -211,6 +211,14 @@ impl Availability {
         entries.map(|(id, entry)| (id, entry.certificate.signers()))
     }
 
+    /// Returns whether a batch with a weak certificate has been known, and not ordered, for `timeout`.
+    pub fn has_overdue_batch(&self, context: &Context, timeout: Duration) -> bool {
+        self.unordered.iter().any(|(id, entry)| {
+            (entry.announced_at).is_some_and(|time| time + timeout <= context.now.monotonic)
+                && self.has_weak_certificate(context, id)
+        })
+    }
+
     pub fn has_orderable(&self) -> bool {
         !self.orderable.is_empty()
     }

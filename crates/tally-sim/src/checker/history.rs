@@ -70,7 +70,7 @@ impl Checker<'_> {
                 .filter(|peer| fault.blocks_link(node, *peer))
                 .collect();
             let affected_peers = match fault {
-                Fault::BulkPartition(_) => &mut state.lossy_peers,
+                Fault::BulkPartition(_) | Fault::BulkDisconnection(..) => &mut state.lossy_peers,
                 _ => &mut state.unreachable_peers,
             };
             *affected_peers = affected_peers.union(blocked_peers);

@@ -444,3 +444,52 @@ fn long_outage_from_the_opening_of_a_short_round_holds_the_result() {
     let report = run_to_result(&scenario.with_fault(start, FaultEnd::After(12_000), crash));
     assert_eq!(report.held_close_count, 1);
 }
+
+/// Returns disconnections of six nodes' bulk channels that leave no quorum: of all, and of two halves.
+fn list_bulk_outages() -> [Fault; 2] {
+    [(1..=6, 1..=6), (1..=3, 4..=6)]
+        .map(|(first, second)| Fault::BulkDisconnection(select_nodes(first), select_nodes(second)))
+}
+
+#[test]
+fn claim_period_does_not_run_while_lost_bulk_connections_stop_the_log() {
+    for fault in list_bulk_outages() {
+        let mut scenario = Scenario::new(1, 6, 4);
+        (
+            scenario.rounds[0].claim_period_ms,
+            scenario.rounds[0].carrier_count,
+        ) = (20_000, 24);
+        let scenario = scenario.with_fault(Result.offset_by(500), FaultEnd::After(40_000), fault);
+        let duration_ms = get_interval_ms(&run_to_result(&scenario), Result, Checkpoint);
+        assert!(duration_ms > 55_000, "{duration_ms}");
+    }
+}
+
+/// The exchange proposes its extension in the fault, 5 s after the close.
+#[test]
+fn hold_does_not_run_while_lost_bulk_connections_stop_the_log() {
+    for fault in list_bulk_outages() {
+        let mut scenario = crash_committee(Scenario::new(1, 6, 4), -2_000, 1_000);
+        let plan = &mut scenario.rounds[0];
+        (plan.outage_hold_ms, plan.extension_ms) = (15_000, Some((5_000, 60_000)));
+        let end = FaultEnd::At(Close.offset_by(40_000));
+        let report = run_to_result(&scenario.with_fault(Close.offset_by(4_000), end, fault));
+        assert!(get_interval_ms(&report, Close, Seal) > 60_000);
+    }
+}
+
+/// Exactly a quorum runs, and each of its nodes lacks one bulk connection. The others relay batches.
+#[test]
+fn hold_and_claim_period_end_although_no_node_has_bulk_connections_to_a_quorum() {
+    let restarts = [
+        (select_nodes(1..=4), Close.offset_by(1_000)),
+        (select_nodes(5..=6), Checkpoint.offset_by(0)),
+    ];
+    let mut scenario = Scenario::new(1, 6, 4).with_outage(Close.offset_by(-2_000), restarts);
+    scenario.rounds[0].outage_hold_ms = 10_000;
+    for [first, second] in [[1, 2], [3, 4]] {
+        let fault = Fault::BulkDisconnection(select_nodes([first]), select_nodes([second]));
+        scenario = scenario.with_fault(Close.offset_by(2_000), end_at(Checkpoint), fault);
+    }
+    assert_eq!(run_to_result(&scenario).held_close_count, 1);
+}
