@@ -812,6 +812,20 @@ fn batch_without_an_origin_needs_a_carriers_signature_and_allowance() {
 }
 
 #[test]
+fn restarted_entry_node_gives_no_carrier_a_second_allowance() {
+    let mut entry = EntryNode::start();
+    entry.send_request(Request::Submit(entry.create_lane_submission(0)), 0);
+    entry.finish_jobs();
+    let first = entry.list_stored_batches().last().unwrap();
+    assert_eq!(first.origin(), None);
+
+    let mempool = Mempool::new(&[first.id()]);
+    let batch = Batch::from_submissions(ItemKind::Bid, vec![entry.create_lane_submission(1)]);
+    let batch = mempool.assign_origin(&entry.node.replica.context, batch);
+    assert_eq!(batch.origin(), Some(NodeId(1)));
+}
+
+#[test]
 fn entry_node_declines_submissions_before_its_peers_would_refuse_its_batches() {
     let mut entry = EntryNode::start_with_origin_quota();
     for lane in 0..ORIGIN_QUOTA_ITEMS / 4 * 3 {

@@ -102,6 +102,7 @@ impl Mempool {
     pub fn new(stored: &[BatchId]) -> Self {
         Self {
             store: Store::new(stored),
+            quotas: Quotas::new(stored),
             ..Self::default()
         }
     }

@@ -107,6 +107,8 @@ pub(super) struct Quotas {
     total_bytes: BTreeMap<TotalKey, u64>,
     record_counts: BTreeMap<NodeId, u64>,
     carrier_bytes: HashMap<PublicKey, usize>,
+    /// Whether an earlier run stored submissions, which `carrier_bytes` lacks and peers have counted.
+    has_uncharged_batches: bool,
     charges: HashMap<BatchId, Charge>,
     unknown_batches: BTreeMap<NodeId, Vec<BatchId>>,
 }
@@ -116,6 +118,14 @@ fn get_cost(batch: &Batch) -> usize {
 }
 
 impl Quotas {
+    /// Starts with the `stored` batches of earlier runs.
+    pub fn new(stored: &[BatchId]) -> Self {
+        Self {
+            has_uncharged_batches: stored.iter().any(|id| id.kind.is_some()),
+            ..Self::default()
+        }
+    }
+
     /// Takes the latest totals among the `records` of earlier runs.
     pub fn load_totals(&mut self, records: &[Bytes]) {
         let decode_record = |bytes: &Bytes| decode_versioned::<TotalsRecord>(bytes).ok();
@@ -159,7 +169,8 @@ impl Quotas {
 
     /// Returns whether this node may publish `batch` at its carrier's expense.
     pub fn is_within_allowance(&self, batch: &Batch) -> bool {
-        matches!(Owner::select(batch), Owner::Carrier(key)
+        !self.has_uncharged_batches
+            && matches!(Owner::select(batch), Owner::Carrier(key)
             if self.get_carrier_total(&key) + get_cost(batch) <= CARRIER_ALLOWANCE)
     }
 
