@@ -7,10 +7,11 @@ the close. The bid is lost outside the proviso of P7, but its refusal said `late
 
 **Cause.** `StartupQueue` noted the ids of such a submission only when it answered with an error. After a step the node also answered `closing`, so the client did not ask it for the reason.
 
-**Fix.** The node authenticates the submission and notes its ids before the wait. If it does not admit it afterwards, it answers `recovering`.
+**Fix.** The node authenticates the submission and notes its ids before the wait. If its own clock then steps past the deadline, it answers `recovering`. If its peers' clocks overrule it, it forgets the ids again.
 
 **What failed.** Noting the ids without authentication also stored those of other rounds and of forged submissions.
+Keeping the ids in every case made seed 1192 fail: a bid that was late by the committee's time got the reason that only a timely one may get.
 
-**Cost.** A second check of the signature, in the first 2 s of a run. A late bid that a slow clock takes for timely in those 2 s is refused as `not_recorded_before_close`.
+**Cost.** A second check of the signature, in the first 2 s of a run. After a further restart, an overruled bid is refused as `not_recorded_before_close`.
 
-**Test.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` in the simulator.
+**Tests.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` and `waiting_bid_stays_late_if_the_clocks_of_peers_overrule_its_node` in the simulator. Real nodes were not run.

@@ -245,6 +245,7 @@ impl Replica {
                     max_wait,
                     reports_lag,
                     read_at: now.monotonic.saturating_sub(age),
+                    noted_ids: Vec::new(),
                 };
                 let view = self.close.get_view(&self.context);
                 if let Some(request) = self.startup_queue.defer_request(
@@ -442,9 +443,8 @@ impl Replica {
             for mut request in self.startup_queue.take_requests(&mut self.context, &view) {
                 let age = now.monotonic - request.read_at;
                 request.max_wait = request.max_wait.saturating_sub(age);
-                // The clock has moved since the arrival. `closing` would state that the request was late.
                 if (self.close.get_past_view(&self.context, age).admission).is_none() {
-                    request.decline_request(&mut self.context);
+                    request.handle_expiry(&mut self.context, &mut self.ingress.uncounted);
                 }
                 self.handle_request(request, age);
             }

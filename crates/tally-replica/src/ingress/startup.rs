@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tally_protocol::{Submission, VerifiedRound};
+use tally_protocol::{ItemId, Submission, VerifiedRound};
 
 use super::create_unconfirmed_error;
 use super::uncounted::UncountedItems;
@@ -23,11 +23,23 @@ pub(crate) struct ClientRequest {
     pub max_wait: Duration,
     pub reports_lag: bool,
     pub read_at: Duration,
+    /// The items that its wait has added to the [`UncountedItems`].
+    pub noted_ids: Vec<ItemId>,
 }
 
 impl ClientRequest {
+    /// Handles a submission that was on time by this node's clock, and that its wait has made late.
+    pub fn handle_expiry(&mut self, context: &mut Context, uncounted: &mut UncountedItems) {
+        let corrected_time = (context.clock).get_corrected_time(context.committee(), context.now);
+        // Unless a weak quorum's clocks are ahead, this node's has stepped, which proves nothing.
+        match corrected_time > context.now.wall {
+            true => uncounted.remove_declined(&self.noted_ids),
+            false => self.decline_request(context),
+        }
+    }
+
     /// Answers with an error after which the client asks this node for the reason of a refusal.
-    pub fn decline_request(&mut self, context: &mut Context) {
+    fn decline_request(&mut self, context: &mut Context) {
         if let Some(id) = self.id.take() {
             context.push_action(Action::Respond(id, Err(create_unconfirmed_error())));
         }
@@ -60,7 +72,7 @@ impl StartupQueue {
         view: &CloseView,
         round: Option<&VerifiedRound>,
         uncounted: &mut UncountedItems,
-        request: ClientRequest,
+        mut request: ClientRequest,
     ) -> Option<ClientRequest> {
         if self.is_waiting(view)
             && let Request::Submit(submission) = &request.request
@@ -68,7 +80,7 @@ impl StartupQueue {
             && round.is_some_and(|round| round.authenticate(submission).is_ok())
         {
             // A crash or a step of the clock before the wait ends must not make the items `late`.
-            uncounted.add_declined(&submission.header().item_ids);
+            request.noted_ids = uncounted.add_declined(&submission.header().item_ids);
             self.requests.push(request);
             return None;
         }
@@ -95,6 +107,7 @@ impl StartupQueue {
                 max_wait: Duration::ZERO,
                 reports_lag: false,
                 read_at: view.now,
+                noted_ids: Vec::new(),
             }));
     }
 

@@ -67,12 +67,17 @@ impl UncountedItems {
     }
 
     /// Notes items that were on time by this node's clock, and were deferred or declined because it was unconfirmed.
-    pub fn add_declined(&mut self, ids: &[ItemId]) {
-        for id in ids {
-            if self.items.len() < MAX_ITEM_COUNT && self.items.insert(*id) {
-                self.declined_log.push(*id);
-            }
-        }
+    /// Returns those that are new.
+    pub fn add_declined(&mut self, ids: &[ItemId]) -> Vec<ItemId> {
+        let is_new = |id: &ItemId| self.items.len() < MAX_ITEM_COUNT && self.items.insert(*id);
+        let new_ids = Vec::from_iter(ids.iter().copied().filter(is_new));
+        new_ids.iter().for_each(|id| self.declined_log.push(*id));
+        new_ids
+    }
+
+    /// Undoes [`Self::add_declined`] until the next restart, because the items were late after all.
+    pub fn remove_declined(&mut self, ids: &[ItemId]) {
+        ids.iter().for_each(|id| _ = self.items.remove(id));
     }
 
     pub fn mark_counted(&mut self, ids: &[BatchId]) {

@@ -1,6 +1,7 @@
 //! Schedules that one generated scenario in thousands had (`journal/rare-seeds.md`). The checks of
 //! every run are what catches them.
 
+use tally_protocol::NodeId;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
@@ -138,7 +139,7 @@ fn submission_whose_batch_was_damaged_is_admitted_again() {
         .with_fault(
             Close.offset_by(900),
             FaultEnd::After(100),
-            Fault::CorruptBatches(tally_protocol::NodeId(4)),
+            Fault::CorruptBatches(NodeId(4)),
         );
     run_to_result(&scenario);
 }
@@ -159,5 +160,18 @@ fn bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late() {
             .with_outage(Close.offset_by(-320), restarts)
             .with_fault(Close.offset_by(30), FaultEnd::After(2_000), step);
         run_to_end(&scenario);
+    }
+}
+
+/// A weak quorum's clocks lead, so a running node would call the last bids late. Their refusal as
+/// `not_recorded_before_close` would claim a violation of P7.
+#[test]
+fn waiting_bid_stays_late_if_the_clocks_of_peers_overrule_its_node() {
+    for seed in 0..8 {
+        let mut scenario = Scenario::new(seed, 4, 3);
+        (scenario.delay_ms, scenario.rounds[0].carrier_count) = (0..=2, 24);
+        scenario.clock_offsets_ms = (2..=4).map(|node| (NodeId(node), 300)).collect();
+        let restarts = [(scenario.nodes(), Close.offset_by(-130))];
+        run_to_end(&scenario.with_outage(Close.offset_by(-290), restarts));
     }
 }
