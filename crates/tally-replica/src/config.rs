@@ -161,7 +161,7 @@ impl Policy {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// How often a node sends heartbeats. A peer is silent after three missed ones.
+    /// How often a node sends heartbeats, clamped to 150 to 300. A peer is silent after three missed ones.
     pub heartbeat_interval_ms: u64,
     /// How long each phase of key generation waits for absent nodes.
     pub key_generation_timeout_ms: u64,
@@ -213,8 +213,9 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// A node derives its peers' timeout from its own interval, so none may have thrice another's.
     pub(crate) fn heartbeat_interval(&self) -> Duration {
-        Duration::from_millis(self.heartbeat_interval_ms.max(1))
+        Duration::from_millis(self.heartbeat_interval_ms.clamp(150, 300))
     }
 }
 

@@ -82,3 +82,26 @@ fn stalled_disk_bounds_the_unsynced_bytes() {
     }
     assert_eq!(node.writes.len(), 2);
 }
+
+#[test]
+fn nodes_with_any_two_heartbeat_intervals_stay_live_for_each_other() {
+    let start_node = |heartbeat_interval_ms| {
+        let limits = Limits {
+            heartbeat_interval_ms,
+            ..Limits::default()
+        };
+        Harness::new(limits, StoredState::default())
+    };
+    for [sender_ms, receiver_ms] in [[1_000, 150], [150, 40], [2_000, 1]] {
+        let (mut sender, mut receiver) = (start_node(sender_ms), start_node(receiver_ms));
+        for step in 0..300 {
+            sender.advance_time(10);
+            receiver.advance_time(10);
+            if (sender.sent.drain(..)).any(|message| matches!(message, Message::Heartbeat(_))) {
+                receiver.receive(2, Message::Missing(Vec::new()));
+            }
+            let statuses = receiver.replica.get_status().peers;
+            assert!(statuses[0].is_live, "{sender_ms}, {receiver_ms}, {step}");
+        }
+    }
+}
