@@ -10,6 +10,9 @@ shares. If its identity is lost too, there seemed to be no exit.
 that the absent node had published before the dealings. A node that registered its transport key and missed everything after it already opens the dealings when it returns, and the round
 then finishes. The bug needs seven nodes that are down from the start of the round, which is the end of the previous one, until the keys are final.
 
+No protocol without such a key can fix it. The running nodes have the log, 13 shares, and what the seven stored before the round. If the log and the shares gave the result, 13 nodes could decrypt.
+So a secret from before the round must open part of the log. If it is never erased, it opens the bids for ever. The committee file has only such keys, so a fix needs a new kind of key and new formats.
+
 | Option for such a node | Verdict |
 |---|---|
 | Deal to its identity or succession key | Rejected. The dealings are in the public archive, and those keys outlive the round, so the share could never be erased. Seven nodes that kept their shares and seven identities stolen years later would open every bid. |

@@ -11,3 +11,6 @@ A model found it while testing node processes, on `08fd9ab`.
 **Cost.** A disk that stalls for 2 s makes its clients ask other nodes. The first 2 s of a stall still count as quorum uptime.
 
 **Test.** `clients_leave_a_weak_quorum_of_nodes_whose_data_disks_stall`, `data_disks_that_stall_across_the_close_hold_the_result` and `claim_period_does_not_run_while_disks_stop_the_log` in the simulator.
+
+**No hold with 14 stalled disks.** The other seven hear their heartbeats, and report no outage. They take the bids, which count once the disks return, so no hold is needed.
+With 21 simulated nodes, all 79 timely bids counted in each of three runs. `data_disks_of_a_quorum_that_stall_across_the_close_lose_no_bid` checks that with six.

@@ -17,3 +17,21 @@ tally testnet replay w --faults faults.csv --output out --clients separate --ski
 
 Neither build held the result. `1a77ee8` lost more bids in each pair, and 620 to 730 of its verdicts missed the checker's limit of 12 s after the result, which `08fd9ab` does not check.
 With half the bids in 30 s, `1a77ee8` lost 0, 9 and 0 timely bids.
+
+## The search for a cause
+
+None was found, and the three pairs above do not exceed the spread between runs of one build.
+
+**Processor time.** The same faults with 16,000 bids of 1,000 carriers, once for each build under `perf record`, on a busy machine. `08fd9ab` took 270 CPU seconds and `41c5dbf` 264.
+The workers had 16,540 and 16,485 samples, and the replicas 8,473 and 8,219. Only the disk writers grew, from 757 to 1,038 of about 46,000. Neither build lost a bid.
+
+**Simulator.** `create_crowd` with 17 lanes and workers that take 3 s, summed over seeds 100 to 123, which have 57,240 bids. The faults are two paused nodes and one slow one from 5 s before the close.
+Each cell has the lost bids, the bytes sent over the payload, and the connections per client.
+
+| `api_cost_factor` | Faults | `08fd9ab` | Now |
+|---|---|---|---|
+| 130 | yes | 240; 1.55; 3.91 | 240; 1.54; 4.48 |
+| 400 | no | 6,465; 2.03; 9.14 | 992; 1.57; 4.18 |
+| 400 | yes | 8,994; 2.05; 9.23 | 2,993; 1.69; 4.99 |
+
+The simulator gives each node processors of its own, so it does not show the contention of 21 nodes and their clients on one machine.
