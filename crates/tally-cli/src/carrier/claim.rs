@@ -26,11 +26,25 @@ const UPLOAD_RESERVE: Duration = Duration::from_secs(15);
 /// After this time without the nodes' lists, or half of the time to the reserve, the saved bids are
 /// declared first. A large carrier's list can take a slow link longer than the claim period.
 const MAX_LIST_TIMEOUT: Duration = Duration::from_secs(30);
+/// With more undeclared bids, a list can spare a slow link the declarations of another device. So the
+/// lists get this fraction of the reserve, or of the time left if that is less.
+const MAX_SMALL_UPLOAD_COUNT: usize = 32;
+const LARGE_UPLOAD_DIVISOR: u32 = 8;
 
 /// Returns how long the lists may take at `now`. Without a known `deadline`, little time may be left.
-fn get_list_timeout(deadline: Option<Timestamp>, now: Timestamp) -> Duration {
-    let remaining = Duration::from_millis(deadline.map_or(0, |time| time.0.saturating_sub(now.0)));
-    MAX_LIST_TIMEOUT.min(remaining.saturating_sub(UPLOAD_RESERVE) / 2)
+fn get_list_timeout(
+    deadline: Option<Timestamp>,
+    now: Timestamp,
+    undeclared_count: usize,
+) -> Duration {
+    let remaining = deadline.map_or(UPLOAD_RESERVE, |time| {
+        Duration::from_millis(time.0.saturating_sub(now.0))
+    });
+    let min_timeout = match undeclared_count > MAX_SMALL_UPLOAD_COUNT {
+        true => remaining.min(UPLOAD_RESERVE) / LARGE_UPLOAD_DIVISOR,
+        false => Duration::ZERO,
+    };
+    (remaining.saturating_sub(UPLOAD_RESERVE) / 2).clamp(min_timeout, MAX_LIST_TIMEOUT)
 }
 
 /// Take part in the awards, by declaring every bid on a cleared lane to the exchange
@@ -329,7 +343,8 @@ fn load_claimant<'a>(
     };
     let options = &arguments.send_options;
     let timeout = if can_declare {
-        get_list_timeout(claimant.deadline, get_wall_time())
+        let undeclared_count = claimant.list_undeclared_bids().len();
+        get_list_timeout(claimant.deadline, get_wall_time(), undeclared_count)
     } else {
         Duration::MAX
     };
@@ -489,8 +504,26 @@ mod tests {
             (Some(35_000), 10),
             (Some(900_000), 30),
         ] {
-            let timeout = get_list_timeout(deadline_ms.map(Timestamp), Timestamp(0));
+            let timeout = get_list_timeout(deadline_ms.map(Timestamp), Timestamp(0), 1);
             assert_eq!(timeout, Duration::from_secs(expected_s), "{deadline_ms:?}");
+        }
+    }
+
+    #[test]
+    fn lists_precede_a_large_upload_briefly_near_the_deadline() {
+        for (deadline_ms, expected_ms) in [
+            (None, 1_875),
+            (Some(2_000), 250),
+            (Some(9_000), 1_125),
+            (Some(16_000), 1_875),
+            (Some(35_000), 10_000),
+        ] {
+            let timeout = get_list_timeout(deadline_ms.map(Timestamp), Timestamp(0), 300);
+            assert_eq!(
+                timeout,
+                Duration::from_millis(expected_ms),
+                "{deadline_ms:?}"
+            );
         }
     }
 }
