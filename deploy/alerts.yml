@@ -93,7 +93,7 @@ groups:
         expr: tally_disk_stalled == 1
         labels: { severity: critical }
         annotations:
-          summary: A write has waited over 5 s for a disk, so this node signs no receipt.
+          summary: A write or a read has waited over 5 s for a disk, so this node signs no receipt.
 
       - alert: TallySyncSlow
         expr: histogram_quantile(0.99, rate(tally_sync_seconds_bucket[5m])) > 0.25

@@ -134,7 +134,7 @@ async fn check_readiness(State(admin): State<Arc<Admin>>) -> HttpResult<&'static
 fn find_round_obstacle(status: &NodeStatus) -> Option<String> {
     let needs_share = (Phase::Bidding..=Phase::Decrypting).contains(&status.phase);
     if status.is_disk_stalled {
-        Some("a write has waited over 5 s for a disk".to_owned())
+        Some("a write or a read has waited over 5 s for a disk".to_owned())
     } else if status.is_recovering {
         Some("the node is catching up".to_owned())
     } else if status.is_resuming {

@@ -9,7 +9,7 @@ use tally_protocol::{Committee, RoundId, Signed, SigningKey};
 use tally_replica::{Batch, BatchId, BatchSource, CacheKey, Replica};
 
 use crate::responder::Responders;
-use crate::storage::{BatchIndex, Cache, Writer};
+use crate::storage::{BatchIndex, Cache, ReadTimer, Writer};
 
 const SCRUBBED_BYTES_PER_SECOND: usize = 4 << 20;
 
@@ -37,6 +37,7 @@ pub(crate) struct RoundBatches {
     pub identity: SigningKey,
     pub index: Arc<BatchIndex>,
     pub cache: Arc<Cache>,
+    pub read_timer: ReadTimer,
     /// Tells the replica of a batch that cannot be read.
     pub report_unreadable: Box<dyn Fn(BatchId) + Send + Sync>,
     pub has_ended: AtomicBool,
@@ -44,15 +45,16 @@ pub(crate) struct RoundBatches {
 
 impl BatchSource for RoundBatches {
     fn read_range(&self, id: &BatchId, range: std::ops::Range<usize>) -> Option<Vec<u8>> {
-        self.index.read_range(id, range)
+        self.read_timer
+            .time_read(|| self.index.read_range(id, range))
     }
 
     fn read_cache(&self, key: CacheKey) -> Vec<Bytes> {
-        self.cache.read(key)
+        self.read_timer.time_read(|| self.cache.read(key))
     }
 
     fn read_batch(&self, id: &BatchId) -> Option<Arc<Batch>> {
-        let batch = self.index.read_batch(id);
+        let batch = self.read_timer.time_read(|| self.index.read_batch(id));
         if batch.is_none() {
             (self.report_unreadable)(*id);
         }

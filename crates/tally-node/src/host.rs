@@ -70,6 +70,7 @@ impl Host {
             identity: self.config.identity.clone(),
             index,
             cache,
+            read_timer: self.metrics.read_timer.clone(),
             report_unreadable: Box::new(move |id| {
                 inbox.push_local(round, Event::BatchUnreadable(id))
             }),
@@ -122,7 +123,7 @@ impl Host {
         let mut current = self.start_round()?;
         let mut inputs = Vec::new();
         let mut succession = SuccessionProgress::default();
-        let (mut timeout, mut was_stalled) = (Duration::ZERO, false);
+        let (mut timeout, mut was_stalled, mut was_overdue) = (Duration::ZERO, false, false);
         loop {
             self.inbox.take_inputs(timeout, &mut inputs);
             let start = get_now();
@@ -138,6 +139,10 @@ impl Host {
             let is_stalled = !self.metrics.http.service.is_serving(Instant::now());
             if std::mem::replace(&mut was_stalled, is_stalled) != is_stalled {
                 (current.replica).handle_event(start, Event::ApiStalled(is_stalled));
+            }
+            let is_overdue = self.metrics.read_timer.is_overdue(Instant::now().into());
+            if std::mem::replace(&mut was_overdue, is_overdue) != is_overdue {
+                (current.replica).handle_event(start, Event::ReadsStalled(is_overdue));
             }
             let actions = current.replica.poll_actions(get_now());
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();

@@ -16,7 +16,7 @@ use tally_replica::Directory;
 
 use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
-use crate::storage::{DiskStatus, WriteTimer};
+use crate::storage::{DiskStatus, ReadTimer, WriteTimer};
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -34,6 +34,8 @@ pub(crate) struct Metrics {
     pub alarms: Alarms,
     /// One for each [`Directory`].
     pub write_timers: [WriteTimer; 2],
+    /// It times the reads of the current round.
+    pub read_timer: ReadTimer,
     pub http: HttpMetrics,
     pub step_seconds: Histogram,
     pub failed_handshakes: Counter,
@@ -74,6 +76,7 @@ impl Metrics {
         Self {
             alarms: Alarms::default(),
             write_timers: Default::default(),
+            read_timer: ReadTimer::default(),
             http: HttpMetrics::register(&mut registry),
             step_seconds: add!(
                 "replica_step_seconds",
@@ -231,7 +234,7 @@ fn list_node_gauges(status: &NodeStatus, threshold: usize) -> Vec<GaugeSample> {
         ),
         (
             "disk_stalled",
-            "Whether a write has waited over 5 s for a disk",
+            "Whether a write or a read has waited over 5 s for a disk",
             status.is_disk_stalled.into(),
         ),
         (

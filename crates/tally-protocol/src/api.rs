@@ -270,7 +270,7 @@ define_json! {
         /// The ended rounds whose awards were published, but are not on the node.
         #[serde(default)]
         pub missing_awards: Vec<RoundId>,
-        /// Whether a write has waited over 5 s for a disk. The node then signs no receipt.
+        /// Whether a write or a read has waited over 5 s for a disk. The node then signs no receipt.
         #[serde(default)]
         pub is_disk_stalled: bool,
         /// Whether the node has lost the key with which it would sign a successor.

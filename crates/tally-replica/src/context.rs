@@ -43,6 +43,8 @@ pub(crate) struct Context {
     pub has_batch_origins: bool,
     /// The keys of the round's carriers, once the node has its manifest.
     pub carrier_keys: std::collections::HashSet<tally_protocol::PublicKey>,
+    /// See [`Event::ReadsStalled`](crate::Event::ReadsStalled).
+    pub has_stalled_reads: bool,
     pub now: Now,
     pub clock: Clock,
     pub rng: Box<dyn CryptoRng + Send>,
@@ -70,6 +72,7 @@ impl Context {
             round,
             has_batch_origins: true,
             carrier_keys: Default::default(),
+            has_stalled_reads: false,
             now,
             clock: Clock::new(rng.next_u64(), now),
             rng,
@@ -217,6 +220,7 @@ impl Context {
 
     pub fn is_stalled(&self, directory: Directory) -> bool {
         self.now.monotonic > self.get_sync_progress_time(directory) + MAX_SYNC_TIME
+            || self.has_stalled_reads && matches!(directory, Directory::Data)
     }
 
     /// Returns whether a disk keeps this node from acknowledging or voting. One that is steadily slow does not.

@@ -153,6 +153,8 @@ pub enum Event {
     JobDone(JobOutput),
     /// The host could not read a stored batch. The replica fetches it again.
     BatchUnreadable(BatchId),
+    /// From now on, the host's reads of the data directory are stalled, or no longer are.
+    ReadsStalled(bool),
     /// From now on, the host does not, or does again, read new clients' requests promptly and have
     /// capacity for them.
     ApiStalled(bool),

@@ -230,6 +230,7 @@ impl Replica {
             } => self.context.handle_synced(directory, write_count),
             Event::JobDone(output) => self.handle_output(output.into_output()),
             Event::BatchUnreadable(id) => self.mempool.handle_unreadable(&self.context, id),
+            Event::ReadsStalled(is_stalled) => self.context.has_stalled_reads = is_stalled,
             Event::ApiStalled(is_stalled) => self.ingress.service.is_api_stalled = is_stalled,
             Event::RequestCancelled(id) => self.ingress.cancel_request(id),
             Event::Request {

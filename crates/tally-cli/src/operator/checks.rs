@@ -323,8 +323,8 @@ impl NodeReports {
         checks.push(Check::warn_about(
             "disks",
             stalled.map(|status| status.node),
-            "a write has stalled on",
-            "no write has stalled",
+            "a write or a read has stalled on",
+            "no write or read has stalled",
         ));
         checks.push(self.check_succession_keys(committee, median));
         let restoring = self

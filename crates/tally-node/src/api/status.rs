@@ -91,7 +91,8 @@ impl Api {
         status
             .ended_rounds
             .retain(|ended| ended.round < status.round);
-        status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled);
+        status.is_disk_stalled = self.metrics.write_timers.iter().any(WriteTimer::is_stalled)
+            || self.metrics.read_timer.is_stalled();
         status.lacks_succession_key = self.storage.lacks_succession_key();
         status.alarms.extend(self.metrics.alarms.list_active());
         let snapshot = Snapshot {

@@ -53,7 +53,7 @@ use self::log::Log;
 use self::owner::{DirectoryLock, Owner, lock_directory};
 use self::record::RecordCodec;
 pub use self::retention::{DiskStatus, StoredRound, get_available_bytes};
-pub(crate) use self::stalls::WriteTimer;
+pub(crate) use self::stalls::{ReadTimer, WriteTimer};
 pub use self::succession_keys::SuccessionKeys;
 use self::writer::DataStore;
 pub(crate) use self::writer::{Store, Writer, run_writer};

@@ -440,6 +440,17 @@ fn waiting_client_is_told_once_the_node_has_fewer_than_seven_peers() {
 }
 
 #[test]
+fn waiting_client_is_told_once_the_reads_of_the_node_stall() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..1);
+    assert!(entry.node.responses.is_empty());
+    (entry.node.replica).handle_event(entry.node.now, Event::ReadsStalled(true));
+    entry.node.poll();
+    let answers = entry.node.responses.pop().expect("the request is answered");
+    assert!(answers.unwrap().storage.unwrap().is_lagging);
+}
+
+#[test]
 fn submission_just_after_a_start_is_judged_by_its_arrival_once_peers_confirm_the_time() {
     // The node's own clock is 1,000 s slow.
     for (delay_ms, batch_count) in [(99, 0), (101, 1)] {

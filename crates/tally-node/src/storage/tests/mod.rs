@@ -944,6 +944,7 @@ fn own_batch_with_a_damaged_origin_signature_is_signed_again() {
         identity: create_key(1),
         index: round.batches,
         cache: round.cache,
+        read_timer: ReadTimer::default(),
         report_unreadable: Box::new(|id| panic!("{id:?} may be the last copy, so it must stay")),
         has_ended: AtomicBool::new(false),
     };
