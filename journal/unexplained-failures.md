@@ -30,7 +30,20 @@ Another model ran these on a shared machine with 32 cores and a load average of 
 | Clients converged on a resumed node | The split above, with 1,500 bids, 6 times, with pooled and with separate clients | No bid was lost. In the two runs whose uploads were counted, the resumed node got 0 of 56 and 6 of 51 first uploads after its resume. |
 | A stall after a heal | The same 6 runs | The result came 2.0 to 2.6 s after the heal. |
 
-The slow first submissions and the simulated bid that newer messages overtook were not tried again. The 123 uncounted of 200,000 one-bid submissions were [all scheduled](scale.md) within 272 ms of the close, so they were not timely.
+The first submissions that once took 4.3 and 1.9 s, at a load average of 150 to 210, did not recur: in the run below, the first took 0.3 s.
+The simulated bid that newer messages overtook came from a version of the link fault that is gone, so its seed cannot be repeated. CI's seeds still combine reordering with limited links. The 123 uncounted of 200,000 one-bid submissions were [all scheduled](scale.md) within 272 ms of the close, so they were not timely.
+
+## Two violations in a sweep of crashes during backfill
+
+A sweep kills a node, or fails one disk operation, at each step of a start with only its identity. It then gives the node 12 s to serve what its peer serves. At a load average of 130 it reported two violations, whose output was not kept.
+
+A model ran it again. At load averages of 20 to 120, about 1,060 steps had no violation. It then ran on one core beside two busy loops, and **both steps tried there failed.** Backfill has the lowest priority, so the audit of 117 kB took 58 s instead of 0.02 s.
+The node was not ready meanwhile, and answered `not_available`. In the first step it restored two of three archives in 162 s. In the second, it had everything within a second of the loops' end, and the following steps passed. No data was lost. That fits the original, but cannot prove it.
+
+## Conditions that no run had combined
+
+One run had 21 node processes, an MTU of 1,500, TLS, the default hold, 205 thin lanes, and six nodes that restarted with corrupt or torn files. Five nodes were paused and two slowed 1 s before the close. It had 30,000 bids from 1,500 separate clients, at a load average of 50 to 95.
+Every check passed, and there was no hold. 117 valid bids of the last 3 s were refused as `late`, 21 of which had time to arrive. The result took 43 s, and the test network's proxies ran out of descriptors 15 s after the close.
 
 ## Weak tests that remain
 
