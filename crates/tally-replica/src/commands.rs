@@ -60,7 +60,7 @@ impl Replica {
             (self.ledger.check_motion(motion)).map_err(|message| ApiError::new(code, message))?;
         }
         if logged.is_none() && !self.relayed_proposals.contains(&digest) {
-            if let Err(message) = self.ledger.proposals.check_capacity(motion) {
+            if let Err(message) = self.ledger.check_capacity(motion) {
                 return fail(ErrorCode::InvalidProposal, message);
             }
             if self.relayed_proposals.len() >= MAX_RELAYED_PROPOSALS {

@@ -348,6 +348,7 @@ impl Ledger {
             RecordBody::Propose(signed) => {
                 if signed.proposal.round == context.round
                     && self.check_motion(&signed.proposal.motion).is_ok()
+                    && self.check_capacity(&signed.proposal.motion).is_ok()
                     && let Some(digest) = signed.verify(context.committee())
                 {
                     self.proposals

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use tally_protocol::api::{Objection, ProposalStatus};
-use tally_protocol::{Digest, Manifest, Motion, NodeId, NodeSet, RecordBody};
+use tally_protocol::{Digest, Format, Manifest, Motion, NodeId, NodeSet, RecordBody};
 
 use super::{Ledger, Position};
 
@@ -60,24 +60,8 @@ impl Proposals {
         })
     }
 
-    /// Returns why the round considers no further proposal of the kind of `motion`.
-    pub fn check_capacity(&self, motion: &Motion) -> Result<(), &'static str> {
-        let same_kind = (self.0.iter())
-            .filter(|proposal| discriminant(&proposal.motion) == discriminant(motion));
-        let count = same_kind.clone().count();
-        let unadopted_count = same_kind.filter(|proposal| !proposal.is_adopted).count();
-        match motion {
-            Motion::WithdrawLanes { .. } if count >= MAX_WITHDRAWALS => {
-                Err("the round already has 1,000 withdrawals")
-            }
-            Motion::WithdrawLanes { .. } if unadopted_count < MAX_PROPOSALS_PER_KIND => Ok(()),
-            _ if count < MAX_PROPOSALS_PER_KIND => Ok(()),
-            _ => Err("the round already has 64 proposals of this kind"),
-        }
-    }
-
     pub(super) fn add(&mut self, digest: Digest, motion: &Motion, position: Position) {
-        if self.get(&digest).is_none() && self.check_capacity(motion).is_ok() {
+        if self.get(&digest).is_none() {
             self.0.push(ProposalState {
                 digest,
                 motion: motion.clone(),
@@ -114,6 +98,29 @@ impl Proposals {
 }
 
 impl Ledger {
+    /// Returns why the round considers no further proposal of the kind of `motion`.
+    pub fn check_capacity(&self, motion: &Motion) -> Result<(), &'static str> {
+        let same_kind = (self.proposals.0.iter())
+            .filter(|proposal| discriminant(&proposal.motion) == discriminant(motion));
+        let count = same_kind.clone().count();
+        let unadopted_count = same_kind.filter(|proposal| !proposal.is_adopted).count();
+        // Nodes of 0.3.0 count the adopted withdrawals, and apply the logs of version 3 rounds too.
+        let is_version_4 =
+            (self.terms.as_ref()).is_some_and(|terms| terms.manifest.format >= Format::V4);
+        match motion {
+            Motion::WithdrawLanes { .. } if count >= MAX_WITHDRAWALS => {
+                Err("the round already has 1,000 withdrawals")
+            }
+            Motion::WithdrawLanes { .. }
+                if is_version_4 && unadopted_count < MAX_PROPOSALS_PER_KIND =>
+            {
+                Ok(())
+            }
+            _ if count < MAX_PROPOSALS_PER_KIND => Ok(()),
+            _ => Err("the round already has 64 proposals of this kind"),
+        }
+    }
+
     pub fn get_proposal_status(&self, proposal: &ProposalState) -> ProposalStatus {
         ProposalStatus {
             is_expired: !proposal.is_adopted && self.check_motion(&proposal.motion).is_err(),

@@ -160,6 +160,27 @@ fn release_is_not_adopted_once_the_hold_has_expired() {
     }
 }
 
+/// Nodes of 0.3.0 apply the log of a version 3 round too, and ignore its 65th withdrawal.
+#[test]
+fn adopted_withdrawals_make_room_for_others_only_from_version_4() {
+    for (format, expected_count) in [(Format::V3, 64), (Format::V4, 65)] {
+        let mut round = HeldRound::new(format);
+        let terms = round.ledger.terms.as_mut().expect("the round is open");
+        Arc::make_mut(&mut terms.manifest).lanes = vec![Default::default(); 65];
+        let mut adopted_count = 0;
+        for index in 0..65 {
+            let (lanes, reason) = (vec![LaneIndex(index)], String::new());
+            let proposal = create_proposal(Motion::WithdrawLanes { lanes, reason });
+            let digest = proposal.get_digest(&round.harness.committee);
+            let signed = SignedProposal::new(&round.harness.committee, &derive_key(0), proposal);
+            round.order_records(1..=1, RecordBody::Propose(signed));
+            round.order_records(1..=14, RecordBody::Approve(digest));
+            adopted_count += usize::from(round.ledger.events.proposals.contains(&digest));
+        }
+        assert_eq!(adopted_count, expected_count, "{format:?}");
+    }
+}
+
 #[test]
 fn objections_of_one_node_take_a_bounded_part_of_the_status() {
     let mut proposals = Proposals::default();
