@@ -17,7 +17,8 @@ const REFERENCE_WORDS: &str = "last previous prev prior old former past historic
 /// After one of these words, as in `Origin market` or `Lane ref`, a word above has another meaning.
 const SUBJECT_WORDS: &str = "lane origin destination dest";
 /// With one of these words, as in `New min price`, a title may replace the one without it.
-const VERSION_WORDS: &str = "new updated revised corrected current final latest replacement v2";
+pub(crate) const VERSION_WORDS: &str =
+    "new updated revised corrected current final latest replacement v2";
 
 /// Returns the indices of the headers that can be those of a column.
 type Selector = fn(&Column, &[Header]) -> Vec<usize>;

@@ -91,7 +91,7 @@ const fn create_price_exclusion(excluding_words: &'static str) -> Exclusion {
 
 pub(crate) static LANE_EXCLUSION: Exclusion = Exclusion {
     including_words: "publish published post listed offer offered tendered bid bidding open",
-    excluding_words: "closed discontinued postponed retired",
+    excluding_words: "closed discontinued expired postponed retired",
     decisive_words: "",
     unambiguous_words: "withdrawn discontinued",
     negatable_words: "publish published publication tender tendered",

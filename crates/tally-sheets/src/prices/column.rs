@@ -10,7 +10,7 @@ use tally_protocol::{LaneIndex, Manifest};
 use super::{LANE, create_offer, has_price};
 use crate::currency::{AMOUNT_WORDS, is_currency_word};
 use crate::grid::{Cell, Content};
-use crate::header::{Header, filter_headers};
+use crate::header::{Header, VERSION_WORDS, filter_headers};
 use crate::money::{Amount, parse_amount};
 use crate::table::create_ambiguity_error;
 use crate::words::{has_word, is_listed, split_words};
@@ -31,6 +31,9 @@ const QUALIFIER_WORDS: &str =
 const ATTRIBUTE_WORDS: &str = "min max minimum maximum highest lowest floor ceiling step basis type currency date id note notes cost";
 /// A column with one of these words holds another quantity, even if its numbers fit the grids.
 const QUANTITY_WORDS: &str = "miles mileage distance weight lbs kg zip loads volume days hours";
+/// A column with one of these words, or of [`VERSION_WORDS`], may replace some of the prices.
+const CORRECTION_WORDS: &str =
+    "correction override overridden adjusted adjustment amended changed instead";
 
 /// Returns whether each word of `title` is neutral, a currency, or in one of `lists`.
 fn has_only_words(title: &str, lists: &[&str]) -> bool {
@@ -137,7 +140,9 @@ fn is_alternative(selected: &Header, other: Option<&Header>) -> bool {
     if other.has_word(ATTRIBUTE_WORDS) || other.has_word(QUANTITY_WORDS) || is_baseline {
         return false;
     }
-    !is_plain || has_price_word(&other.title) || has_only_words(&other.title, &[])
+    let is_correction = other.has_word(CORRECTION_WORDS)
+        || other.has_word(VERSION_WORDS) && !other.has_word("current");
+    !is_plain || is_correction || has_price_word(&other.title) || has_only_words(&other.title, &[])
 }
 
 fn is_on_grid(manifest: &Manifest, lane: LaneIndex, cell: &Cell) -> bool {

@@ -823,3 +823,16 @@ fn row_that_is_commented_out_is_refused() {
     let footnote = "HEADER\nL1,x,y,900,5,1\n# Exported by the planning system";
     assert_eq!(count_lanes(footnote), Ok(1));
 }
+
+#[test]
+fn lane_that_has_expired_or_takes_no_bids_is_refused() {
+    for (title, [first, second]) in [
+        ("Status", ["Open", "Expired"]),
+        ("Accepting bids", ["Y", "N"]),
+    ] {
+        let rows = format!("HEADER,{title}\nL1,x,y,900,5,1,{first}\nL2,x,z,900,5,1,{second}");
+        assert_error_contains(count_lanes(&rows), "cell G");
+    }
+    let note = "HEADER,Notes\nL1,x,y,900,5,1,contract expired in May";
+    assert_eq!(count_lanes(note), Ok(1));
+}

@@ -354,3 +354,17 @@ fn exports_round_trip_and_contain_no_formula() -> Result<(), Box<dyn std::error:
     );
     Ok(())
 }
+
+#[test]
+fn column_that_may_replace_the_price_is_ambiguous() {
+    let read_title = |title, value| {
+        count_bids(format!(
+            "lane;price;{title}\nCHI-DAL;1850;\nATL-MIA;1900;{value}"
+        ))
+    };
+    for title in ["Corrected", "Override", "Manual adjustment", "Latest"] {
+        assert_error_contains(read_title(title, "2000"), "can be the price column");
+        assert_eq!(read_title(title, "25"), Ok(2), "{title}");
+    }
+    assert_eq!(read_title("Adjusted miles", "2000"), Ok(2));
+}
