@@ -14,3 +14,6 @@ The first guess, that the node should store batches before it has the manifest, 
 **Cost.** After an extension that the client has not seen, or in a claim period that an outage has prolonged, an upload that meets a recovering node is repeated up to about a second later.
 
 **Test.** `upload_after_the_deadline_is_repeated_only_once_a_node_admits_items` in `tally-client`. The seed passes on `41c5dbf` with only this fix.
+Later changes have shifted that seed, and no simulated scenario or run of node processes repeats it.
+
+**Limit.** Only the client changed. Clients of earlier releases can still fill such a link, which P7 counts as delay.

@@ -50,5 +50,7 @@ Every check passed, and there was no hold. 117 valid bids of the last 3 s were r
 - Tests on node processes race real deadlines of 30 to 40 s. The one with 8 s now has 40 s.
 - `node_that_imports_from_lying_peers_is_needed_for_the_result` needs a lie in only 8 of its 16 seeds. It is deterministic, and was left as it is.
 - On processes, P7 is not checked for the last bids, and SIGKILL hides a missing sync. Unit tests now make each log's sync fail, and a scenario in CI gives `outage_holds_the_result` a case.
-- No check applies P7 to declarations. One was written for the simulator: it had 2,250 cases and no violation in 2,000 seeds, but was not run on the latest code, and is not included.
+- Only the simulator applies P7 to declarations. That check had 38,131 cases and no violation in 2,000 seeds.
+- In seed 70001514 on `1a77ee8`, five verdicts came 12.25 s after the result, against a limit of 12 s. It was not traced, and the seed passes from `41c5dbf` on.
+  Seed 70007219 of that run was the checker's fault: its check of failover gave a client no time after an extension.
 - No run at full load had an MTU of 1,500, the default hold or malicious nodes. Windows and the oldest supported browsers were never run.

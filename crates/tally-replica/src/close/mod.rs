@@ -187,7 +187,8 @@ impl Close {
         // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
         let has_quorum = environment.is_ready
             && !context.has_stalled_directory()
-            && voters.intersection(context.get_fresh_peers()).len() + 1 >= committee.threshold();
+            && voters.intersection(context.get_fresh_peers()).len() + 1 >= committee.threshold()
+            && !is_log_stopped(context, environment, voters);
         let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
         self.is_synchronized =
             has_quorum && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
@@ -213,9 +214,7 @@ impl Close {
             is_serving: environment.is_serving && set.get_view(context).is_clock_confirmed,
             ..*environment
         };
-        let is_counting = has_quorum && !is_log_stopped(context, environment, voters);
-        let elapsed =
-            (set.monitor).update(context, environment, is_counting, set.state.is_sealed());
+        let elapsed = (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
         set.has_quorum = has_quorum;
         let elapsed = if set.is_drain_suspended {
             Duration::ZERO
@@ -310,13 +309,14 @@ impl Close {
 }
 
 /// Returns whether lost bulk connections keep `voters` from ordering batches. Peers relay around a few
-/// lost ones, so the lack of a quorum of connections alone must not stop a hold or a claim period.
+/// lost ones, so the lack of a quorum of connections alone must not stop the close.
 fn is_log_stopped(context: &Context, environment: &Environment, voters: NodeSet) -> bool {
     let Environment { peers, mempool, .. } = environment;
     let connected = voters.difference(peers.select(|heartbeat| heartbeat.is_bulk_down));
+    let running = voters.union(context.node.into());
     connected.len() + 1 < context.committee().threshold()
         && (peers.is_isolated(context)
-            || (mempool.availability).has_overdue_batch(context, ORDERING_TIMEOUT))
+            || (mempool.availability).has_overdue_batch(context, running, ORDERING_TIMEOUT))
 }
 
 /// Returns the view of a set of `kind` that admits no items, and collects batches until `expiry`.

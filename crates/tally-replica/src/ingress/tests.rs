@@ -475,6 +475,22 @@ fn submission_just_after_a_start_is_admitted_after_a_slow_confirmation_unless_it
     }
 }
 
+/// The node's own clock is 1,000 s slow.
+#[test]
+#[should_panic(expected = "known issue: a restarted node takes a late bid for a timely one")]
+fn known_issue_restart_changes_the_reason_for_a_late_bid() {
+    let mut entry = EntryNode::start_unconfirmed();
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    let id = submission.header().item_ids[0];
+    entry.send_request(Request::Submit(submission), 0);
+    entry.receive_heartbeats(2..=14, CLOSE_TIME + Duration::from_millis(100));
+    assert!(!entry.node.replica.ingress.uncounted.contains(&id));
+    assert!(
+        !entry.node.restart().replica.ingress.uncounted.contains(&id),
+        "known issue: a restarted node takes a late bid for a timely one"
+    );
+}
+
 #[test]
 fn node_that_has_heard_too_few_clocks_declines_submissions() {
     let mut entry = EntryNode::start_unconfirmed();

@@ -211,11 +211,12 @@ impl Availability {
         entries.map(|(id, entry)| (id, entry.certificate.signers()))
     }
 
-    /// Returns whether a batch with a weak certificate has been known, and not ordered, for `timeout`.
-    pub fn has_overdue_batch(&self, context: &Context, timeout: Duration) -> bool {
-        self.unordered.iter().any(|(id, entry)| {
+    /// Returns whether a batch that a weak quorum of `nodes` holds has been known, and not ordered, for `timeout`.
+    pub fn has_overdue_batch(&self, context: &Context, nodes: NodeSet, timeout: Duration) -> bool {
+        self.unordered.values().any(|entry| {
+            let holders = entry.certificate.signers().intersection(nodes);
             (entry.announced_at).is_some_and(|time| time + timeout <= context.now.monotonic)
-                && self.has_weak_certificate(context, id)
+                && holders.len() >= context.committee().weak_quorum()
         })
     }
 

@@ -478,6 +478,15 @@ fn hold_does_not_run_while_lost_bulk_connections_stop_the_log() {
     }
 }
 
+#[test]
+fn extension_that_is_pending_through_a_split_of_the_bulk_connections_is_adopted() {
+    let ([_, split], mut scenario) = (list_bulk_outages(), Scenario::new(1, 6, 4));
+    scenario.rounds[0].extension_ms = Some((-3_000, 40_000));
+    let end = FaultEnd::At(Close.offset_by(15_000));
+    let report = run_to_result(&scenario.with_fault(Close.offset_by(-5_000), end, split));
+    assert!(get_interval_ms(&report, Close, Seal) > 40_000);
+}
+
 /// Exactly a quorum runs, and each of its nodes lacks one bulk connection. The others relay batches.
 #[test]
 fn hold_and_claim_period_end_although_no_node_has_bulk_connections_to_a_quorum() {

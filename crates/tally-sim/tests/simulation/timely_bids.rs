@@ -312,3 +312,12 @@ fn known_issue_undetected_bulk_stall_keeps_clients() {
         }
     }
 }
+
+#[test]
+fn claims_that_are_admitted_without_a_quorum_are_counted() {
+    let mut scenario = Scenario::new(1, 6, 4);
+    scenario.rounds[0].carrier_count = 24;
+    let split = Fault::Partition(select_nodes(1..=3));
+    let scenario = scenario.with_fault(Result.offset_by(500), FaultEnd::After(8_000), split);
+    assert!(run_to_result(&scenario).case_counts["admitted_claim_is_counted"] > 0);
+}
