@@ -8,6 +8,6 @@
 | `withdraw-lane` for a round that was cancelled before its creation | It waited for terms that never exist | It reports the cancellation |
 
 **Limits.** Without the archive, a withdrawal counts as adopted if all of its lanes are withdrawn, although another proposal may have done that.
-Nothing but the archive says whether a release or the hold's expiry came first, so that repeat still exits with 3 and says why.
+Nothing but the archive says whether a release or the hold's expiry came first, so that repeat still exits with 3 and says why: `known_issue_repeated_release_stays_unknown_after_retention`. A fix would need a further stored document.
 
 **Tests.** `repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round`, `amendments_of_a_cancelled_round_fail_without_its_manifest_or_its_archive`.

@@ -19,7 +19,13 @@ which they can only refuse (`text_box_never_sets_the_currency_of_a_lane`). The c
 
 The same tester's other finds led to the rules for [unknown words](bug-exclusions-in-unknown-words.md) and [ambiguous separators](bug-ambiguous-separators-were-guessed.md).
 
-**Not covered:** a column that is narrower than the default, a rounding rule in an `x14` extension, and carriers or lanes on a worksheet without the header.
+**Fixed later,** after a model's reading:
+
+| Sheet | Now an error if | Test |
+|---|---|---|
+| A `General` number in a narrow column | The width hides some of its cents. The reader assumes the default font. | `digits_that_an_extension_or_a_narrow_column_hides_are_refused` |
+| A rounding rule in an `x14` extension | The rule can hide a digit | The same |
+| Lanes or carriers on a worksheet without the header | It shares no id with the table, and its name does not set it aside | `lanes_or_carriers_on_a_worksheet_without_the_header_are_refused` |
 
 Tests: `priced_row_that_is_marked_as_a_decoy_is_refused`, `rate_per_mile_is_not_read_as_thousands`, `digits_that_a_rule_or_the_width_can_hide_are_refused`,
 `other_worksheet_or_text_box_cannot_hide_a_price_or_a_currency`, `exclusion_can_name_only_a_period_or_start_with_its_source`, `row_with_a_point_for_its_delimiter_is_refused`.

@@ -8,4 +8,6 @@ In the other direction, a data frame's export of two rows was refused for its in
 **Fix.** The reader counts every kind of value. A column with both answers divides the rows unless most of its values are something else. One answer alone does so only among blanks,
 since `N` is also a direction and `OK` a state. A 0 in the untitled cell A2 is an index.
 
+Another model found that `No - no driver`, `Pass`, an `x` beside ticks, and a `1` among blanks still passed, and that `M`, `T`, `F` and `OK` under `State` were refused. Those are corrected.
+
 **Test.** `other_values_do_not_hide_a_column_of_answers`.

@@ -9,5 +9,6 @@ The same held for subtitles, lane sheets and rosters.
 A comparison with an earlier round is about this one.
 
 **A first version** also refused `won't haul on Sundays` and `do not use fax`. After other verbs than `bid`, a subject now restricts the command unless it follows as a reason, after `no`, `too` or `this week`.
+Another model then got `no driver no bid`, `please skip no driver` and `since no driver do not bid` accepted as bids, and saw needless errors such as for `they don't use factoring`. Those are corrected, but notes are free text, and each tester has found further wordings.
 
 **Test.** `command_excludes_its_row_whatever_its_reason_mentions`.

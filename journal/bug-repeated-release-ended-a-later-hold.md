@@ -9,6 +9,6 @@ which nobody had decided.
 
 **Not taken.** Refusing `--round` in every extended round would break programs that release a first hold after an ordinary extension.
 
-**Limit.** A first command whose proposal never reached the log has left no trace, so the next one counts as the first.
+**Limit.** A first command whose proposal never reached the log has left no trace, so the next one counts as the first. The nodes see the same requests in both cases, so only a new option that names the close could tell them apart. That was not added: `known_issue_repeat_of_a_release_that_no_node_received_ends_a_later_hold`.
 
 **Test.** `repeated_release_does_not_end_the_hold_of_a_later_close`.

@@ -8,4 +8,6 @@
 
 **Cost.** A column of answers about an unlisted subject needs one of those, or `reference` in its title. Of 65 titles that a model wrote as ordinary, 19 were refused at first; most of their subjects are now listed. Files that `tally` writes have no such column.
 
+**A regression,** which another model found: the listed subjects `pay`, `small` and `portal` hid the questions `Worth the pay`, `Too small` and `Enter in portal`. Such words now count only in pairs, as in `Quick pay` (`generic_word_or_undecided_answer_does_not_hide_a_selection`).
+
 **Tests.** `marks_or_answers_on_some_lanes_need_a_known_subject_or_an_option`, `marks_or_answers_on_some_carriers_need_a_known_subject_or_a_status`.

@@ -5,7 +5,6 @@ use std::collections::{HashMap, HashSet};
 use tally_protocol::Manifest;
 use unicode_normalization::UnicodeNormalization;
 
-use crate::grid::Cell;
 use crate::{Column, Errors, MoneyError, Row, SheetError, Table, parse_money};
 
 /// Returns `text` if a manifest can hold it.
@@ -42,31 +41,6 @@ pub(crate) fn check_not_subtitle(row: Row) -> Result<(), SheetError> {
             message,
         ))
     })
-}
-
-/// Refuses a `row` whose id in `column` starts with a comment marker. `#1002` does so only among the
-/// `shapes` of plain numbers. `remedy` says how to leave the row out.
-pub(crate) fn check_not_comment(
-    row: Row,
-    column: Column,
-    shapes: &IdShapes,
-    remedy: &str,
-) -> Result<(), SheetError> {
-    let id = (row.find_cell(column).and_then(Cell::as_text)).unwrap_or_default();
-    let is_comment = match id.strip_prefix('#') {
-        Some(rest) if rest.starts_with(|first: char| first.is_ascii_digit()) => {
-            shapes.has_match(rest) || shapes.has_plain_match(rest)
-        }
-        Some(_) => true,
-        None => id.starts_with("//"),
-    };
-    if is_comment {
-        let message = format!(
-            "the row seems to be commented out, but would count; {remedy}, or remove the marker"
-        );
-        return Err(row.create_error(column, message));
-    }
-    Ok(())
 }
 
 /// Refuses a table with more than `limit` rows.

@@ -1,10 +1,15 @@
 //! Looks for data in the rows that a reader ignores as titles, notes and totals.
 
+use std::cell::LazyCell;
+use std::collections::HashSet;
+
+use crate::exclusion::Exclusion;
 use crate::grid::{Cell, Content};
+use crate::header::Header;
 use crate::identifiers::IdShapes;
 use crate::money::is_amount;
 use crate::words::has_key;
-use crate::{Errors, Row, SheetError, Table};
+use crate::{Column, Errors, Row, SheetError, Table};
 
 /// How many fields of a row are searched.
 const MAX_FIELD_COUNT: usize = 200;
@@ -76,6 +81,40 @@ pub(crate) fn create_ignored_error(
         )
     };
     SheetError::at_cell(row.number(), column_index, message)
+}
+
+/// Refuses a worksheet without the header in which `is_record` holds for a row. One that has an id of
+/// the `column` of `table`, or whose name sets it aside, is about something else than further `items`.
+pub(crate) fn check_other_worksheets(
+    table: &Table,
+    column: Column,
+    exclusion: &Exclusion,
+    is_record: impl Fn(Row) -> bool,
+    items: &str,
+) -> Result<(), SheetError> {
+    let mut grids = table.other_grids.iter().filter(|grid| {
+        !Header::from_title(&grid.name).is_reference()
+            && exclusion.classify_phrase(&grid.name) != Some(false)
+    });
+    let ids = LazyCell::new(|| {
+        HashSet::<_>::from_iter(table.rows().filter_map(|row| row.get_text(column).ok()))
+    });
+    let found = grids.find_map(|grid| {
+        let mut rows = grid.rows.iter().map(|row| Row::new(table, row));
+        let record = rows.clone().find(|row| is_record(*row))?;
+        let has_id = |row: Row| {
+            list_fields(row.list_cells())
+                .iter()
+                .any(|field| ids.contains(&field.text))
+        };
+        (!rows.any(has_id)).then_some((record.number(), &grid.name))
+    });
+    found.map_or(Ok(()), |(number, name)| {
+        Err(SheetError::new(format!(
+            "row {number} of worksheet {name:?} may be one of the {items}, but only worksheet {:?} is read; move the row there, or hide its worksheet",
+            table.name
+        )))
+    })
 }
 
 /// Returns an error for each ignored row with a key or digest, which `content` names.

@@ -18,6 +18,7 @@
 //! # Ok::<(), Errors>(())
 //! ```
 
+mod comments;
 mod currency;
 mod error;
 mod escape;
@@ -40,6 +41,7 @@ mod table;
 mod words;
 mod write;
 
+pub use comments::has_comment_marker;
 pub use currency::Currency;
 pub use error::{Errors, SheetError};
 pub use grid::MAX_FILE_SIZE;

@@ -5,14 +5,15 @@ use std::collections::HashMap;
 use serde::Serialize;
 use tally_protocol::{Carrier, Manifest, PublicKey};
 
+use crate::comments::CommentChecker;
 use crate::exclusion::{CARRIER_EXCLUSION, ExclusionChecker, MarkFinder};
 use crate::grid::Cell;
 use crate::header::{Header, filter_headers};
 use crate::identifiers::{
-    IdShapes, SimilarIds, UniqueColumn, check_not_comment, check_not_subtitle, check_row_count,
-    get_manifest_text, split_tokens,
+    IdShapes, SimilarIds, UniqueColumn, check_not_subtitle, check_row_count, get_manifest_text,
+    split_tokens,
 };
-use crate::ignored::{check_ignored_keys, create_ignored_error};
+use crate::ignored::{check_ignored_keys, check_other_worksheets, create_ignored_error};
 use crate::sections::Sections;
 use crate::words::{has_digit, has_key, is_listed, split_words};
 use crate::write::write_rows;
@@ -80,19 +81,33 @@ pub struct RosterSheet {
     pub warnings: Vec<String>,
 }
 
-/// As [`read_roster_sheet`], without the warnings.
+/// As [`read_roster_sheet`], without the warnings. It accepts an id with a comment marker, so that a
+/// command can suspend that carrier.
 pub fn read_roster(bytes: &[u8]) -> Result<Vec<RosterEntry>, Errors> {
-    read_roster_sheet(bytes).map(|sheet| sheet.entries)
+    read_sheet(bytes, false).map(|sheet| sheet.entries)
 }
 
 /// Reads a roster in the order of its rows. Without a `status` column, every carrier is active.
 pub fn read_roster_sheet(bytes: &[u8]) -> Result<RosterSheet, Errors> {
+    read_sheet(bytes, true)
+}
+
+fn read_sheet(bytes: &[u8], refuses_marked_ids: bool) -> Result<RosterSheet, Errors> {
     let table = Table::read(bytes, &[ID, KEY, STATUS, REVOKED_KEYS])?;
     check_row_count(&table, Manifest::MAX_CARRIERS)?;
     let (mut entries, mut errors) = (Vec::new(), check_ignored_keys(&table, "a key"));
     check_other_status_columns(&table)?;
     let shapes = IdShapes::from_column(&table, ID);
     check_notes(&table, &shapes, &mut errors);
+    let is_record = |row: Row| row.list_texts().any(has_key) && row.find_single_cell().is_none();
+    errors.record(check_other_worksheets(
+        &table,
+        ID,
+        &CARRIER_EXCLUSION,
+        is_record,
+        "carriers",
+    ));
+    let comments = CommentChecker::new(&table);
     let sections = Sections::new(&CARRIER_EXCLUSION, &table, table.note_rows(), |token| {
         shapes.has_match(token)
     });
@@ -128,12 +143,8 @@ pub fn read_roster_sheet(bytes: &[u8]) -> Result<RosterSheet, Errors> {
             .as_ref()
             .filter(|_| status == Some(CarrierStatus::Active))
         {
-            errors.record(check_not_comment(
-                row,
-                ID,
-                &shapes,
-                "delete it, suspend the carrier",
-            ));
+            let id_shapes = refuses_marked_ids.then_some(&shapes);
+            errors.record(comments.check_row(row, id_shapes, "delete it, suspend the carrier"));
             errors.record(sections.check_row(row, id, ID));
         }
         let revoked_keys = errors.record(get_revoked_keys(row)).unwrap_or_default();

@@ -280,6 +280,46 @@ fn repeated_release_does_not_end_the_hold_of_a_later_close() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the repeat of a lost release ends a later hold")]
+fn known_issue_repeat_of_a_release_that_no_node_received_ends_a_later_hold() {
+    let mut workspace = prepare_workspace();
+    let proxies = Proxies::start_committee(&mut workspace);
+    let close_time = create_round(&workspace, "--close +40s");
+    cause_hold(&mut workspace, &close_time);
+    proxies.intercept_requests(|_, uri| {
+        (uri.path() == "/v1/proposals").then(|| StatusCode::BAD_GATEWAY.into_response())
+    });
+    workspace.run_command("exchange release --round 1", 3);
+    proxies.intercept_requests(|_, _| None);
+    let close_time = workspace.run_json("exchange extend --close +40s", 0)["close_time"].take();
+    cause_hold(&mut workspace, &close_time);
+    let repeat = workspace.wait_for_json("exchange release --round 1", |report| {
+        report["error"]["code"] != "unavailable"
+    });
+    assert_ne!(
+        repeat["proposal"]["decision"], "adopted",
+        "known issue: the repeat of a lost release ends a later hold"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a release stays unknown after retention")]
+fn known_issue_repeated_release_stays_unknown_after_retention() {
+    let (mut workspace, close_time) = open_round("--close +40s --claim-period 1s");
+    cause_hold(&mut workspace, &close_time);
+    workspace.run_command("exchange release", 0);
+    workspace.wait_for_round_everywhere(2);
+    workspace.delete_archives(1);
+    let repeat = workspace.wait_for_json("exchange release --round 1", |report| {
+        report["proposal"].is_object() || report.to_string().contains("only its archive tells")
+    });
+    assert_eq!(
+        repeat["proposal"]["decision"], "adopted",
+        "known issue: a release stays unknown after retention"
+    );
+}
+
+#[test]
 fn exchange_cancels_a_held_round() {
     let (mut workspace, close_time) = open_round("--close +40s");
     cause_hold(&mut workspace, &close_time);

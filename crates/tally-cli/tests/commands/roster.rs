@@ -16,6 +16,7 @@ fn request_whose_id_the_roster_cannot_hold_or_a_person_would_misread_changes_not
         "MC-\u{202e}200001",
         "MC-O100001",
         "MC-1000 01",
+        "#1001",
     ] {
         let request = EnrolmentRequest::new(id, &SigningKey::from_seed(&[1; 32])).unwrap();
         workspace.write_file("request.toml", request.to_toml());
@@ -23,6 +24,19 @@ fn request_whose_id_the_roster_cannot_hold_or_a_person_would_misread_changes_not
         assert_eq!(report["error"]["input_errors"][0]["file"], "request.toml");
         assert_eq!(workspace.read_text("roster.csv"), original, "{id:?}");
     }
+}
+
+#[test]
+fn carrier_whose_id_looks_commented_out_can_be_suspended() {
+    let workspace = Workspace::new();
+    ["1001", "204233"]
+        .iter()
+        .for_each(|id| workspace.enrol_carrier(id));
+    let roster = workspace.read_text("roster.csv");
+    workspace.write_file("roster.csv", roster.replace("\n1001,", "\n#1001,"));
+    workspace.assert_output("exchange roster list", 2, "commented out");
+    workspace.run_command("exchange roster suspend #1001", 0);
+    workspace.run_command("exchange roster list", 0);
 }
 
 #[cfg(unix)]

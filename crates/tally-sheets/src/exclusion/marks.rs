@@ -6,17 +6,23 @@ use super::columns::{is_placeholder, parse_foreign_flag};
 use super::{has_other_subject, is_among};
 use crate::grid::{Cell, Content};
 use crate::header::Header;
-use crate::words::{has_word, is_listed, split_words};
+use crate::words::{has_word, is_listed, normalize_name, split_words};
 use crate::{Row, SheetError};
 
-const MARKS: &str = "x y t true ok go bid keep in * ✓ ✔ ☑ ☒ ✅ √";
+const MARKS: &str = "y true go bid keep ✓ ✔ ☑ ☒ ✅ √";
+/// These values are marks unless the title has one of [`CODE_WORDS`]: `OK` is also a state.
+const POSSIBLE_MARKS: &str = "t ok in *";
+const CODE_WORDS: &str = "state st leg ib ob day check margin";
 /// These values fit a column of answers.
 const UNDECIDED_WORDS: &str = "maybe tbd tbc later pending unsure";
 const CROSSES: &str = "n no false ✗ ✘ ✖ ❌ ☐";
 /// These values are answers only beside a mark, since `Drop` is also a trailer and `F` a flatbed.
-const POSSIBLE_CROSSES: &str = "f drop out";
+const POSSIBLE_CROSSES: &str = "f drop out pass";
 /// A title with one of these words names a property of a lane or a price.
-const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook unload preload preloaded dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip solo teams flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous gefahrgut direction adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered won held hauled strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed w9 1099 minority woman women veteran diverse diversity mbe wbe dbe union factoring quickpay pay ach api tpat small newsletter email portal value seal blanket floor dimensional interstate intrastate recurring security";
+const PROPERTY_WORDS: &str = "bonded backhaul backhauls headhaul dedicated drop hook unload preload preloaded dock stop multistop deadhead equipment container chassis drayage port conestoga stepdeck lowboy refrigerated insulated dangerous alcohol liquor pharma produce fragile stackable palletized pallets glove inside residential crossborder fast canada mexico insured certified certification roundtrip solo teams flatbed van dry tanker intermodal rail ltl ftl power oversize overweight heavy temperature temp frozen food haz hazardous gefahrgut direction adr twic tsa ctpat smartway carb expedited express urgent overnight night nights holiday holidays saturday saturdays sunday sundays seasonal local regional domestic international inbound outbound appointment appt touch tarping straps chains escort permit permits ferry tracking gps eld edi asset broker brokered won held hauled strategic priority preferred favorite favourite changed updated revised checked reviewed verified submitted negotiable firm fixed w9 1099 minority woman women veteran diverse diversity mbe wbe dbe union factoring ach api tpat newsletter dimensional interstate intrastate recurring";
+/// So does a title that contains one of these names, apart from spaces and punctuation.
+const PROPERTY_NAMES: &str =
+    "quickpay smallbusiness highvalue floorload sealrequired blanketwrap portalaccess emailoptin";
 /// These words do so only in a title that decides nothing: `Manager`, but not `Manager OK`.
 const GENERIC_WORDS: &str = "load trip driver drivers owner new existing current core key spot contract customer shipper rep dispatcher contact manager initials pickup delivery";
 const DECISION_WORDS: &str = "approve approved approval ok okay accept accepted keep take want use select selected send go run haul";
@@ -29,7 +35,9 @@ pub(super) fn has_known_subject(title: &str) -> bool {
         && split_words(title)
             .nth(1)
             .is_some_and(|word| is_listed(word, "customer shipper"));
+    let name = String::from_iter(normalize_name(title));
     has_other_subject(title)
+        || PROPERTY_NAMES.split(' ').any(|part| name.contains(part))
         || has_word(title, PROPERTY_WORDS)
         || has_word(title, GENERIC_WORDS) && (!has_word(title, DECISION_WORDS) || is_about_party)
         || has_word(title, "live") && has_word(title, "load")
@@ -49,11 +57,15 @@ struct MarkColumn<'a> {
     header: Option<&'a Header>,
     mark_count: usize,
     cross_count: usize,
+    /// An `x` is a mark, but a cross beside other marks.
+    x_count: usize,
     /// The number of [`POSSIBLE_CROSSES`].
     possible_cross_count: usize,
     other_count: usize,
-    /// Whether it has a 0, and whether it has a 1.
-    digit_flags: [bool; 2],
+    /// Whether one of those is a single letter, as the days `M`, `T` and `F` are.
+    has_other_letter: bool,
+    /// The number of zeros, and of ones.
+    digit_counts: [usize; 2],
     first_row_number: u32,
 }
 
@@ -68,21 +80,35 @@ impl MarkColumn<'_> {
         };
         let is_undecided =
             is_listed(text, UNDECIDED_WORDS) || text.is_empty() && cell.as_text().is_some();
-        let starts_with_yes = (split_words(text).next()).is_some_and(|word| is_listed(word, "yes"));
+        let starts_with =
+            |expected| (split_words(text).next()).is_some_and(|word| is_listed(word, expected));
+        let is_possible_mark = is_listed(text, POSSIBLE_MARKS)
+            && self
+                .header
+                .is_some_and(|header| !header.has_word(CODE_WORDS));
         // A data frame's export numbers its rows from 0, in a first column without a title.
         let is_row_index =
             self.header.is_none() && (row.number(), cell.column_index, text) == (2, 0, "0");
         match parse_foreign_flag(cell) {
             Some(true) => self.mark_count += 1,
             Some(false) => self.cross_count += 1,
-            _ if is_listed(text, MARKS) || starts_with_yes => self.mark_count += 1,
+            _ if is_listed(text, "x") => self.x_count += 1,
+            _ if is_listed(text, MARKS) || is_possible_mark || starts_with("yes") => {
+                self.mark_count += 1
+            }
             _ if is_listed(text, CROSSES) || is_among(text, "nogo") => self.cross_count += 1,
-            _ if is_listed(text, POSSIBLE_CROSSES) => self.possible_cross_count += 1,
+            _ if is_listed(text, POSSIBLE_CROSSES) || starts_with("no") => {
+                self.possible_cross_count += 1
+            }
             _ if is_undecided => {}
             _ if matches!(text, "0" | "1") && !is_row_index => {
-                self.digit_flags[usize::from(text == "1")] = true
+                self.digit_counts[usize::from(text == "1")] += 1
             }
-            _ => self.other_count += 1,
+            _ => {
+                self.other_count += 1;
+                self.has_other_letter |=
+                    matches!(text.as_bytes(), [letter] if letter.is_ascii_alphabetic());
+            }
         }
     }
 
@@ -90,13 +116,20 @@ impl MarkColumn<'_> {
     fn divides_rows(&self, row_count: usize) -> bool {
         let has_counts = (self.header)
             .is_some_and(|header| header.has_word(COUNT_WORDS) || header.title.contains('#'));
-        let no_count = self.cross_count + self.possible_cross_count;
-        if self.mark_count > 0 && no_count > 0 {
-            return self.mark_count + no_count >= self.other_count;
+        let (yes_count, cross_count) = match self.mark_count {
+            0 => (self.x_count, self.cross_count),
+            count => (count, self.cross_count + self.x_count),
+        };
+        let no_count =
+            cross_count + self.possible_cross_count * usize::from(!self.has_other_letter);
+        if yes_count > 0 && no_count > 0 {
+            return yes_count + no_count >= self.other_count;
         }
+        let one_count = self.digit_counts[1] * usize::from(!has_counts);
         self.other_count + self.possible_cross_count == 0
-            && ((1..row_count).contains(&self.mark_count.max(self.cross_count))
-                || self.digit_flags == [true; 2] && !has_counts)
+            && [yes_count.max(cross_count), one_count]
+                .iter()
+                .any(|count| (1..row_count).contains(count))
     }
 }
 

@@ -3,7 +3,7 @@
 use tally_protocol::Price;
 
 use super::marks::has_known_subject;
-use super::{Exclusion, MAX_WORD_COUNT, has_other_subject, is_filler, is_negation};
+use super::{Exclusion, MAX_WORD_COUNT, NEGATIONS, has_other_subject, is_filler, is_negation};
 use crate::money::list_readings;
 use crate::words::{has_digit, has_word, is_listed, split_words};
 
@@ -24,9 +24,9 @@ const TERM_WORDS: &str =
 /// With one of these words, a clause is about an earlier round, a driver's conduct or some days.
 const OTHER_CONTEXT_WORDS: &str = "previously ago formerly did didn driver drivers scale gps app email emails paperwork invoice invoices holidays nights mondays tuesdays wednesdays thursdays fridays saturdays sundays";
 /// With one of these words, an earlier round is only a comparison: `no bid same as last week`.
-const COMPARISON_WORDS: &str = "same like again";
-/// With one of these words, `do not use` is about a way to reach a carrier.
-const CONTACT_WORDS: &str = "fax email phone cell number address app portal";
+const COMPARISON_WORDS: &str = "same like";
+/// If it ends with one of these words, `do not use` is about a way to reach a carrier.
+const CONTACT_WORDS: &str = "fax email phone cell address details app portal";
 
 /// Returns whether `text` is only a list such as `Bids and decoys`.
 pub(super) fn lists_bids_and_decoys(text: &str) -> bool {
@@ -79,6 +79,7 @@ pub(super) fn is_history(clause: &str) -> bool {
 /// Returns whether `words[index]` is negated for the present: `do not bid`, `won't bid`, `not bidding`.
 fn is_prohibited(words: &[&str], index: usize) -> bool {
     match words[..index] {
+        [.., subject, _, _] if is_listed(subject, "they he she") => false,
         [.., negation] if is_listed(negation, "dont wont") => true,
         [.., verb, negation] if is_listed(verb, "do don will won") => is_listed(negation, "not t"),
         [.., verb, _] if is_listed(verb, "was were") => false,
@@ -115,25 +116,43 @@ impl Exclusion {
     /// whatever they mention: `no driver do not bid`, `skip this week no drivers`.
     fn is_row_command(&self, words: &[&str], index: usize) -> bool {
         let (word, rest) = (words[index], &words[index + 1..]);
-        let has_reason = match rest {
-            [next, ..] if is_negation(next) => true,
-            [next, noun, ..] if is_listed(next, "this these") && is_filler(noun) => true,
-            _ => rest.iter().any(|word| is_listed(word, "too")),
-        };
+        let is_followed_by = |list| rest.first().is_some_and(|next| is_listed(next, list));
+        let has_reason = is_followed_by(NEGATIONS)
+            || is_followed_by("this these") && rest.get(1).is_some_and(|noun| is_filler(noun));
         if is_prohibited(words, index) {
-            let rest = rest.join(" ");
+            let object = rest.join(" ");
             // In `won't haul on Sundays`, the later words restrict the command.
-            let is_restricted = has_other_subject(&rest) || has_word(&rest, OTHER_CONTEXT_WORDS);
-            return is_listed(word, self.negatable_words)
-                && (is_listed(word, "bid bidding")
-                    || is_listed(word, "use") && !has_word(&rest, CONTACT_WORDS)
-                    || has_reason
-                    || self.is_excluding_word(words, index) && !is_restricted);
+            let is_restricted =
+                has_other_subject(&object) || has_word(&object, OTHER_CONTEXT_WORDS);
+            let is_command = match &*word.to_lowercase() {
+                "bid" | "bidding" => true,
+                "use" => {
+                    !(is_restricted && is_followed_by("for on")
+                        || rest
+                            .last()
+                            .is_some_and(|last| is_listed(last, CONTACT_WORDS)))
+                }
+                "quote" | "quoting" | "submit" => !is_restricted && !has_known_subject(&object),
+                _ => !is_restricted && self.is_excluding_word(words, index),
+            };
+            return is_listed(word, self.negatable_words) && (is_command || has_reason);
         }
+        if is_listed(word, "bid") && index > 0 && is_listed(words[index - 1], "no") {
+            // The clause starts with `no bid`, or with a reason such as `no driver`.
+            return is_listed(word, self.negatable_words)
+                && is_listed(words[0], "no")
+                && !is_followed_by("last previous previously before");
+        }
+        if index == 0 && is_followed_by(COMPARISON_WORDS) && self.classify_word(word) == Some(false)
+        {
+            return true;
+        }
+        let is_leading_command = index == 0
+            && (is_listed(word, "withdrawn discontinued")
+                || rest.iter().any(|word| is_listed(word, "too")));
         is_listed(word, self.unambiguous_words)
             && self.is_excluding_word(words, index)
-            && (is_listed(word, "dnb dnu")
-                || index == 0 && (is_listed(word, "withdrawn discontinued") || has_reason))
+            && (is_listed(word, "dnb dnu") || has_reason || is_leading_command)
     }
 
     /// Returns whether `words` deny the row itself, with any verb: `can't do this lane`.
@@ -154,7 +173,8 @@ impl Exclusion {
     }
 
     fn is_excluding_statement(&self, clause: &str) -> bool {
-        let words = split_words(clause).take(MAX_WORD_COUNT);
+        let words = (split_words(clause).take(MAX_WORD_COUNT))
+            .skip_while(|word| is_listed(word, "since because"));
         let words = Vec::from_iter(words.take_while(|word| !is_listed(word, CONDITION_WORDS)));
         let is_command = || match words[..] {
             [verb, next, ..] if is_listed(next, "before after for from") => {

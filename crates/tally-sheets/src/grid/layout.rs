@@ -8,8 +8,8 @@ use quick_xml::events::BytesStart;
 
 use super::formula::MAX_FORMULA_LENGTH;
 use super::package::{
-    CellRange, Position, WorkbookProperties, XmlNode, get_attribute, get_number, has_flag,
-    is_significant_format, is_strikethrough, parse_position,
+    CellRange, Position, WorkbookProperties, XmlNode, get_attribute, get_decimal_places,
+    get_number, has_flag, is_significant_format, is_strikethrough, parse_position,
 };
 use super::{CellFault, MAX_CELL_COUNT, MAX_COLUMN_COUNT, check_limit};
 use crate::SheetError;
@@ -19,10 +19,22 @@ use crate::SheetError;
 pub(super) struct Layout {
     pub hidden_rows: HashSet<u32>,
     pub hidden_columns: Vec<RangeInclusive<u32>>,
+    /// The number of characters that fit each range of columns, in the ascending order of a valid file.
+    column_widths: Vec<(RangeInclusive<u32>, u8)>,
     pub merges: Vec<CellRange>,
     /// In ascending order.
     pub formulas: Vec<(Position, String)>,
     pub faults: Vec<(CellRange, CellFault)>,
+}
+
+impl Layout {
+    /// Returns the number of characters that fit the column at `index`, if the worksheet sets its width.
+    pub fn find_column_width(&self, index: u32) -> Option<u8> {
+        let widths = &self.column_widths;
+        let (range, width) =
+            widths.get(widths.partition_point(|(range, _)| *range.end() < index))?;
+        range.contains(&index).then_some(*width)
+    }
 }
 
 /// Parses `B2:C7`, `B2` or `B:C`.
@@ -45,7 +57,7 @@ fn is_hidden(element: &BytesStart, size_name: &str) -> bool {
 enum TextKind {
     Formula,
     StringIndex,
-    RuleRanges,
+    RuleRanges(CellFault),
     Other,
 }
 
@@ -62,9 +74,10 @@ pub(super) struct LayoutReader<'a> {
     rule_ranges: String,
     /// The fewest decimal places of those rules so far.
     rule_places: u8,
-    /// A rule in an extension has its format inline, before its ranges. From that format on, this
-    /// is whether it changes what a cell means.
-    is_inline_format_significant: Option<bool>,
+    /// A rule in an extension has its format inline, before its ranges. This is whether such a
+    /// format has started, and what the formats so far do to those ranges.
+    has_inline_format: bool,
+    inline_fault: Option<CellFault>,
 }
 
 impl<'a> LayoutReader<'a> {
@@ -79,7 +92,8 @@ impl<'a> LayoutReader<'a> {
             text_kind: TextKind::Other,
             rule_ranges: String::new(),
             rule_places: u8::MAX,
-            is_inline_format_significant: None,
+            has_inline_format: false,
+            inline_fault: None,
         }
     }
 
@@ -90,7 +104,7 @@ impl<'a> LayoutReader<'a> {
         }
         let layout = &self.layout;
         check_limit(
-            layout.hidden_columns.len(),
+            layout.hidden_columns.len().max(layout.column_widths.len()),
             MAX_COLUMN_COUNT as usize,
             "columns",
         )?;
@@ -159,11 +173,18 @@ impl<'a> LayoutReader<'a> {
                     self.layout.hidden_rows.insert(self.row_number);
                 }
             }
-            "col" if is_hidden(element, "width") => {
+            "col" => {
                 let [first, last] =
                     ["min", "max"].map(|name| get_number(element, name)?.checked_sub(1));
                 let range = first.zip(last).map(|(first, last)| first..=last);
-                self.layout.hidden_columns.extend(range);
+                if is_hidden(element, "width") {
+                    self.layout.hidden_columns.extend(range);
+                } else {
+                    // A width includes a padding of less than one character.
+                    let width = get_attribute(element, "width").and_then(|text| text.parse().ok());
+                    let width = width.map(|width: f64| (width - 0.5) as u8);
+                    self.layout.column_widths.extend(range.zip(width));
+                }
             }
             "mergeCell" => {
                 let range = get_attribute(element, "ref").and_then(|name| parse_range(&name));
@@ -189,19 +210,22 @@ impl<'a> LayoutReader<'a> {
                     );
                 }
             }
-            "dxf" => {
-                self.is_inline_format_significant.get_or_insert(false);
-            }
+            "dxf" => self.has_inline_format = true,
             "sqref" => {
-                self.text_kind = match self.is_inline_format_significant.take() {
-                    Some(true) => TextKind::RuleRanges,
-                    _ => TextKind::Other,
-                }
+                self.has_inline_format = false;
+                self.text_kind =
+                    (self.inline_fault.take()).map_or(TextKind::Other, TextKind::RuleRanges);
             }
-            _ if self.is_inline_format_significant.is_some()
-                && is_significant_format(name, element) =>
-            {
-                self.is_inline_format_significant = Some(true);
+            _ if self.has_inline_format && is_significant_format(name, element) => {
+                self.inline_fault = Some(CellFault::ConditionalFormat);
+            }
+            "numFmt" if self.inline_fault != Some(CellFault::ConditionalFormat) => {
+                if let Some(places) =
+                    get_decimal_places(element).filter(|places| *places < self.rule_places)
+                {
+                    self.rule_places = places;
+                    self.inline_fault = Some(CellFault::ConditionalRounding(places));
+                }
             }
             _ if is_strikethrough(name, element) => self.add_strikethrough(),
             _ => {}
@@ -216,7 +240,7 @@ impl<'a> LayoutReader<'a> {
                     formula.extend(text.chars().take(free_length));
                 }
             }
-            TextKind::RuleRanges => self.add_rule_ranges(text, CellFault::ConditionalFormat),
+            TextKind::RuleRanges(fault) => self.add_rule_ranges(text, fault),
             TextKind::StringIndex => {
                 let indices = &self.properties.struck_string_indices;
                 if text

@@ -73,6 +73,7 @@ pub(crate) enum CellFault {
     ConditionalFormat,
     /// A rule can show only this many decimal places.
     ConditionalRounding(u8),
+    NarrowColumn,
 }
 
 /// A cell that is not blank. Each cell of a merged range has the content of its top left cell.
@@ -113,6 +114,9 @@ impl Cell {
             CellFault::ConditionalRounding(_) => {
                 "under a conditional formatting rule that can hide some of its decimal places; round it, or remove the rule"
             }
+            CellFault::NarrowColumn => {
+                "in a column that is too narrow to show its decimal places; widen the column, or round it"
+            }
             CellFault::ConditionalFormat => {
                 "under a conditional formatting rule that can strike it through, hide it or give it a unit; remove the rule"
             }
@@ -127,6 +131,16 @@ impl Cell {
         let scaled = value * 10f64.powi(places.into());
         format.decimal_places.is_none_or(|own| own > places.into())
             && (scaled - scaled.round()).abs() > 1e-6
+    }
+
+    /// Returns whether a column of `width` characters hides some cents of a number without a fixed format.
+    fn has_cents_beyond(&self, width: u8) -> bool {
+        let Content::Number(value, format) = &self.content else {
+            return false;
+        };
+        let exponent = value.abs().max(1.0).log10() as u8;
+        let places = width.saturating_sub(exponent.saturating_add(2));
+        format.decimal_places.is_none() && places < 2 && self.shows_digits_beyond(places)
     }
 
     pub fn is_amount(&self) -> bool {

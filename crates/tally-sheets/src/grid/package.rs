@@ -109,6 +109,13 @@ pub(super) fn is_significant_format(name: &str, element: &BytesStart) -> bool {
         || get_attribute(element, "formatCode").is_some_and(is_significant)
 }
 
+/// Returns the decimal places that an `element` of a conditional format shows, if a price can have more.
+pub(super) fn get_decimal_places(element: &BytesStart) -> Option<u8> {
+    let code = FormatCode::parse(&get_attribute(element, "formatCode")?, false);
+    let places = code.select_section(1.0).decimal_places?;
+    (places <= 6).then_some(places as u8)
+}
+
 /// Parses a cell name such as `C7`.
 pub(super) fn parse_position(name: &str) -> Option<Position> {
     let digits = name.trim_start_matches(|character: char| character.is_ascii_alphabetic());
@@ -224,12 +231,9 @@ impl<'a> Package<'a> {
                 _ => max_size = element.len().max(max_size),
             }
             if format_count > 0
-                && let Some(code) = get_attribute(element, "formatCode")
-                && let Some(places @ ..=6) = FormatCode::parse(&code, false)
-                    .select_section(1.0)
-                    .decimal_places
+                && let Some(places) = get_decimal_places(element)
             {
-                format_places.insert(format_count - 1, places as u8);
+                format_places.insert(format_count - 1, places);
             }
             if format_count > 0 && is_significant_format(name, element) {
                 format_indices.insert(format_count - 1);

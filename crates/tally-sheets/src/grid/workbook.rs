@@ -81,11 +81,16 @@ pub(crate) fn read_workbook(bytes: &[u8], max_text_size: usize) -> Result<Vec<Gr
                 value => convert_value(value, styles.get(style_index).unwrap_or(&default_style)),
             };
             let Some(content) = content else { continue };
-            let cell = Cell {
+            let mut cell = Cell {
                 is_formula,
                 fault: is_uncomputed.then_some(CellFault::StaleResult),
                 ..Cell::new(column_index, content)
             };
+            if (layout.find_column_width(column_index))
+                .is_some_and(|width| cell.has_cents_beyond(width))
+            {
+                cell.fault.get_or_insert(CellFault::NarrowColumn);
+            }
             budget.add_cell(&cell)?;
             match rows.last_mut() {
                 Some(row) if row.number == number => row.cells.push(cell),

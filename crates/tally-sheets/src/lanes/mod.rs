@@ -7,12 +7,13 @@ use tally_protocol::{Lane, Manifest, Price};
 
 use self::details::{is_explained, is_known_detail, select_details};
 use self::notes::{check_ignored_rows, read_stated_currencies};
+use crate::comments::CommentChecker;
 use crate::currency::Relevance;
 use crate::exclusion::{ExclusionChecker, LANE_EXCLUSION, MarkFinder};
 use crate::header::Header;
 use crate::identifiers::{
-    IdShapes, UniqueColumn, check_manifest_text, check_not_comment, check_not_subtitle,
-    check_row_count, get_manifest_text,
+    IdShapes, UniqueColumn, check_manifest_text, check_not_subtitle, check_row_count,
+    get_manifest_text,
 };
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::sections::Sections;
@@ -97,7 +98,7 @@ pub fn read_lanes(
     let exclusions = ExclusionChecker::new(&LANE_EXCLUSION, &table, table.other_headers());
     let currencies = read_stated_currencies(&table);
     let (mut lanes, mut ids) = (Vec::new(), UniqueColumn::new(LANE));
-    let mut marks = MarkFinder::default();
+    let (mut marks, comments) = (MarkFinder::default(), CommentChecker::new(&table));
     for row in table.rows() {
         if errors.is_full()
             || errors
@@ -142,7 +143,7 @@ pub fn read_lanes(
         if let Some(lane) = create_lane() {
             errors.record(check_max_price(row, &lane, step_count, separator));
             errors.record(check_not_split(row, &lane));
-            errors.record(check_not_comment(row, LANE, &shapes, "delete it"));
+            errors.record(comments.check_row(row, Some(&shapes), "delete it"));
             errors.record(sections.check_row(row, &lane.id, LANE));
             errors.record(exclusions.check_cells(row, row.list_other_cells()));
             marks.add_row(row, row.list_other_cells(), |index| {

@@ -4,9 +4,10 @@ use std::collections::HashSet;
 
 use super::{AMOUNT_COLUMNS, DEMAND, MIN_PRICE, PRICE_STEP};
 use crate::currency::is_currency_word;
+use crate::exclusion::LANE_EXCLUSION;
 use crate::grid::Cell;
 use crate::identifiers::IdShapes;
-use crate::ignored::{create_ignored_error, list_fields};
+use crate::ignored::{check_other_worksheets, create_ignored_error, list_fields};
 use crate::lane_columns::{CURRENCY, DESTINATION, LANE, ORIGIN};
 use crate::money::is_amount;
 use crate::stated_currency::StatedCurrencies;
@@ -35,7 +36,7 @@ fn list_locations<'a>(row: Row<'a>) -> impl Iterator<Item = &'a str> {
         text.starts_with(char::is_alphabetic)
             && !text.ends_with(':')
             && !is_total_label(text)
-            && !has_word(text, "all lanes origins destinations")
+            && !has_word(text, "all any lanes origins destinations")
     })
 }
 
@@ -50,6 +51,8 @@ fn is_lane_with_total_label(row: Row, label: &str, known_locations: &HashSet<&st
         .is_some_and(|word| !is_total_label(word));
     match Vec::from_iter(list_locations(row))[..] {
         [origin, destination] if origin != destination => true,
+        // `Total Reno,Reno` is a subtotal.
+        [location, ..] if label.ends_with(location) => false,
         [location, ..] if known_locations.contains(location) => has_name,
         [location, ..] => {
             let is_proper_noun =
@@ -115,6 +118,26 @@ pub(super) fn check_ignored_rows(table: &Table, shapes: &IdShapes) -> Errors {
     let (mut errors, prefix) = (Errors::default(), find_id_prefix(table).unwrap_or_default());
     // Among ids such as `L1`, `Q1` is a quarter.
     let is_id = |text: &str| shapes.has_match(text) && text.starts_with(prefix);
+    let is_record = |row: Row| {
+        let fields = list_fields(row.list_cells());
+        fields
+            .first()
+            .is_some_and(|field| is_id(&field.text) || shapes.has_plain_match(&field.text))
+            && fields
+                .iter()
+                .skip(1)
+                .filter(|field| is_amount(&field.text))
+                .count()
+                >= 3
+            && has_lane_values(row, |_| false)
+    };
+    errors.record(check_other_worksheets(
+        table,
+        LANE,
+        &LANE_EXCLUSION,
+        is_record,
+        "lanes",
+    ));
     let known_locations = HashSet::from_iter(table.rows().flat_map(list_locations));
     for row in table.ignored_rows() {
         let total_label = (row.list_texts().next())

@@ -21,6 +21,7 @@ use self::finder::LaneFinder;
 pub use self::finder::is_lane_id;
 use self::notation::{CentsFinder, choose_separator, states_rate_per_distance};
 use self::notes::{NoteReader, Notes};
+use crate::comments::CommentChecker;
 use crate::currency::Relevance;
 use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, MarkFinder, PRICE_EXCLUSION};
 use crate::grid::{Cell, CellFault};
@@ -228,6 +229,7 @@ pub fn read_offers(
         Some(DecimalSeparator::Point) => CentsFinder::default(),
         _ => CentsFinder::new(&table),
     };
+    let comments = CommentChecker::new(&table);
     let mut alternatives = AlternativeFinder::new(manifest, &table);
     for row in table.rows() {
         if errors.is_full() {
@@ -270,6 +272,7 @@ pub fn read_offers(
                 marks.add_row(row, echo_checker.list_own_cells(row), is_understood);
             }
             let mut read_offer = || {
+                comments.check_row(row, None, "clear its price")?;
                 echo_checker.check_row(row, terms)?;
                 cents_finder.check_row(manifest, row, lane)?;
                 let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));

@@ -76,6 +76,8 @@ pub(super) struct CentsFinder {
     /// Whether it names a charge, a code or another subject, so that only strong evidence counts.
     has_number_title: bool,
     has_code_title: bool,
+    /// Whether a price has a decimal point.
+    has_point: bool,
 }
 
 fn get_digits(cell: &Cell) -> Option<&str> {
@@ -100,6 +102,8 @@ impl CentsFinder {
         }
         for row in table.rows().filter(|row| has_price(*row)) {
             finder.record_count += usize::from(row.field_count() > index);
+            let price = row.find_cell(PRICE).and_then(Cell::as_text);
+            finder.has_point |= price.is_some_and(|text| text.contains('.'));
             finder.has_short_record |= row.field_count() <= index;
             finder.has_text |= (row.find_cell_at(index)).is_some_and(|cell| !cell.is_amount());
             let is_other_number = (row.find_cell_at(index).and_then(get_digits))
@@ -130,7 +134,7 @@ impl CentsFinder {
             let is_rate = whole.parse().is_ok_and(|whole: u64| whole < MAX_RATE);
             let has_strong_evidence = cents.len() == 2
                 && (cents.starts_with('0') && !self.has_code_title
-                    || has_fine_grid && is_rate
+                    || has_fine_grid && is_rate && !self.has_point
                     || self.has_short_record);
             let has_weak_evidence =
                 self.has_text && !self.has_quantity_title && self.other_number_count <= 1

@@ -284,6 +284,24 @@ fn conditional_format_in_an_extension_is_checked() -> TestResult {
 }
 
 #[test]
+fn digits_that_an_extension_or_a_narrow_column_hides_are_refused() -> TestResult {
+    let extension = "<extLst><ext><x14:conditionalFormatting><x14:cfRule><x14:dxf><numFmt formatCode=\"0\"/></x14:dxf></x14:cfRule><xm:sqref>B2</xm:sqref></x14:conditionalFormatting></ext></extLst></worksheet>";
+    let read_price = |price: f64, width: u8, end| -> TestResult<_> {
+        let bytes = edit_prices(|sheet| sheet.write(1, 1, price)?.set_column_width(1, width))?;
+        Ok(count_bids(replace_xml(&bytes, &[("</worksheet>", end)])?))
+    };
+    assert_eq!(read_price(1900.0, 9, extension)?, Ok(1));
+    assert_error_contains(
+        read_price(1900.4, 9, extension)?,
+        "B2: price is under a cond",
+    );
+    assert_eq!(read_price(1900.0, 4, "</worksheet>")?, Ok(1));
+    assert_eq!(read_price(1900.4, 6, "</worksheet>")?, Ok(1));
+    assert_error_contains(read_price(1900.4, 5, "</worksheet>")?, "widen the column");
+    Ok(())
+}
+
+#[test]
 fn uncomputed_title_or_note_is_refused_if_it_can_affect_rows() -> TestResult {
     for (formula_index, header_index, row_index) in [(0, 1, 2), (1, 0, 2), (3, 0, 1)] {
         let read_formula = |text| {

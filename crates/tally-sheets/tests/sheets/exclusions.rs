@@ -651,6 +651,12 @@ fn generic_word_or_undecided_answer_does_not_hide_a_selection() {
     for (title, values) in [
         ("Approved by manager", ["Y", "N"]),
         ("Take this load", ["x", ""]),
+        ("Enter in portal", ["Y", "N"]),
+        ("Worth the pay", ["Y", "N"]),
+        ("Good value", ["Y", "N"]),
+        ("Too small", ["", "x"]),
+        ("Below floor", ["", "x"]),
+        ("Margin OK", ["Y", "N"]),
         ("Shortlist", ["Yes", "Maybe"]),
         ("Shortlist", ["1", "0"]),
     ] {
@@ -709,6 +715,13 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
         "lost money last time don't quote",
         "skip this week no drivers",
         "skip no reefer",
+        "no driver no bid",
+        "no bid lost money last time",
+        "no drivers skip this one",
+        "please skip no driver",
+        "do not quote lost money last week",
+        "since no driver do not bid",
+        "declined same as last week",
         "don't quote this week no driver",
         "DNB no driver",
         "skip tolls too high",
@@ -724,6 +737,9 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
         "decoy last week",
         "did not bid last week",
         "skip last stop",
+        "no bid last week try again",
+        "skipped last week bid again",
+        "won't haul hazmat too risky",
         "won't haul on Sundays",
         "do not quote for weekends",
         "skip the scale house",
@@ -744,13 +760,23 @@ fn command_excludes_its_row_whatever_its_reason_mentions() {
         let result = count_lanes(&format!("HEADER,Notes\nL1,x,y,900,5,1,{text}"));
         assert_error_contains(result.map(|_| text), "cell G2");
     }
-    for text in ["do not use fax", "don't use old address"] {
+    for text in [
+        "do not use fax",
+        "do not use for hazmat",
+        "they don't use factoring",
+        "don't use old address",
+    ] {
         assert_eq!(
             count_carriers(&format!("id,key,Notes\nMC-1,KEY,{text}")),
             Ok(1)
         );
     }
-    for text in ["DNU last load stolen", "do not use driver issues"] {
+    for text in [
+        "DNU last load stolen",
+        "do not use stolen MC number",
+        "do not use phone disconnected",
+        "do not use driver issues",
+    ] {
         let result = count_carriers(&format!("id,key,Notes\nMC-1,KEY,{text}"));
         assert_error_contains(result.map(|_| text), "cell C2");
     }
@@ -777,6 +803,10 @@ fn other_values_do_not_hide_a_column_of_answers() {
         ["T", "F", "T"],
         ["*", "", "*"],
         ["OK", "", "OK"],
+        ["Yes", "No - no driver", "Yes"],
+        ["Yes", "Pass", "Yes"],
+        ["✓", "x", "✓"],
+        ["1", "", "1"],
     ] {
         let result = read_values("Pick", values).map(|_| values);
         assert_error_contains(result, "marks only some of the priced");
@@ -789,6 +819,11 @@ fn other_values_do_not_hide_a_column_of_answers() {
         ("Type", ["V", "F", "R"]),
         ("Direction", ["in", "out", "in"]),
         ("Slot", ["0", "1", "2"]),
+        ("Start", ["M", "T", "F"]),
+        ("Leg", ["In", "Out", "In"]),
+        ("State", ["OK", "", "OK"]),
+        ("Margin", ["OK", "", "OK"]),
+        ("", ["*", "", ""]),
     ] {
         assert_eq!(read_values(title, values), Ok(3), "{values:?}");
     }
@@ -810,16 +845,31 @@ fn row_that_is_commented_out_is_refused() {
         ("MC-1", "#MC-4"),
         ("MC-1", "// MC-4"),
         ("1001", "#1002"),
-        ("#1001", "##1002"),
     ] {
         for result in read_ids(first, second) {
             assert_error_contains(result, "cell A3: the row seems to be commented out");
         }
     }
-    for (first, second) in [("#1001", "#1002"), ("MC-1", "#1002"), ("MC #1", "MC #2")] {
+    for (first, second) in [
+        ("#1001", "#1002"),
+        ("#A1", "#A2"),
+        ("MC-1", "#1002"),
+        ("MC #1", "MC #2"),
+    ] {
         assert_eq!(read_ids(first, second), [Ok(2), Ok(2)], "{second}");
     }
     assert_eq!(count_carriers("id,key,status\n#MC-4,KEY,suspended"), Ok(1));
+    for result in [
+        count_bids("region,lane,price\nWest,CHI-DAL,1850\n# East,ATL-MIA,1900"),
+        count_lanes("Notes,HEADER\nrush,L1,x,y,900,5,1\n// rush,L2,x,z,900,5,1"),
+        count_carriers("name,id,key\nAcme,MC-1,KEY\n# Bolt,MC-2,KEY"),
+    ] {
+        assert_error_contains(result, "cell A3: the row seems to be commented out");
+    }
+    for first in ["#1", "#N/A"] {
+        let rows = format!("item,lane,price\n{first},CHI-DAL,1850\n,ATL-MIA,1900");
+        assert_eq!(count_bids(rows), Ok(2), "{first}");
+    }
     let footnote = "HEADER\nL1,x,y,900,5,1\n# Exported by the planning system";
     assert_eq!(count_lanes(footnote), Ok(1));
 }

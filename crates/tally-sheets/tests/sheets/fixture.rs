@@ -5,7 +5,7 @@ use std::io::{Cursor, Write};
 
 use rust_xlsxwriter::{Workbook, Worksheet, XlsxError};
 use tally_protocol::{Lane, Manifest, Price, SigningKey};
-use tally_sheets::{Errors, LaneOptions, read_lanes, read_offers, read_roster};
+use tally_sheets::{Errors, LaneOptions, read_lanes, read_offers, read_roster_sheet};
 
 pub type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
@@ -97,7 +97,7 @@ pub fn count_carriers(template: &str) -> Result<usize, Errors> {
     let text = (1..10).fold(template.to_owned(), |text, seed| {
         text.replacen("KEY", &derive_key(seed), 1)
     });
-    read_roster(text.as_bytes()).map(|entries| entries.len())
+    read_roster_sheet(text.as_bytes()).map(|sheet| sheet.entries.len())
 }
 
 /// Returns `workbook` with each pair's first text replaced by its second in every part.

@@ -603,6 +603,7 @@ fn strong_evidence_of_cents_overrules_the_title_of_the_next_column() {
     };
     assert_error_contains(read_row("A,2,15"), "cell C2");
     assert!(read_row("B,1850,15").is_ok());
+    assert!(read_row("A,2,15\nB,1850.50,15").is_ok());
 }
 
 #[test]
@@ -628,6 +629,8 @@ fn lane_whose_id_starts_like_a_total_is_not_ignored() {
         "Total lanes,1,Total demand,4",
         "Total,Lanes:,1",
         "Total Reno,,,,,4",
+        "Total Reno,Reno,,,,4",
+        "Subtotal,Reno,Any,,,4",
         "Total cost,estimated,,900,,",
         "Total spend,USD,,900,,",
         "Total,Reno,,,,4",
@@ -636,4 +639,16 @@ fn lane_whose_id_starts_like_a_total_is_not_ignored() {
     ] {
         assert_eq!(count_lanes(&format!("{TABLE}\n{row}")), Ok(1), "{row}");
     }
+}
+
+/// The two rows differ only in what their labels mean.
+#[test]
+#[should_panic(expected = "known issue: a lane without a route is taken for a total")]
+fn known_issue_lane_without_a_route_is_not_taken_for_a_total() {
+    let read_row = |label| count_lanes(&format!("HEADER\nL1,x,y,900,5,1\n{label},,,900,,"));
+    assert_eq!(read_row("Total cost"), Ok(1));
+    assert!(
+        read_row("Total Fuels").is_err(),
+        "known issue: a lane without a route is taken for a total"
+    );
 }

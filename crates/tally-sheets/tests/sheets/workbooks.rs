@@ -314,3 +314,38 @@ fn worksheet_of_excluded_lanes_is_refused_only_if_one_has_a_price() -> TestResul
     }
     Ok(())
 }
+
+#[test]
+fn lanes_or_carriers_on_a_worksheet_without_the_header_are_refused() -> TestResult {
+    let create_worksheets = |table: &str, name: &str, other_row: &str| -> TestResult<_> {
+        let mut workbook = rust_xlsxwriter::Workbook::new();
+        let rows = table.lines().map(|line| line.split(','));
+        workbook.add_worksheet().write_row_matrix(0, 0, rows)?;
+        let other = workbook.add_worksheet().set_name(name)?;
+        other.write_row(0, 0, other_row.split(','))?;
+        Ok(workbook.save_to_buffer()?)
+    };
+    let lanes = format!("{LANE_HEADER}\nL1,x,y,900,5,1");
+    let roster = format!("id,key\nMC-1,{}", derive_key(1));
+    for (name, number, is_refused) in [
+        ("West", 2, true),
+        ("West", 1, false),
+        ("Old", 2, false),
+        ("Removed", 2, false),
+    ] {
+        let bytes = create_worksheets(&lanes, name, &format!("L{number},x,z,900,5,1"))?;
+        let lane_result = tally_sheets::read_lanes(&bytes, 256, &Default::default()).map(drop);
+        let bytes = create_worksheets(
+            &roster,
+            name,
+            &format!("MC-{number},{}", derive_key(number)),
+        )?;
+        for result in [lane_result, tally_sheets::read_roster(&bytes).map(drop)] {
+            match is_refused {
+                true => assert_error_contains(result, "row 1 of worksheet \"West\""),
+                false => assert_eq!(result, Ok(()), "{name}"),
+            }
+        }
+    }
+    Ok(())
+}

@@ -135,6 +135,9 @@ impl Roster {
                 "carrier id {id:?} has a character that reverses how it is shown"
             ));
         }
+        if tally_sheets::has_comment_marker(id) {
+            return Err(format!("carrier id {id:?} starts like a comment"));
+        }
         encode_entries(Format::Csv, std::slice::from_ref(&entry))
             .map_err(|error| format!("carrier id {id:?} cannot be enrolled: {error:#}"))?;
         let insertion = (self.similar_ids.insert(id, index))
