@@ -18,5 +18,12 @@ a close that is less than two minutes away. A page that has to wait shows one no
 **Tests.** `web/tests/interruptions.test.ts`, `web/tests/crowd.test.ts` and `other_devices_bids_are_neither_hidden_nor_downloaded_first_or_twice`.
 
 **Requests.** To offset the six lists, the carrier's view no longer asks for the public awards before a node reports them. That took 9 requests in a round of up to 100 lanes.
-Over one round on 21 nodes, with the awards posted 10 s after its end, the page of release 0.3.0 made 49 requests. A first version of this change made 48, but it also
-skipped the totals, which the offline page needs. The final one adds that request, and was not measured. Before the result, the page still makes six more than the release.
+`web/tests/open-page.test.ts` checks that. These are the requests of an undisturbed page in Chromium, in one round of one lane on 21 nodes, with the awards posted 10 s after its end:
+
+| Page | Until | Release 0.3.0 | Now |
+|---|---|---|---|
+| A carrier's | Its receipt | 7 | 13 |
+| | Its award | 51 | 49 |
+| A visitor's | The same times | 3 and 27 | 3 and 26 |
+
+The six lists cannot be saved. An empty list of a faulty or wiped node equals the true one of a carrier without bids, and any six nodes may be faulty. With fewer, the page could only say that it does not know.

@@ -36,6 +36,8 @@ let visitor: Page;
 /** The node of each upload of `carrier`, and of each of its queries for verdicts. */
 const uploads: string[] = [];
 const queries: string[] = [];
+/** The node of each request of `carrier` for the public awards. */
+const awardRequests: string[] = [];
 /** The nodes that `visitor` has asked for their status. */
 const polledOrigins = new Set<string>();
 
@@ -64,6 +66,7 @@ before(async () => {
       const { origin, pathname } = new URL(request.url());
       if (pathname === "/v1/submissions") uploads.push(origin);
       if (pathname.endsWith("/outcomes")) queries.push(origin);
+      if (pathname.endsWith("/awards")) awardRequests.push(origin);
     });
   });
   await importKey(carrier, committee.readFile("carrier/secret.key"));
@@ -168,6 +171,8 @@ test("a healthy round ends without an outage", async () => {
   const recorders = await Promise.all([carrier, visitor].map(recordTexts));
   await waitForText(carrier, "The exchange has not sent its notices yet.");
   await waitForText(getRow(getCard(visitor, "Results"), "WON"), "Not posted");
+  // Such a request would go to many nodes, since none has the awards yet.
+  assert.deepEqual(awardRequests, []);
   await committee.run("exchange award");
   await waitForText(carrier, "You were awarded 1 lane.");
   for (const listTexts of recorders) {

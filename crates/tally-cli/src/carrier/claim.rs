@@ -51,7 +51,7 @@ fn get_list_timeout(
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally carrier claim
-  tally carrier submit lanes.xlsx && tally carrier claim --wait
+  tally carrier submit lanes.xlsx; tally carrier claim --wait     also if some bids are refused
 
 A declaration tells only the exchange whether the bid says yes at the clearing price. Winning and
 losing declarations look the same to everyone else, so claim even if every bid has lost.

@@ -26,7 +26,7 @@ use crate::output::{Output, format_table};
 Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known or not sent,
 or too few nodes say whether the round was cancelled.")]
 pub struct Arguments {
-    /// Also write the lanes and their receipts to this .xlsx or .csv file. It has no prices.
+    /// Also write the lanes and their receipts to this .xlsx or .csv file, replacing it. It has no prices.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
     #[command(flatten)]
