@@ -16,12 +16,17 @@ pub fn list_field(rows: &Value, field: &str) -> Value {
 }
 
 pub fn open_round(carrier_ids: &[&str], times: &str) -> Workspace {
+    open_round_with_lanes(carrier_ids, times, "")
+}
+
+/// Does [`open_round`] with the `further_rows` of the lane sheet.
+pub fn open_round_with_lanes(carrier_ids: &[&str], times: &str, further_rows: &str) -> Workspace {
     let mut workspace = Workspace::new();
     carrier_ids
         .iter()
         .for_each(|id| workspace.enrol_carrier(id));
     let lanes = "lane_id,origin,destination,min_price,price_step,demand\n007,x,y,100,10,2\nTIE,x,y,100,10,2\n";
-    workspace.write_file("lanes.csv", lanes);
+    workspace.write_file("lanes.csv", format!("{lanes}{further_rows}"));
     workspace.start_committee(|_, _| ());
     workspace.run_command(&format!("exchange create --lanes lanes.csv {times}"), 0);
     workspace

@@ -4,18 +4,24 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use crate::carrier::open_round;
+use serde_json::json;
+
+use crate::carrier::{list_field, open_round_with_lanes};
 
 #[test]
 fn python_example_bids_reconciles_receipts_and_reads_awards() {
     let ids = ["A", "B", "C", "D", "E"];
-    let workspace = open_round(&ids, "--close +40s --claim-period 30s");
+    let workspace = open_round_with_lanes(
+        &ids,
+        "--close +40s --claim-period 30s",
+        "OTHER,x,y,100,10,2\n",
+    );
     workspace.write_file("prices.csv", "lane_id,price\n007,300\nTIE,300\n");
     for id in &ids[1..] {
         workspace.run_command(&format!("carrier submit prices.csv --directory {id}"), 0);
     }
     workspace.run_command("carrier restore A/secret.key --directory laptop", 0);
-    workspace.write_file("laptop.csv", "lane_id,price\nTIE,400\n");
+    workspace.write_file("laptop.csv", "lane_id,price\nTIE,400\nOTHER,500\n");
     workspace.run_command("carrier submit laptop.csv --directory laptop", 0);
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_tally")).parent().unwrap();
     let search_path = std::env::var_os("PATH").unwrap();
@@ -71,7 +77,13 @@ fn python_example_bids_reconciles_receipts_and_reads_awards() {
     assert_eq!(
         String::from_utf8([&first_byte, &output.stdout[..]].concat()).unwrap(),
         "007: requested 101.50, bid 110.00, accepted\nTIE: requested 200, bid 400.00, accepted\n\
-         007: awarded at 300.00\nTIE: above_clearing_price at 300.00\n"
+         OTHER: requested None, bid 500.00, accepted\n\
+         007: awarded at 300.00\nTIE: above_clearing_price at 300.00\nOTHER: no_clearing_price at None\n"
+    );
+    let lanes = &workspace.run_json("carrier status --round 1 --offline --directory A", 0)["lanes"];
+    assert_eq!(
+        list_field(lanes, "is_unconfirmed"),
+        json!([false, true, true])
     );
 
     // The run of round 2 is still alive when that of round 3 starts.
