@@ -7,4 +7,6 @@ so the winning bid ended `not_claimed`. Next week's `submit` failed too.
 
 **Fix.** Both ask without the lock, and read the saved bids again afterwards. A yes confirms only the lanes and prices that were shown.
 
+**Regression.** Another model confirmed the bid by a sheet during the question, and answered no. The command exited with 0 and had not declared it. It now declares whatever is confirmed by then.
+
 **Test.** `unanswered_question_blocks_no_other_command`.

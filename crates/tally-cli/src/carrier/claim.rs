@@ -437,14 +437,16 @@ fn claim_round<'a>(
                 format!("{table}\nThese bids are from another device. Are they all yours?");
             // An unanswered question must not block other commands, which may change the book meanwhile.
             claimant.carrier.release_lock();
-            if output.ask_confirmation(&question) == Some(true) {
-                confirmed_bids.extend(unconfirmed);
+            match output.ask_confirmation(&question) {
+                Some(true) => confirmed_bids.extend(unconfirmed),
+                _ => declined_bids = unconfirmed,
+            }
+            claimant.carrier = session.read_carrier()?;
+            claimant.confirm_bids(&confirmed_bids);
+            if !claimant.list_undeclared_bids().is_empty() {
                 claimant.carrier = session.lock_carrier()?;
                 claimant.confirm_bids(&confirmed_bids);
                 declare_bids(&mut claimant)?;
-            } else {
-                declined_bids = unconfirmed;
-                claimant.carrier = session.read_carrier()?;
             }
         }
         check_step(

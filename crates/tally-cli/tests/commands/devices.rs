@@ -192,7 +192,7 @@ fn unanswered_question_blocks_no_other_command() {
         preparation.send_answer("n", 2);
     });
 
-    let [first, second] = ["A", "B"].map(|id| {
+    let [first, second, third] = ["A", "B", "C"].map(|id| {
         let directory = format!("--directory {id}-laptop");
         workspace.run_command(&format!("carrier restore {id}/secret.key {directory}"), 0);
         Question::start_command(&workspace, &format!("carrier claim --wait 5m {directory}"))
@@ -201,6 +201,11 @@ fn unanswered_question_blocks_no_other_command() {
     // The other command has declared the bid meanwhile, so none is omitted.
     first.send_answer("n", 0);
     second.send_answer("y", 0);
-    let report = workspace.run_json("carrier claim --directory B-laptop", 0);
-    assert_eq!(report["claims"]["accepted_count"], 1);
+    // A sheet with the same price confirms the bid, which must then be declared.
+    workspace.run_command("carrier submit prices.csv --directory C-laptop", 0);
+    third.send_answer("n", 0);
+    for id in ["A", "B", "C"] {
+        let report = workspace.run_json(&format!("carrier claim --dry-run --directory {id}"), 0);
+        assert_eq!(report["lanes"], json!([]), "{id}");
+    }
 }
