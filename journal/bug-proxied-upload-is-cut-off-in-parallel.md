@@ -6,11 +6,12 @@
 
 | Bids | Node | Direct | Behind a proxy |
 |---|---|---|---|
+| 300 | Idle | 205 | 181 |
 | 600 | Idle | 205 | 193 |
 | 1,000 | Reads after 0.8 s | 140 | 62 |
 | 3,000 | Reads after 0.8 s | 140 | **20**, and 100 before that fix |
 
-On node processes behind nginx, an idle node counted 459 of 600 bids, against 485 with release 0.3.0, which always sent one request.
+The last row is a regression of that fix, `5d22081`. On node processes behind nginx, an idle node counted 459 of 600 bids, against 485 with release 0.3.0, which always sent one request.
 
 **Cause.** A proxy may pass only 64 KiB of each request in a round trip, so the client sends several. They share a slow uplink, and the close cuts off one submission of each.
 

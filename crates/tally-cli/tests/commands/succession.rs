@@ -285,6 +285,7 @@ fn commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee() {
     });
 
     workspace.run_command("exchange cancel --round 2 --reason test", 0);
+    workspace.write_file("old.toml", &old_file);
     let line = "carrier claim --round 2 --wait 1m --directory B --committee old.toml";
     let [_, errors] = workspace.run_command(line, 1);
     assert!(errors.contains("round 2 was cancelled"), "{errors}");
