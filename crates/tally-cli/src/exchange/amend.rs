@@ -109,6 +109,11 @@ pub(super) async fn select_round(
     proposer: &Proposer,
     selected: Option<RoundId>,
 ) -> anyhow::Result<(RoundId, RoundStatus)> {
+    let first_round = proposer.client.committee().get_earliest_round();
+    ensure!(
+        selected.is_none_or(|round| round >= first_round),
+        "this committee starts at round {first_round}"
+    );
     let status = proposer.client.get_current_round_urgently().await?;
     match selected.unwrap_or(status.round) {
         round if round > status.round => Err(create_round_error(round, &status)),
@@ -137,7 +142,9 @@ pub fn extend_round(arguments: ExtendArguments, output: &Output) -> anyhow::Resu
             )
             .await?;
         let close_time = match report.decision {
-            Decision::Superseded => report.close_time.or(current_close).unwrap_or(close_time),
+            Decision::Superseded | Decision::Expired => {
+                report.close_time.or(current_close).unwrap_or(close_time)
+            }
             _ => close_time,
         };
         output.print_result(

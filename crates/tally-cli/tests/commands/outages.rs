@@ -236,6 +236,8 @@ fn repeats_of_adopted_amendments_succeed_in_the_claim_period_and_after_the_round
         let report = workspace.run_json(line, 1);
         assert_eq!(report["proposal"]["decision"], "expired", "{line}");
     }
+    let report = workspace.run_json("exchange extend --round 1 --close +1h", 1);
+    assert_eq!(report["close_time"], close_time);
     let earlier = jiff::Timestamp::from_millisecond(close_time as i64 - 1).unwrap();
     let line = format!("exchange extend --round 1 --close {earlier}");
     workspace.assert_output(&line, 1, "closed later");

@@ -234,6 +234,7 @@ fn amendments_of_a_cancelled_round_fail_without_its_manifest_or_its_archive() {
             "extend --close +1h",
         ] {
             workspace.run_command(&format!("exchange {amendment} --round 1"), 1);
+            workspace.run_command(&format!("exchange {amendment} --round 0"), 2);
         }
     };
     assert_amendments_fail(&workspace);

@@ -41,7 +41,8 @@ pub(super) fn has_known_subject(title: &str) -> bool {
         || has_word(title, PROPERTY_WORDS)
         || has_word(title, GENERIC_WORDS) && (!has_word(title, DECISION_WORDS) || is_about_party)
         || has_word(title, "live") && has_word(title, "load")
-        || has_word(title, "all out") && has_word(title, "in")
+        || has_word(title, "all") && has_word(title, "in")
+        || is_among(title, "inout inorout")
 }
 
 /// Counts the marks in the unused columns of the rows that count.
@@ -66,6 +67,8 @@ struct MarkColumn<'a> {
     has_other_letter: bool,
     /// The number of zeros, and of ones.
     digit_counts: [usize; 2],
+    /// The number of cells that hold the index of their row.
+    index_count: usize,
     first_row_number: u32,
 }
 
@@ -87,8 +90,10 @@ impl MarkColumn<'_> {
                 .header
                 .is_some_and(|header| !header.has_word(CODE_WORDS));
         // A data frame's export numbers its rows from 0, in a first column without a title.
-        let is_row_index =
-            self.header.is_none() && (row.number(), cell.column_index, text) == (2, 0, "0");
+        let is_row_index = self.header.is_none()
+            && cell.column_index == 0
+            && text.parse().ok() == row.number().checked_sub(2);
+        self.index_count += usize::from(is_row_index);
         match parse_foreign_flag(cell) {
             Some(true) => self.mark_count += 1,
             Some(false) => self.cross_count += 1,
@@ -101,9 +106,7 @@ impl MarkColumn<'_> {
                 self.possible_cross_count += 1
             }
             _ if is_undecided => {}
-            _ if matches!(text, "0" | "1") && !is_row_index => {
-                self.digit_counts[usize::from(text == "1")] += 1
-            }
+            _ if matches!(text, "0" | "1") => self.digit_counts[usize::from(text == "1")] += 1,
             _ => {
                 self.other_count += 1;
                 self.has_other_letter |=
@@ -125,7 +128,8 @@ impl MarkColumn<'_> {
         if yes_count > 0 && no_count > 0 {
             return yes_count + no_count >= self.other_count;
         }
-        let one_count = self.digit_counts[1] * usize::from(!has_counts);
+        let one_count =
+            self.digit_counts[1] * usize::from(!has_counts && self.index_count < row_count);
         self.other_count + self.possible_cross_count == 0
             && [yes_count.max(cross_count), one_count]
                 .iter()

@@ -657,6 +657,8 @@ fn generic_word_or_undecided_answer_does_not_hide_a_selection() {
         ("Too small", ["", "x"]),
         ("Below floor", ["", "x"]),
         ("Margin OK", ["Y", "N"]),
+        ("Keep in or take out", ["Y", "N"]),
+        ("Send via portal", ["Y", "N"]),
         ("Shortlist", ["Yes", "Maybe"]),
         ("Shortlist", ["1", "0"]),
     ] {
@@ -829,6 +831,8 @@ fn other_values_do_not_hide_a_column_of_answers() {
     }
     let indexed = ",lane,price\n0,CHI-DAL,1850.0\n1,ATL-MIA,1900.0";
     assert_eq!(count_bids(indexed), Ok(2));
+    assert!(count_bids(format!("{indexed}\n1,DEN-SEA,2000.0")).is_err());
+    assert!(read_column("Opt in / opt out", ["Y", "N"]).is_err());
     let directions = "HEADER,In/Out\nL1,x,y,900,5,1,In\nL2,x,z,900,5,1,Out";
     assert_eq!(count_lanes(directions), Ok(2));
 }
