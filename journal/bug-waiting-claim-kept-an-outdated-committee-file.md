@@ -13,3 +13,4 @@ since they read no status. After such a failure, a command now asks the nodes fo
 `committee update --accept` exited with 1 before the successor was certified, and now exits with 3.
 
 **Tests.** `commands_follow_a_successor_while_a_weak_quorum_runs_the_old_committee` and `command_for_an_earlier_round_updates_its_file_although_only_one_firm_stays`.
+The first passed without the fix at first, since its earlier steps had updated the file. It now restores the old one.

@@ -1,4 +1,4 @@
-// A carrier's bid and claim over HTTPS, in the browser engines other than Chromium.
+// A carrier's bid and claim over HTTPS with HTTP/2, in the browser engines other than Chromium.
 
 import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
@@ -76,6 +76,12 @@ for (const [index, { name, program, capabilities, driver }] of drivers.entries()
     await enterPassphrase("Passphrase");
     await driver.clickButton("Unlock");
     await driver.waitForElement(acceptedRow);
+
+    // A node reports a direct connection only for a request over HTTP/2.
+    const status = await driver.runScript<{ is_direct_connection?: boolean }>(
+      `return fetch("${committee.nodes[0]?.apiUrl ?? ""}/v1/status").then((reply) => reply.json())`,
+    );
+    assert.equal(status.is_direct_connection, true);
 
     const background = await driver.runScript(
       "return getComputedStyle(document.querySelector('.card')).backgroundColor",
