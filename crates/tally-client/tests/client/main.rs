@@ -9,6 +9,7 @@ mod failover;
 mod fixture;
 #[cfg(feature = "http")]
 mod http;
+mod isolation;
 mod last_node;
 mod late;
 mod link;
