@@ -6,14 +6,17 @@
 The only peer that had heard their announcements needed 22 s to get the manifest, and the drain had ended by then.
 
 **Cause.** That peer answered uploads with `recovering`, and clients that could upload to no other node repeated them every second, for 17 s after the close.
-Those 9 MB kept a queue of 5 s on its link, and each fetch of a record waited in it. `recovering` also made a client forget that another node had answered `closing`.
+Those 9 MB kept a queue of 5 s on its link, and each fetch of a record waited in it.
 The first guess, that the node should store batches before it has the manifest, was wrong: they would have waited in the same queue.
 
-**Fix.** After the deadline a client treats `recovering` like `closing`. It asks, and uploads again only to a node that admits items.
+**Fix.** A node that has answered `recovering` after the deadline gets a query in place of each further upload, until it admits items.
 
-**Cost.** After an extension that the client has not seen, or in a claim period that an outage has prolonged, an upload that meets a recovering node is repeated up to about a second later.
+**What failed.** The first fix treated that answer like `closing`, so the client waited at the node. A model showed on four node processes that a cut-off node then made 12 of 24 carriers miss an extension,
+and 3 of 16 lose declarations: it never learns of the later deadline, and the intervals between questions to other nodes grow to 32 s.
 
-**Test.** `upload_after_the_deadline_is_repeated_only_once_a_node_admits_items` in `tally-client`. The seed passes on `41c5dbf` with only this fix.
+**Cost.** One round trip, if such a node admits the items later.
+
+**Tests.** `upload_after_the_deadline_is_repeated_only_once_a_node_admits_items` and `recovering_node_does_not_delay_an_upload_to_the_nodes_that_return` in `tally-client`. The seed passes on `41c5dbf` with only this fix.
 Later changes have shifted that seed, and no simulated scenario or run of node processes repeats it.
 
 **Limit.** Only the client changed. Clients of earlier releases can still fill such a link, which P7 counts as delay.

@@ -69,6 +69,9 @@ pub(super) struct Delivery {
     polled: NodeSet,
     /// Those of them that have answered `closing`, and so have not said whether they lag.
     closing: NodeSet,
+    /// The nodes that have answered `recovering` after the deadline, and have not admitted items since.
+    /// Repeated uploads would fill the link over which they catch up, so they get a query instead.
+    recovering: NodeSet,
     /// The nodes that were left because they lag.
     lagging_count: usize,
     /// The nodes that were asked, and those that got an upload, since every node was last tried.
@@ -113,6 +116,7 @@ impl Delivery {
             may_be_held: false,
             polled: NodeSet::default(),
             closing: NodeSet::default(),
+            recovering: NodeSet::default(),
             lagging_count: 0,
             tried: NodeSet::default(),
             uploaded: NodeSet::default(),
@@ -240,6 +244,10 @@ impl Delivery {
                 return true;
             }
             if let Some(node) = self.select_entry_node(context) {
+                if self.recovering.contains(node) {
+                    self.ask_recovering_node(context, node);
+                    return self.send_requests(context, may_ask);
+                }
                 if !is_urgent && copy_time.is_none() {
                     self.cancel_attempts(context, Attempt::is_unacknowledged_upload);
                 }
@@ -276,6 +284,16 @@ impl Delivery {
             self.send_polls(context, may_ask);
         }
         true
+    }
+
+    /// Uses the turn of `node` for an upload to ask whether it admits items.
+    fn ask_recovering_node(&mut self, context: &mut Context, node: NodeId) {
+        self.uploaded.insert(node);
+        (context.health).demote_node(node, context.now + DECLINE_DELAY);
+        if !self.get_queried_nodes().contains(node) {
+            let ids = self.tracker.get_unknown_ids();
+            self.start_query(context, node, Purpose::FirstQuery, ids, Duration::ZERO);
+        }
     }
 
     /// Asks each node once that may not have deleted the round, and returns whether one is awaited.
@@ -651,11 +669,7 @@ impl Delivery {
     /// Returns the message of `error`.
     fn handle_error(&mut self, context: &mut Context, node: NodeId, error: ApiError) -> String {
         self.is_over_quota = error.code == ErrorCode::QuotaExceeded;
-        // Repeated uploads would fill the link over which a node catches up, and only an extension
-        // makes one useful after the deadline. A query shows that.
-        let is_overdue = (context.state.deadline).is_some_and(|deadline| context.now > deadline);
-        context.state.is_closing =
-            error.code == ErrorCode::Closing || error.code == ErrorCode::Recovering && is_overdue;
+        context.state.is_closing = error.code == ErrorCode::Closing;
         if context.state.is_closing {
             self.polled.insert(node);
             self.closing.insert(node);
@@ -663,6 +677,10 @@ impl Delivery {
             context
                 .health
                 .demote_node(node, context.now + DECLINE_DELAY);
+        }
+        let is_overdue = (context.state.deadline).is_some_and(|deadline| context.now > deadline);
+        if error.code == ErrorCode::Recovering && is_overdue {
+            self.recovering.insert(node);
         }
         if error.code == ErrorCode::RoundEnded {
             self.unasked_holders
@@ -796,8 +814,16 @@ impl Delivery {
         let is_outdated = (self.uploads.iter()).any(|upload| {
             Some(upload.node) == self.holder && upload.acknowledged_after > Some(sent_after)
         });
+        let was_recovering = self.recovering.contains(node);
+        if was_recovering && storage.is_admitting {
+            self.recovering.remove(node);
+            self.uploaded.remove(node);
+        }
         if !storage.is_admitting {
-            self.polled.insert(node);
+            // A node that is cut off learns of no extension, so a wait there would miss it.
+            if !was_recovering {
+                self.polled.insert(node);
+            }
         } else if attempt.purpose == Purpose::FirstQuery
             && self.holder.is_some()
             && self.is_quorum_lost

@@ -208,20 +208,24 @@ fn upload_that_was_acknowledged_before_the_deadline_is_not_reported_as_late() {
     }
 }
 
-/// Every node is catching up until it learns of an extension.
-#[test]
-fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
+/// Returns the times of the uploads that nodes decline, and of the first that one admits. The deadline
+/// is 0. A node that `is_running` is catching up until it `is_admitting`.
+fn collect_uploads(
+    is_running: impl Fn(NodeId, Duration) -> bool,
+    is_admitting: impl Fn(NodeId, Duration) -> bool,
+) -> (Vec<Duration>, Duration) {
     let committee = create_offline_committee();
     let options = DeliveryOptions {
         deadline: Some(Duration::ZERO),
+        timeout: Duration::from_secs(200),
         ..DeliveryOptions::default()
     };
     let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
     let submissions = vec![create_submission(&committee, 0)];
-    let (mut now, extension_time) = (Duration::from_secs(1), Duration::from_secs(15));
+    let (mut now, mut declined_times) = (Duration::from_secs(1), Vec::new());
     let mut transfer = Transfer::new(&committee, submissions, now, options);
-    let mut upload_times = Vec::new();
-    while upload_times.len() < 2 && transfer.next_wakeup().is_some() {
+    loop {
+        assert!(transfer.next_wakeup().is_some(), "the transfer has ended");
         let commands = transfer.poll_commands(now, &health);
         now += Duration::from_millis(10);
         for command in commands {
@@ -230,8 +234,12 @@ fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
             };
             let response = match request.call {
                 Call::Heartbeats => continue,
+                _ if !is_running(request.node, now) => Response::Failed("refused".into()),
+                Call::Submit { .. } if is_admitting(request.node, now) => {
+                    return (declined_times, now);
+                }
                 Call::Submit { .. } => {
-                    upload_times.push(now);
+                    declined_times.push(now);
                     Response::Error(ApiError::new(ErrorCode::Recovering, "catching up"))
                 }
                 _ => Response::Answers(Answers {
@@ -240,7 +248,7 @@ fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
                     storage: Some(Storage {
                         state: StorageState::Missing,
                         batch: None,
-                        is_admitting: now >= extension_time,
+                        is_admitting: is_admitting(request.node, now),
                         has_quorum: true,
                         is_lagging: false,
                     }),
@@ -251,6 +259,23 @@ fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
             transfer.handle_response(now, &health, id, response);
         }
     }
-    let expected = extension_time..extension_time + Duration::from_secs(2);
-    assert!(expected.contains(&upload_times[1]), "{upload_times:?}");
+}
+
+#[test]
+fn upload_after_the_deadline_is_repeated_only_once_a_node_admits_items() {
+    let extension_time = Duration::from_secs(60);
+    let (declined_times, time) = collect_uploads(|_, _| true, |_, now| now >= extension_time);
+    assert_eq!(declined_times.len(), 21, "{declined_times:?}");
+    assert!(time < extension_time + Duration::from_secs(4), "{time:?}");
+}
+
+#[test]
+fn recovering_node_does_not_delay_an_upload_to_the_nodes_that_return() {
+    for return_time in [20, 30, 40, 50, 60].map(Duration::from_secs) {
+        let (_, time) = collect_uploads(
+            |node, now| node == ENTRY_NODE || now >= return_time,
+            |node, _| node != ENTRY_NODE,
+        );
+        assert!(time < return_time + Duration::from_secs(4), "{time:?}");
+    }
 }
