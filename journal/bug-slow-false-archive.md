@@ -8,7 +8,7 @@ since the client's own link may be the slow part.
 
 **Fix.** Another node is tried beside the source after 5 s, and whenever the age has doubled. A trial lasts 2 s or an eighth of the age, so a small
 archive eventually fits into one on any link. A whole copy is audited at once. If it is false, the first download resumes by range, so a node cannot use
-a trial to restart it. A node that is four times as fast as the source's mean takes over.
+a trial to restart it. A node that is four times as fast as the source's mean took over, which [a later fix](bug-tried-node-discards-an-archive.md) changed.
 
 **Rejected.** Auditing while the bytes arrive: a node can send a valid prefix slowly.
 

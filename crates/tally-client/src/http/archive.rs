@@ -1,11 +1,12 @@
 //! Streams an archive to a file, and resumes by range after an interruption.
 //!
 //! Only the audit of a whole copy shows that it is false, so a node could send one slowly. Other nodes
-//! are therefore tried beside it, at doubling intervals.
+//! are therefore tried beside it, at doubling intervals. A faster copy may be false too, so it replaces none.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -43,7 +44,7 @@ const FIRST_TRIAL_AGE: Duration = Duration::from_secs(5);
 /// a small archive eventually fits into one.
 const MIN_TRIAL_DURATION: Duration = Duration::from_secs(2);
 const TRIAL_DIVISOR: u32 = 8;
-/// The tried node has started over, so it takes over only if it is this many times faster.
+/// The tried node has started over, and shares the link, so it continues only if it is this many times faster.
 const TRIAL_FACTOR: f64 = 4.0;
 /// An archive may have this size whatever its round. The limit of a larger one takes two requests.
 const UNCHECKED_SIZE: u64 = 32 << 20;
@@ -54,6 +55,13 @@ const MAX_SETUP_SIZE_PER_NODE: u64 = 4 << 20;
 const MAX_SHARE_SIZE_PER_LANE: u64 = 32 << 10;
 /// A bid and its declaration can each be the only accepted item of a submission with 256 ids.
 const MAX_SIZE_PER_BID: u64 = 128 << 10;
+
+/// The node and the size of each copy that is being downloaded, by its index.
+type Progress = BTreeMap<usize, (NodeId, u64)>;
+
+fn get_largest_size(progress: &Progress) -> u64 {
+    progress.values().map(|(_, size)| *size).max().unwrap_or(0)
+}
 
 /// A prefix of one node's archive. No other node continues it, so that a failed audit has one culprit.
 struct PartialCopy {
@@ -271,7 +279,7 @@ impl Client {
                 reader_key,
                 path: path.to_owned(),
             },
-            copy: None,
+            copies: Vec::new(),
         }
     }
 
@@ -355,28 +363,30 @@ impl Target<'_> {
         }
     }
 
-    /// Tries the nodes of `queue` in turn, until one sends a whole copy or is much faster than the
-    /// `source`, which has its node and size. Returns that node's copy, and the node if it is whole.
+    /// Tries the nodes of `queue` in turn, until one sends a whole copy or is much faster than all
+    /// copies in `progress`. Returns that node's copy, and the node if it is whole.
     async fn find_better_copy(
         &self,
         mut queue: VecDeque<NodeId>,
-        source: watch::Receiver<(Option<NodeId>, u64)>,
+        progress: watch::Receiver<Progress>,
         started_at: Instant,
     ) -> Result<(PartialCopy, Option<NodeId>), ClientError> {
         loop {
             sleep_until(started_at + FIRST_TRIAL_AGE.max(2 * started_at.elapsed())).await;
-            let Some(source_node) = source.borrow().0 else {
+            let sources: NodeSet = progress.borrow().values().map(|(node, _)| *node).collect();
+            if sources.is_empty() {
                 continue;
-            };
-            let others = queue.iter().copied().filter(|node| *node != source_node);
+            }
+            let others = (queue.iter().copied()).filter(|node| !sources.contains(*node));
             let duration = MIN_TRIAL_DURATION.max(started_at.elapsed() / TRIAL_DIVISOR);
             let mut copy = self.create_copy()?;
             let trial = self.complete_copy(&mut copy, others.collect(), |_, _| {});
             if let Ok(Ok(node)) = timeout(duration, trial).await {
                 return Ok((copy, Some(node)));
             }
-            // The mean rate counts, so that a short stall does not discard most of a copy.
-            let source_rate = source.borrow().1 as f64 / started_at.elapsed().as_secs_f64();
+            // The mean rate counts, so that a short stall does not add a copy.
+            let source_rate =
+                get_largest_size(&progress.borrow()) as f64 / started_at.elapsed().as_secs_f64();
             if copy.size as f64 > TRIAL_FACTOR * source_rate * duration.as_secs_f64()
                 && copy.size <= copy.max_size
             {
@@ -391,8 +401,8 @@ impl Target<'_> {
 /// The download of one archive, until a copy passes the caller's audit.
 pub struct ArchiveDownload<'a> {
     target: Target<'a>,
-    /// What had arrived of another copy when the last one was complete.
-    copy: Option<PartialCopy>,
+    /// What had arrived of the other copies when the last one was complete.
+    copies: Vec<PartialCopy>,
 }
 
 impl ArchiveDownload<'_> {
@@ -409,31 +419,56 @@ impl ArchiveDownload<'_> {
         let (target, started_at) = (&self.target, Instant::now());
         let mut nodes = target.client.0.health.rank_nodes(target.client.now());
         nodes.retain(|node| !excluded.contains(*node));
-        let mut copy = match self.copy.take() {
-            Some(copy) => copy,
-            None => target.create_copy()?,
-        };
-        let (whole_copy, node) = loop {
-            nodes.sort_by_key(|node| Some(*node) != copy.node);
-            let (sender, source) = watch::channel((None, 0));
-            let report_progress = |node, size| {
-                sender.send_replace((Some(node), size));
-                on_progress(size);
-            };
-            let queue = VecDeque::from(nodes.clone());
-            let (other_copy, whole_source) = tokio::select! {
-                result = target.complete_copy(&mut copy, queue.clone(), report_progress) => {
-                    break (copy, result?);
-                }
-                result = target.find_better_copy(queue, source, started_at) => result?,
-            };
-            if let Some(node) = whole_source {
-                self.copy = Some(copy);
-                break (other_copy, node);
+        let mut copies = std::mem::take(&mut self.copies);
+        copies.retain(|copy| copy.node.is_none_or(|node| !excluded.contains(node)));
+        if copies.is_empty() {
+            copies.push(target.create_copy()?);
+        }
+        let (sender, mut progress) = watch::channel(Progress::new());
+        let (stop_sender, stop) = watch::channel(());
+        // Only the first copy starts over at other nodes.
+        let run_copy = |index: usize, mut copy: PartialCopy| {
+            let (sender, mut stop, mut queue) = (&sender, stop.clone(), nodes.clone());
+            queue.retain(|node| index == 0 || Some(*node) == copy.node);
+            queue.sort_by_key(|node| Some(*node) != copy.node);
+            async move {
+                let report_progress = |node, size| {
+                    sender.send_modify(|entries| _ = entries.insert(index, (node, size)))
+                };
+                let result = tokio::select! {
+                    biased;
+                    _ = stop.changed() => None,
+                    result = target.complete_copy(&mut copy, queue.into(), report_progress) => Some(result),
+                };
+                (index, copy, result)
             }
-            nodes.sort_by_key(|node| Some(*node) == copy.node);
-            copy = other_copy;
         };
+        let mut copy_count = copies.len();
+        let mut downloads: FuturesUnordered<_> = (copies.into_iter().enumerate())
+            .map(|(index, copy)| run_copy(index, copy))
+            .collect();
+        let start_trials =
+            || target.find_better_copy(nodes.clone().into(), sender.subscribe(), started_at);
+        let mut trials = pin!(start_trials());
+        let (whole_copy, node) = loop {
+            tokio::select! {
+                Some((index, copy, Some(result))) = downloads.next() => match result {
+                    Err(_) if index > 0 => sender.send_modify(|entries| _ = entries.remove(&index)),
+                    result => break (copy, result?),
+                },
+                result = &mut trials => match result? {
+                    (copy, Some(node)) => break (copy, node),
+                    (copy, None) => {
+                        downloads.push(run_copy(copy_count, copy));
+                        copy_count += 1;
+                        trials.set(start_trials());
+                    }
+                },
+                _ = progress.changed() => on_progress(get_largest_size(&progress.borrow())),
+            }
+        };
+        stop_sender.send_replace(());
+        self.copies = downloads.map(|(_, copy, _)| copy).collect().await;
         let result = whole_copy.persist_file(&target.path).await;
         result.map_err(|error| target.convert_error(error))?;
         Ok(node)

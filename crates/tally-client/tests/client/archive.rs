@@ -101,3 +101,27 @@ async fn false_archive_of_a_tried_node_does_not_restart_the_download() {
         "{starts:?}"
     );
 }
+
+#[tokio::test]
+async fn faster_false_archive_of_a_tried_node_does_not_stop_the_download() {
+    const SIZE: usize = 100 * CHUNK_SIZE;
+    let starts = Arc::new(Mutex::new(Vec::new()));
+    let served_starts = starts.clone();
+    let client = start_nodes(move |is_first, start| {
+        if !is_first {
+            return send_bytes(0, start, 150 * SIZE, 5);
+        }
+        served_starts.lock().unwrap().push(start);
+        send_bytes(1, start, SIZE, 100)
+    })
+    .await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("archive");
+    let result = client.download_archive(ROUND, None, &path, NodeSet::default(), |_| {});
+    result.await.unwrap();
+    let starts = starts.lock().unwrap();
+    assert!(
+        std::fs::read(path).unwrap() == vec![1; SIZE] && !starts[1..].contains(&0),
+        "{starts:?}"
+    );
+}
