@@ -8,4 +8,4 @@ Found by a model that tested release 0.3.0 on node processes.
 
 **Fix.** Before it publishes, the node verifies and rewrites every notice that it has not written since its last sync. Stopping the node would not have been enough, because of the torn notices.
 
-**Test.** `torn_notice_is_not_published`. The failed sync itself was checked only with an injected error on a running node.
+**Tests.** `torn_notice_is_not_published` and `notices_that_were_not_published_are_written_again`. The failed sync itself was checked only with an injected error on a running node.

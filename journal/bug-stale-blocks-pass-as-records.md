@@ -19,7 +19,8 @@ A flag for "this directory has tags" would drop what 0.3.0 writes after a rollba
 files as the old release left them, and untagged records count only below those. Without an intact list, the node measures again, and so hides no record. The same nodes then took none of the 12 blocks, and kept every bid
 through an upgrade, a rollback and a second upgrade within one round. Ended rounds are exempt, so that an operator can still copy one from an old backup.
 
-**Limits.** A block that a crash exposed while the old release was running cannot be told from that file's own.
+**Limits.** A block that a crash exposed while the old release was running cannot be told from that file's own: `known_issue_untagged_block_that_predates_the_upgrade_is_no_record`.
+The list omits `checkpoints`, which is read before it, so an untagged block there stops the start until the data disk is replaced: `known_issue_untagged_block_among_the_checkpoints_is_no_record`. That was not attempted.
 No program can make up for `nobarrier`, or for a drive that ignores flushes. No real power loss was tested.
 
 **Tests.** `blocks_of_another_file_are_no_records`, `untagged_block_of_a_deleted_log_is_no_record`, `untagged_records_count_only_where_an_earlier_release_has_written`,

@@ -219,6 +219,30 @@ fn expired_round_is_not_missing_for_a_successor_with_one_remaining_firm() {
     }
 }
 
+/// Only a member of the round's committee can sign a refusal.
+#[test]
+#[should_panic(expected = "known issue: a new firm has no verdict")]
+fn known_issue_new_firm_refuses_a_late_bid_of_an_earlier_round() {
+    let mut workspace = run_first_round();
+    NODES.into_iter().for_each(|node| workspace.stop_node(node));
+    workspace.create_firm(5, |_, _| ());
+    workspace.assemble_firms(
+        &[1, 2, 3, 5],
+        "exchange.key",
+        "--first-round 2 --previous committee.toml",
+    );
+    (1..=3).for_each(|node| workspace.restart_node(node));
+    workspace.start_next_node();
+    workspace.wait_for_readiness(5);
+    let ids = json!(["ab".repeat(32)]);
+    wait_until(|| (workspace.query_verdicts(1, 1, &ids) == json!(["late"])).then_some(()));
+    assert_eq!(
+        workspace.query_verdicts(5, 1, &ids),
+        json!(["late"]),
+        "known issue: a new firm has no verdict"
+    );
+}
+
 #[test]
 fn download_never_replaces_an_export_that_has_more() {
     let workspace = run_first_round();

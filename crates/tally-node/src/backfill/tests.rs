@@ -313,6 +313,21 @@ fn torn_notice_is_not_published() {
     assert!(open_store().publish_openings(&body).unwrap().is_err());
 }
 
+/// After a failed sync, the page cache has notices that are not on the disk, and a sync writes nothing.
+#[test]
+fn notices_that_were_not_published_are_written_again() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path().join("fixture");
+    let storage = &open_fixture("0.3.0", &root).storage;
+    let body = storage.read_openings(ROUND).unwrap().unwrap();
+    std::fs::remove_file(root.join("data/round-1/lane-openings")).unwrap();
+    let file = std::fs::File::open(root.join("data/round-1/standings")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH).unwrap();
+    let store = storage.open_award_store(ROUND).unwrap().unwrap();
+    store.publish_openings(&body).unwrap().unwrap();
+    assert!(file.metadata().unwrap().modified().unwrap() > std::time::UNIX_EPOCH);
+}
+
 /// Such peers know no summary.
 #[test]
 fn peers_of_the_previous_release_supply_the_outcomes() {

@@ -748,6 +748,12 @@ fn write_untagged_block(disk: &Disk, name: &str, block_index: usize, payload: &[
     disk.open_file(name).write_all_at(&block, offset).unwrap();
 }
 
+/// Rewrites the `owner.toml` at `name`, as each start of those releases did.
+fn remove_untagged_table(disk: &Disk, name: &str) {
+    let text = fs::read_to_string(disk.get_path(name)).unwrap();
+    fs::write(disk.get_path(name), text.split('[').next().unwrap()).unwrap();
+}
+
 #[test]
 fn untagged_block_of_a_deleted_log_is_no_record() {
     let disk = Disk::new();
@@ -756,17 +762,39 @@ fn untagged_block_of_a_deleted_log_is_no_record() {
     assert!(disk.open_round().state.votes.is_empty());
 }
 
+/// Nothing tells that block from one that the earlier release wrote to this file.
+#[test]
+#[should_panic(expected = "known issue: a block that predates the upgrade passes in any log")]
+fn known_issue_untagged_block_that_predates_the_upgrade_is_no_record() {
+    let disk = Disk::new();
+    drop(disk.open_round());
+    remove_untagged_table(&disk, "keys/owner.toml");
+    write_untagged_block(&disk, "keys/round-1/votes-0", 0, b"stale");
+    assert!(
+        disk.open_round().state.votes.is_empty(),
+        "known issue: a block that predates the upgrade passes in any log"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an untagged block among the checkpoints stops the start")]
+fn known_issue_untagged_block_among_the_checkpoints_is_no_record() {
+    let disk = Disk::new();
+    drop(disk.open_round());
+    write_untagged_block(&disk, "data/checkpoints", 0, b"stale");
+    assert!(
+        disk.open_as(1, &create_committee(&[1, 2, 3], 1)).is_ok(),
+        "known issue: an untagged block among the checkpoints stops the start"
+    );
+}
+
 #[test]
 fn untagged_records_count_only_where_an_earlier_release_has_written() {
     let (disk, names) = (Disk::new(), ["keys/owner.toml", "data/owner.toml"]);
     let logs = ["keys/round-1/votes-0", "data/round-1/commits"];
-    let edit_owner = |name, edit: &dyn Fn(&str) -> String| {
-        let text = fs::read_to_string(disk.get_path(name)).unwrap();
-        fs::write(disk.get_path(name), edit(&text)).unwrap();
-    };
     let run_earlier_release = |block_index, payload| {
         for (name, log) in names.into_iter().zip(logs) {
-            edit_owner(name, &|text| text.split('[').next().unwrap().to_owned());
+            remove_untagged_table(&disk, name);
             write_untagged_block(&disk, log, block_index, payload);
         }
     };
@@ -783,7 +811,9 @@ fn untagged_records_count_only_where_an_earlier_release_has_written() {
     assert_records(&["a", "b"]);
     // Neither the other directory's table nor a damaged one hides a record.
     fs::copy(disk.get_path(names[0]), disk.get_path(names[1])).unwrap();
-    edit_owner(names[0], &|text| text.replace("= 4161", "= 4061"));
+    let text = fs::read_to_string(disk.get_path(names[0])).unwrap();
+    assert!(text.contains("= 4161"), "{text}");
+    fs::write(disk.get_path(names[0]), text.replace("= 4161", "= 4061")).unwrap();
     assert_records(&["a", "b"]);
 }
 
