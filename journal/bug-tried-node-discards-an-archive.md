@@ -6,12 +6,14 @@ A model suspected it from reading [an earlier fix](bug-slow-false-archive.md), a
 
 **Cause.** A tried node that was four times as fast replaced the source, whose bytes were deleted. Speed says nothing about truth, and no true source was then four times as fast as the false one.
 
-**Fix.** The faster node's copy continues beside the source, and the first whole copy is audited. RESULT
+**Fix.** The faster node's copy continues beside the source, and the first whole copy is audited. Then 6 of 8 commands took 30 s in both cases, as expected if the others had chosen the fourth node first.
+For those, a trial is now compared with the source's rate since the last trial, and not with its mean, which an early burst inflates.
 
 **Rejected.** Comparing the times that remain: a node does not know an archive's length before it has streamed it once.
 
 **Cost.** A temporary file for each copy, each within the size limit. A slow source keeps its share of the link, which is under a quarter of the faster copy's.
 
-**Limit.** A false source that is chosen first, and is at least a quarter as fast as the others, is left only when a true copy fits into a trial, or at the size limit.
+**Open.** A false source that is chosen first, and is at least a quarter as fast as the others, is left only when a true copy fits into a trial, or at the size limit.
+That takes about 8 to 16 times the download. Always keeping a second copy would double every long download's traffic. Expected failure: `known_issue_fast_false_source_is_left_within_four_times_the_download`.
 
-**Test.** `faster_false_archive_of_a_tried_node_does_not_stop_the_download` in `tally-client`.
+**Tests.** `faster_false_archive_of_a_tried_node_does_not_stop_the_download` and `tried_node_continues_beside_a_source_that_was_fast_only_at_first` in `tally-client`.

@@ -372,6 +372,7 @@ impl Target<'_> {
         started_at: Instant,
     ) -> Result<(PartialCopy, Option<NodeId>), ClientError> {
         loop {
+            let (initial, initial_time) = (progress.borrow().clone(), Instant::now());
             sleep_until(started_at + FIRST_TRIAL_AGE.max(2 * started_at.elapsed())).await;
             let sources: NodeSet = progress.borrow().values().map(|(node, _)| *node).collect();
             if sources.is_empty() {
@@ -384,9 +385,12 @@ impl Target<'_> {
             if let Ok(Ok(node)) = timeout(duration, trial).await {
                 return Ok((copy, Some(node)));
             }
-            // The mean rate counts, so that a short stall does not add a copy.
-            let source_rate =
-                get_largest_size(&progress.borrow()) as f64 / started_at.elapsed().as_secs_f64();
+            // The rate since the last trial counts, so neither a short stall nor an early burst decides.
+            let get_growth = |(index, (_, size)): (&usize, &(NodeId, u64))| {
+                size.saturating_sub(initial.get(index).map_or(0, |(_, size)| *size))
+            };
+            let growth = progress.borrow().iter().map(get_growth).max();
+            let source_rate = growth.unwrap_or(0) as f64 / initial_time.elapsed().as_secs_f64();
             if copy.size as f64 > TRIAL_FACTOR * source_rate * duration.as_secs_f64()
                 && copy.size <= copy.max_size
             {
