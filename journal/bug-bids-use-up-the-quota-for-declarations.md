@@ -9,3 +9,6 @@ A node that bids had brought to that mark thus declined every declaration. If al
 A quota of their own would have added 24 GiB to what six malicious nodes can store.
 
 **Test.** `bids_cannot_use_up_the_quota_for_declarations` in `tally-replica`.
+
+**Limit.** Another model lowered `max_origin_bytes` to 8 MiB on four node processes. All 20,000 bids were accepted, but at most 4,384 of their declarations, and none in one run:
+an eighth holds too few, and the queue of admitted bids can take it. With the default all counted, so the sample configuration says not to lower it. No process run has reached the default's mark.

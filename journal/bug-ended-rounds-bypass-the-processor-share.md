@@ -21,4 +21,4 @@ value, and all loads of the current round, are free: their number is bounded, an
 **Cost.** A client that alternates between more ended rounds than the caches hold waits ten times as long as its loads take.
 An archive's download now pays for its reads, so one address gets it more slowly; that was not measured.
 
-**Tests:** `repeated_loads_of_one_address_take_a_tenth_of_the_time` and `streamed_response_has_a_connection_that_pays_for_it` in `tally-node`.
+**Tests:** `repeated_loads_of_one_address_take_a_tenth_of_the_time` and `address_pays_for_all_work_of_its_connection_and_streams` in `tally-node`.

@@ -11,7 +11,7 @@ A model found these on four node processes, while it tried to break the [previou
 
 **Rejected.** `hyper` does not pass on the library's limit for small frames, and that would not cover streams. Charging by bytes read would need a factor of 24, which ordinary uploads cannot afford.
 
-**Cost.** Each awaited answer takes about 470 bytes more of the budget. A connection's first 48 KiB of tables stay outside it.
-Frames of a body that no handler read count until the connection has no stream, and a duplicate's second path is charged only with its response.
+**Cost.** Each awaited answer takes about 470 bytes more of the budget, so by calculation about 14,000 submissions of 20 bids can wait at a node, not 20,000. A connection's first 48 KiB of tables stay outside it.
+Frames of a body that no handler read count until the connection has no stream, or for the client timeout, and a duplicate's second path is charged only with its response.
 
 **Tests.** `pending_requests_take_no_more_memory_than_they_are_charged` has a case for each, and `frames_are_counted_wherever_the_reads_end` tests the parser.

@@ -15,13 +15,16 @@ use super::frames::TableEntries;
 use super::table::{ConnectionId, Table};
 use super::{HttpError, HttpResult};
 
+/// On a busy machine, ordinary requests take up to this multiple of their estimated processor time.
+const TASK_WORK_DIVISOR: u32 = 3;
+
 tokio::task_local! {
     /// The connection that the task serves.
     static CURRENT_CONNECTION: Arc<Connection>;
 }
 
 /// Returns the processor time that this thread has used.
-pub(super) fn get_thread_time() -> Duration {
+fn get_thread_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
@@ -96,11 +99,19 @@ impl Connection {
         })
     }
 
-    /// Runs `task` with this as the result of [`Self::get_current`], and charges its processor time.
-    /// That covers TLS and the frames that reach no handler, whose cost their size does not show.
+    /// Runs `task` with this as the result of [`Self::get_current`], and charges processor time
+    /// that far exceeds the estimates, such as that of frames which reach no handler.
     pub async fn run_task<T>(self: Arc<Self>, task: impl Future<Output = T>) -> T {
         let mut task = pin!(CURRENT_CONNECTION.scope(self.clone(), task));
-        poll_fn(|context| self.run_charged(|| task.as_mut().poll(context))).await
+        poll_fn(|context| {
+            let (poll, cost) = self.measure_work(TASK_WORK_DIVISOR, || task.as_mut().poll(context));
+            // Only the next transfer starts a pause, or a paused connection's polls would prolong it.
+            if !cost.is_zero() {
+                self.table.lock().charge_work(self.id, cost, Instant::now());
+            }
+            poll
+        })
+        .await
     }
 
     /// Returns the connection that pays for the work of this task. A spawned task has none.
@@ -174,20 +185,25 @@ impl Connection {
         }
     }
 
-    /// Runs `work`, and charges the part of its processor time that was not charged meanwhile.
-    /// A wait for the disk or for a core costs nothing.
+    /// Runs `work`, and charges its processor time. A wait for the disk or for a core costs nothing.
     pub fn run_charged<T>(&self, work: impl FnOnce() -> T) -> T {
+        let (output, cost) = self.measure_work(1, work);
+        self.charge_work(cost);
+        output
+    }
+
+    /// Runs `work`, and returns its processor time over `divisor`, less what was charged meanwhile.
+    fn measure_work<T>(&self, divisor: u32, work: impl FnOnce() -> T) -> (T, Duration) {
         if self.limited_address.is_none() {
-            return work();
+            return (work(), Duration::ZERO);
         }
         let get_charged_work = || self.activity.lock().charged_work;
         let (start, earlier_work, output) = (get_thread_time(), get_charged_work(), work());
-        let charged_work = get_charged_work() - earlier_work;
-        let cost = get_thread_time().saturating_sub(start + charged_work);
-        if !cost.is_zero() {
-            self.charge_work(cost);
-        }
-        output
+        let cost = get_thread_time().saturating_sub(start) / divisor;
+        (
+            output,
+            cost.saturating_sub(get_charged_work() - earlier_work),
+        )
     }
 
     /// Returns once the client's address is within its share of processor time.
@@ -274,5 +290,27 @@ impl Connection {
             .admit([127, 0, 0, 2].into(), false, Instant::now())
             .unwrap();
         Self::new(Arc::new(Mutex::new(table)), id, Duration::ZERO)
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    /// Uses more processor time than an address may run ahead, and charges none.
+    pub fn exceed_work_share() {
+        let end = get_thread_time() + TASK_WORK_DIVISOR * Duration::from_millis(300);
+        while get_thread_time() < end {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_transfer_or_a_request_starts_a_pause() {
+        let connection = Connection::with_budget(0);
+        let is_paused = || connection.activity.lock().paused_until > Instant::now();
+        let task = async { exceed_work_share() };
+        connection.clone().run_task(task).await;
+        assert!(!is_paused());
+        connection.charge_work(Duration::ZERO);
+        assert!(is_paused());
     }
 }

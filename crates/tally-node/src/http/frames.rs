@@ -3,6 +3,8 @@
 
 use std::sync::Arc;
 
+use tokio::time::Instant;
+
 use super::{Connection, HttpResult, Reservation};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
@@ -38,6 +40,8 @@ pub(super) struct FrameCounter {
     connection: Arc<Connection>,
     state: ParserState,
     peak: TableEntries,
+    /// When the unread frames were last taken to be discarded.
+    reset_time: Instant,
     reservation: Reservation,
 }
 
@@ -48,6 +52,7 @@ impl FrameCounter {
             connection,
             state: ParserState::Preface(0),
             peak: TableEntries::default(),
+            reset_time: Instant::now(),
         }
     }
 
@@ -56,6 +61,10 @@ impl FrameCounter {
         let added = self.count_frames(bytes);
         {
             let entries = &mut self.connection.activity.lock().table_entries;
+            // No handler reads the body of a refused request, and a proxy always has another stream.
+            if self.reset_time.elapsed() > self.connection.timeout {
+                (entries.frame_count, self.reset_time) = (0, Instant::now());
+            }
             entries.stream_count += added.stream_count;
             entries.frame_count += added.frame_count;
             self.peak.stream_count = self.peak.stream_count.max(entries.stream_count);
@@ -126,8 +135,18 @@ mod tests {
         [vec![0, 0, size, kind, 0, 0, 0, 0, 1], vec![0; size.into()]].concat()
     }
 
-    #[test]
-    fn frames_are_counted_wherever_the_reads_end() {
+    #[tokio::test(start_paused = true)]
+    async fn discarded_frames_do_not_add_up_on_a_busy_connection() {
+        let mut counter = FrameCounter::new(Connection::with_budget(0));
+        assert!(counter.charge_frames(PREFACE).is_ok());
+        for _ in 0..1_000 {
+            assert!(counter.charge_frames(&encode_frame(DATA, 1)).is_ok());
+            tokio::time::advance(std::time::Duration::from_secs(1)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn frames_are_counted_wherever_the_reads_end() {
         let frames = [(HEADERS, 20), (DATA, 1), (6, 8), (DATA, 0), (DATA, 200)];
         let frames = frames.map(|(kind, size)| encode_frame(kind, size)).concat();
         for (start, expected) in [(PREFACE, (1, 2)), (b"POST / HTTP/1.1\r\n\r\n", (0, 0))] {

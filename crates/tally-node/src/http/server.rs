@@ -267,7 +267,7 @@ mod tests {
     use futures_util::stream;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-    use super::super::connection::get_thread_time;
+    use super::super::connection::tests::exceed_work_share;
     use super::*;
     use crate::get_crypto_provider;
 
@@ -296,11 +296,9 @@ mod tests {
         }
     }
 
-    /// The body takes more processor time than an address may run ahead, and charges none itself.
     async fn create_costly_response() -> Body {
         Body::from_stream(stream::once(async {
-            let end = get_thread_time() + Duration::from_millis(300);
-            while get_thread_time() < end {}
+            exceed_work_share();
             let connection = Connection::get_current();
             connection.map(|_| "chunk").ok_or("nobody pays")
         }))
