@@ -18,9 +18,22 @@ tally testnet replay w --faults faults.csv --output out --clients separate --ski
 Neither build held the result. `1a77ee8` lost more bids in each pair, and 620 to 730 of its verdicts missed the checker's limit of 12 s after the result, which `08fd9ab` does not check.
 With half the bids in 30 s, `1a77ee8` lost 0, 9 and 0 timely bids.
 
+Three further pairs ran a later build in the same way. The last two rows are `benchmarks/overloads` on 10 nodes, which lost no bid with either build.
+
+| | `08fd9ab` | `b1748e9` |
+|---|---|---|
+| Timely bids uncounted | 2,357, 2,040, 3,505 | 3,422, 3,003, 3,190 |
+| Seconds from the close to the result | 28.0, 24.3, 27.1 | 24.5, 13.8, 17.4 |
+| Bytes sent over the payload | 1.13, 1.14, 1.15 | 1.12, 1.11, 1.12 |
+| Connections a page | 4.6, 4.8, 6.1 | 4.6, 4.5, 4.6 |
+| Seed 101, with faults: bytes; connections | 1.19 to 1.20; 3.43 to 3.46 | 1.18 to 1.19; 3.48 to 3.49 |
+| Seed 102, without | 1.17 to 1.18; 3.40 to 3.41 | 1.14; 3.40 to 3.46 |
+
+So the corrected builds lost more in five of six pairs, although every such run is within 5% of the old build's range, 2,040 to 3,505.
+
 ## The search for a cause
 
-None was found, and the three pairs above do not exceed the spread between runs of one build.
+None was found.
 
 **Processor time.** The same faults with 16,000 bids of 1,000 carriers, once for each build under `perf record`, on a busy machine. `08fd9ab` took 270 CPU seconds and `41c5dbf` 264.
 The workers had 16,540 and 16,485 samples, and the replicas 8,473 and 8,219. Only the disk writers grew, from 757 to 1,038 of about 46,000. Neither build lost a bid.

@@ -26,7 +26,7 @@ Another model ran these on a shared machine with 32 cores and a load average of 
 |---|---|---|
 | 113,537 timely bids lost | 12,000 bids in 20 s from 600 separate clients to 4 nodes. The generator was stopped for 3 s at a time, and ran for 0.15 s in between. | **It recurs:** with the same lag of 3 s, 2,266 timely bids were lost, against 0 without the stops. One run each. The earliest lost bid was scheduled 19 s before the close, so a starved generator loses more than its lag suggests. The run ended in time. That fits the original, but the clients' steps were not traced. |
 | Declarations were not accepted | 6,000 declarations over 30 s, in a claim period of 20 s | **It recurs, as guessed:** all 3,932 that were sent up to 22.5 s after the close were accepted, and all 2,068 later ones were refused as `late`. The result came at 2.45 s. The replay exits with 0. |
-| Memory grew | 100,000 bids, then 95,121 declarations within 1 s, on 4 nodes | Peaks of 598 to 760 MiB, against about 260 MiB with 6,000 bids. All were accepted. So memory grows with such a burst, which fits the 4 to 5 GiB of one eight times as large on 3 nodes. **Not fixed,** and no cause was isolated. |
+| Memory grew | 100,000 bids, then 95,121 declarations within 1 s, on 4 nodes | Peaks of 598 to 760 MiB, against about 260 MiB with 6,000 bids. All were accepted. So memory grows with such a burst, which fits the 4 to 5 GiB of one eight times as large on 3 nodes. No cause was isolated. |
 | Clients converged on a resumed node | The split above, with 1,500 bids, 6 times, with pooled and with separate clients | No bid was lost. In the two runs whose uploads were counted, the resumed node got 0 of 56 and 6 of 51 first uploads after its resume. |
 | A stall after a heal | The same 6 runs | The result came 2.0 to 2.6 s after the heal. |
 
@@ -44,6 +44,9 @@ The node was not ready meanwhile, and answered `not_available`. In the first ste
 
 One run had 21 node processes, an MTU of 1,500, TLS, the default hold, 205 thin lanes, and six nodes that restarted with corrupt or torn files. Five nodes were paused and two slowed 1 s before the close. It had 30,000 bids from 1,500 separate clients, at a load average of 50 to 95.
 Every check passed, and there was no hold. 117 valid bids of the last 3 s were refused as `late`, 21 of which had time to arrive. The result took 43 s, and the test network's proxies ran out of descriptors 15 s after the close.
+
+The burst of declarations was then repeated at its full size on `b5368f4`, which [charges awaited answers](bug-http2-tables-exceed-the-memory-budget.md): 800,000 bids on 3 nodes, and their declarations within 1 s.
+The nodes peaked at 1,291 MiB, of which about 950 preceded the declarations, instead of 5.4 GiB. That was one run on a busy machine, the declarations' verdicts were not counted, and it does not show which change helped.
 
 ## Weak tests that remain
 
