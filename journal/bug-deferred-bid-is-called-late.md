@@ -14,7 +14,7 @@ Keeping the ids in every case made seed 1192 fail: a bid that was late by the co
 
 **Cost.** A second check of the signature, in the first 2 s of a run.
 
-**Still open.** After a further restart, an overruled bid is refused as `not_recorded_before_close`. A second record could undo the first, but a node that crashes before it hears its peers
+**Still open.** After a further restart, and after the end of the round as a model showed on node processes, an overruled bid is refused as `not_recorded_before_close`. A second record could undo the first, but a node that crashes before it hears its peers
 has the same disk whether its clock was right or slow. It gives the reason that does not blame the carrier. The expected failure is `known_issue_restart_changes_the_reason_for_a_late_bid` in `tally-replica`.
 
-**Tests.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` and `waiting_bid_stays_late_if_the_clocks_of_peers_overrule_its_node` in the simulator. Real nodes were not run.
+**Tests.** `bid_that_waits_for_the_confirmation_of_a_clock_is_not_called_late` and `waiting_bid_stays_late_if_the_clocks_of_peers_overrule_its_node` in the simulator. The fix was not shown on node processes.

@@ -17,6 +17,8 @@ pub(crate) struct CloseView {
     pub admission: Option<(ItemKind, Duration)>,
     /// Whether a weak quorum's clocks rule out that this node is admitting items after the deadline.
     pub is_clock_confirmed: bool,
+    /// Whether those clocks may have passed the deadline, although this node's time has not.
+    pub may_be_past_deadline: bool,
     /// The kind of the open set, and the monotonic time of its expiry.
     pub kind: Option<ItemKind>,
     pub expiry: Duration,

@@ -351,11 +351,13 @@ impl OpenSet {
             );
         let time = context.get_time();
         // A clock that is slow by more than `grace` is of no harm until the true deadline.
-        let limit = (self.monitor.effective_deadline()).max(time + self.timing.grace);
+        let deadline = self.monitor.effective_deadline();
+        let limit = deadline.max(time + self.timing.grace);
         let ceiling = context.clock.get_ceiling(context.committee(), context.now);
         CloseView {
             admission: self.get_admission(time),
             is_clock_confirmed: ceiling.is_some_and(|ceiling| ceiling <= limit),
+            may_be_past_deadline: time < deadline && ceiling > Some(deadline),
             is_cut_off,
             ..create_view(context, self.deadline().kind, expiry)
         }

@@ -63,7 +63,8 @@ impl StartupQueue {
     }
 
     fn is_waiting(&self, view: &CloseView) -> bool {
-        view.kind.is_some() && !view.is_clock_confirmed && view.now < self.ends_at
+        let is_uncertain = !view.is_clock_confirmed || view.may_be_past_deadline;
+        view.kind.is_some() && is_uncertain && view.now < self.ends_at
     }
 
     /// Queues `request` if it has to wait, and otherwise returns it.
@@ -114,6 +115,11 @@ impl StartupQueue {
     /// Returns the requests once the wait has ended. One that reaches its `max_wait` before then is
     /// answered with an error, so that its client tries another node too, and stays queued.
     pub fn take_requests(&mut self, context: &mut Context, view: &CloseView) -> Vec<ClientRequest> {
+        // Correcting a clock takes one peer more than confirming it. A longer wait for that peer
+        // could make a timely bid's announcement miss the expiry.
+        if view.is_clock_confirmed && view.may_be_past_deadline {
+            self.ends_at = (self.ends_at).min(view.now + context.limits().heartbeat_interval());
+        }
         if !self.is_waiting(view) {
             self.retry_declined(view);
             return std::mem::take(&mut self.requests);

@@ -491,6 +491,46 @@ fn known_issue_restart_changes_the_reason_for_a_late_bid() {
     );
 }
 
+/// Returns whether a starting node admits a bid 300 ms after the close, if its clock is 600 ms slow.
+/// Six peers confirm that clock, but it takes seven to correct it.
+fn is_late_bid_admitted(peers: std::ops::RangeInclusive<u8>) -> bool {
+    let mut entry = EntryNode::start_unconfirmed();
+    entry.node.now.wall = Timestamp(CLOSE_TIME.0 - 300);
+    entry.submit_valid_bids(0, 0..1);
+    entry.receive_heartbeats(peers, CLOSE_TIME + Duration::from_millis(300));
+    entry.node.advance_time(150);
+    entry.finish_jobs();
+    !entry.take_batches().is_empty()
+}
+
+#[test]
+fn submission_just_after_a_start_waits_for_the_correction_of_a_slightly_slow_clock() {
+    assert!(!is_late_bid_admitted(2..=14));
+}
+
+#[test]
+#[should_panic(expected = "known issue: six peers cannot correct a slow clock")]
+fn known_issue_slightly_slow_clock_admits_a_late_bid_with_too_few_peers() {
+    assert!(
+        !is_late_bid_admitted(2..=7),
+        "known issue: six peers cannot correct a slow clock"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a node drops a bid that it declined for its clock")]
+fn known_issue_bid_at_a_node_that_is_cut_off_since_its_start_needs_another_upload() {
+    let mut entry = EntryNode::start_unconfirmed();
+    entry.node.advance_time(3_000);
+    entry.submit_valid_bids(0, 0..1);
+    entry.receive_heartbeats(2..=14, entry.node.now.wall);
+    entry.finish_jobs();
+    assert!(
+        !entry.take_batches().is_empty(),
+        "known issue: a node drops a bid that it declined for its clock"
+    );
+}
+
 #[test]
 fn node_that_has_heard_too_few_clocks_declines_submissions() {
     let mut entry = EntryNode::start_unconfirmed();
