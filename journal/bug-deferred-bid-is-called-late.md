@@ -11,6 +11,7 @@ the close. The bid is lost outside the proviso of P7, but its refusal said `late
 
 **What failed.** Noting the ids without authentication also stored those of other rounds and of forged submissions.
 Keeping the ids in every case made seed 1192 fail: a bid that was late by the committee's time got the reason that only a timely one may get.
+The second test below later showed that the length of the wait was rounded down, which made a bid of the last millisecond late.
 
 **Cost.** A second check of the signature, in the first 2 s of a run.
 

@@ -442,7 +442,9 @@ impl Replica {
             self.advance_log(reconnected);
             let view = self.close.get_view(&self.context);
             for mut request in self.startup_queue.take_requests(&mut self.context, &view) {
-                let age = now.monotonic - request.read_at;
+                // Timestamps have whole milliseconds. Rounding down could move the arrival past the deadline.
+                let age_ns = (now.monotonic - request.read_at).as_nanos();
+                let age = Duration::from_millis(age_ns.div_ceil(1_000_000) as u64);
                 request.max_wait = request.max_wait.saturating_sub(age);
                 if (self.close.get_past_view(&self.context, age).admission).is_none() {
                     request.handle_expiry(&mut self.context, &mut self.ingress.uncounted);
