@@ -48,3 +48,12 @@ Each cell has the lost bids, the bytes sent over the payload, and the connection
 | 400 | yes | 8,994; 2.05; 9.23 | 2,993; 1.69; 4.99 |
 
 The simulator gives each node processors of its own, so it does not show the contention of 21 nodes and their clients on one machine.
+
+## Random faults
+
+A model's script drew 17 new schedules for 21 node processes and about 3,700 bids, and repeated two old ones, on `bb9c9e3`. The machine's load average was 90 to 200.
+No bid was lost that could have reached 8 steadily connected nodes 3 s before the close, and 14 runs had no finding. Of the other five:
+
+- Two lost 7 and 2 bids that were sent 1 to 1.5 s early, without a hold. One restarted 14 nodes three times across the close, and one added 800 ms to every link.
+- Two were held, and lost 118 bids that were sent up to 1.9 s early, and 903 that were sent up to 3.7 s early. In the second, 14 nodes were killed 3.6 s before the close.
+- In three, including those two, 3 to 30 bids were refused as `not_recorded_before_close`, and as `late` when a new client resent them after the close. That client did not know of the first upload, so it did not ask the entry node.
