@@ -7,7 +7,7 @@ A model suspected it from reading [an earlier fix](bug-slow-false-archive.md), a
 **Cause.** A tried node that was four times as fast replaced the source, whose bytes were deleted. Speed says nothing about truth, and no true source was then four times as fast as the false one.
 
 **Fix.** The faster node's copy continues beside the source, and the first whole copy is audited. Then 6 of 8 commands took 30 s in both cases, as expected if the others had chosen the fourth node first.
-For those, a trial is now compared with the source's rate since the last trial, and not with its mean, which an early burst inflates.
+For those, a trial is now compared with the source's rate since the last trial, and not with its mean, which an early burst inflates. The stall then cost at most 44 s.
 
 **Rejected.** Comparing the times that remain: a node does not know an archive's length before it has streamed it once.
 
