@@ -17,3 +17,5 @@ For those, a trial is now compared with the source's rate since the last trial, 
 That takes about 8 to 16 times the download. Always keeping a second copy would double every long download's traffic. Expected failure: `known_issue_fast_false_source_is_left_within_four_times_the_download`.
 
 **Tests.** `faster_false_archive_of_a_tried_node_does_not_stop_the_download` and `tried_node_continues_beside_a_source_that_was_fast_only_at_first` in `tally-client`.
+
+Another model found a further cost: after its source fails, the command downloads two copies at once, and took 1.3 to 1.5 times as long as before in 7 of 7 runs.

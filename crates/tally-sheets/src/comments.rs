@@ -8,22 +8,27 @@ pub fn has_comment_marker(text: &str) -> bool {
     text.starts_with('#') || text.starts_with("//")
 }
 
-fn get_first_text<'a>(row: Row<'a>) -> &'a str {
-    let text = row.find_cell_at(0).and_then(|cell| cell.as_text());
+fn get_text<'a>(row: Row<'a>, index: u32) -> &'a str {
+    let text = row.find_cell_at(index).and_then(|cell| cell.as_text());
     text.unwrap_or_default()
 }
 
 pub(crate) struct CommentChecker {
     id_index: Option<u32>,
-    /// Whether every row starts with a marker, which is then a part of the values.
-    is_marker_usual: bool,
+    /// The first column and the id's, unless a marker is in every row and so a part of the values.
+    checked_indices: Vec<u32>,
 }
 
 impl CommentChecker {
     pub fn new(table: &Table) -> Self {
+        let id_index = table.get_id_index();
+        let mut checked_indices = Vec::from_iter([0].into_iter().chain(id_index));
+        checked_indices.dedup();
+        checked_indices
+            .retain(|index| !(table.rows()).all(|row| has_comment_marker(get_text(row, *index))));
         Self {
-            id_index: table.get_id_index(),
-            is_marker_usual: (table.rows()).all(|row| has_comment_marker(get_first_text(row))),
+            id_index,
+            checked_indices,
         }
     }
 
@@ -36,24 +41,26 @@ impl CommentChecker {
         id_shapes: Option<&IdShapes>,
         remedy: &str,
     ) -> Result<(), SheetError> {
-        let (text, is_id) = (get_first_text(row), self.id_index == Some(0));
-        let is_comment = match text.strip_prefix('#') {
-            _ if self.is_marker_usual || is_id && id_shapes.is_none() => false,
-            Some(rest) if rest.starts_with(|first: char| first.is_ascii_digit()) => {
-                is_id
-                    && id_shapes.is_some_and(|shapes| {
-                        shapes.has_match(rest) || shapes.has_plain_match(rest)
-                    })
+        let is_comment = |&index: &u32| {
+            let (text, is_id) = (get_text(row, index), self.id_index == Some(index));
+            match text.strip_prefix('#') {
+                _ if is_id && id_shapes.is_none() => false,
+                Some(rest) if rest.starts_with(|first: char| first.is_ascii_digit()) => {
+                    is_id
+                        && id_shapes.is_some_and(|shapes| {
+                            shapes.has_match(rest) || shapes.has_plain_match(rest)
+                        })
+                }
+                // A spreadsheet writes its errors as `#N/A` or `#REF!`.
+                Some(rest) => rest != "N/A" && !rest.ends_with(['!', '?']),
+                None => has_comment_marker(text),
             }
-            // A spreadsheet writes its errors as `#N/A` or `#REF!`.
-            Some(rest) => rest != "N/A" && !rest.ends_with(['!', '?']),
-            None => has_comment_marker(text),
         };
-        if is_comment {
+        if let Some(index) = self.checked_indices.iter().copied().find(is_comment) {
             let message = format!(
                 "the row seems to be commented out, but would count; {remedy}, or remove the marker"
             );
-            return Err(SheetError::at_cell(row.number(), 0, message));
+            return Err(SheetError::at_cell(row.number(), index, message));
         }
         Ok(())
     }

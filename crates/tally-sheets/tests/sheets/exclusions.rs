@@ -838,6 +838,34 @@ fn other_values_do_not_hide_a_column_of_answers() {
 }
 
 #[test]
+fn id_that_is_commented_out_is_refused_in_any_column() {
+    for result in [
+        count_lanes(",HEADER\n,L1,x,y,900,5,1\n,#L2,x,z,900,5,1"),
+        count_lanes("Notes,HEADER\na,L1,x,y,900,5,1\nb,//L2,x,z,900,5,1"),
+        count_carriers("name,id,key\nAcme,MC-1,KEY\nBolt,# MC-2,KEY"),
+    ] {
+        assert_error_contains(result, "cell B3: the row seems to be commented out");
+    }
+    assert_eq!(
+        count_carriers("name,id,key\nAcme,#A1,KEY\nBolt,#A2,KEY"),
+        Ok(2)
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a harmless column is refused")]
+fn known_issue_column_that_resembles_a_correction_or_marks_is_read() {
+    let results = [
+        count_bids("lane,price,Latest DAT\nCHI-DAL,1850,1800\nATL-MIA,1900,1950"),
+        count_bids("lane,price,Drops\nCHI-DAL,1850,1\nATL-MIA,1900,"),
+    ];
+    assert!(
+        results.contains(&Ok(2)),
+        "known issue: a harmless column is refused"
+    );
+}
+
+#[test]
 fn row_that_is_commented_out_is_refused() {
     let read_ids = |first: &str, second: &str| {
         let lanes = format!("HEADER\n{first},x,y,900,5,1\n{second},x,z,900,5,1");
