@@ -644,7 +644,10 @@ impl Delivery {
         self.max_poll_interval = POLL_INTERVAL;
         self.is_resuming &= !matches!(response, Response::Answers(_));
         let is_declined = matches!(response, Response::Error(_));
-        if attempt.is_upload() && !matches!(response, Response::Failed(_)) {
+        // The answer to a later repeat says nothing about the upload that the node acknowledged in time.
+        let is_timely = (attempt.acknowledged_at.zip(context.state.deadline))
+            .is_some_and(|(time, deadline)| time <= deadline);
+        if is_timely && attempt.is_upload() && !matches!(response, Response::Failed(_)) {
             self.tracker.timely_receivers.remove(node);
         }
         let error = match response {
@@ -821,7 +824,8 @@ impl Delivery {
         }
         if !storage.is_admitting {
             // A node that is cut off learns of no extension, so a wait there would miss it.
-            if !was_recovering {
+            let is_cut_off = storage.is_lagging && !storage.has_quorum && self.holder.is_none();
+            if !was_recovering && !is_cut_off {
                 self.polled.insert(node);
             }
         } else if attempt.purpose == Purpose::FirstQuery

@@ -279,3 +279,92 @@ fn recovering_node_does_not_delay_an_upload_to_the_nodes_that_return() {
         assert!(time < return_time + Duration::from_secs(4), "{time:?}");
     }
 }
+
+/// Runs a transfer whose deadline is at 1 s, until it ends or `respond` has got an upload at `end`
+/// or later. The entry node acknowledges the first upload, and then resets the connection.
+fn run_after_lost_upload(
+    end: Duration,
+    respond: impl Fn(&Request, &[tally_protocol::ItemId], Duration) -> Response,
+) -> (Duration, Vec<Reason>) {
+    let committee = create_offline_committee();
+    let submission = create_submission(&committee, 0);
+    let ids = submission.header().item_ids.clone();
+    let options = DeliveryOptions {
+        first_node: Some(ENTRY_NODE),
+        deadline: Some(Duration::from_secs(1)),
+        timeout: Duration::from_secs(400),
+        ..DeliveryOptions::default()
+    };
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let mut transfer = Transfer::new(&committee, vec![submission], Duration::ZERO, options);
+    let (mut now, mut reasons, mut is_first) = (Duration::ZERO, Vec::new(), true);
+    while transfer.next_wakeup().is_some() {
+        let commands = transfer.poll_commands(now, &health);
+        let verdicts = transfer.take_verdicts();
+        reasons.extend(verdicts.filter_map(|(_, _, item)| item.verdict.reason()));
+        now += Duration::from_millis(10);
+        for command in commands {
+            let Command::Send(id, request) = command else {
+                continue;
+            };
+            let response = match request.call {
+                Call::Heartbeats => continue,
+                Call::Submit { .. } if std::mem::take(&mut is_first) => {
+                    transfer.handle_progress(now, &health, id, 0);
+                    Response::Failed("reset".into())
+                }
+                Call::Submit { .. } if now >= end => return (now, reasons),
+                _ => respond(&request, &ids, now),
+            };
+            health.handle_response(now, &request, &response);
+            transfer.handle_response(now, &health, id, response);
+        }
+    }
+    (now, reasons)
+}
+
+fn create_missing_response(is_admitting: bool, is_isolated: bool) -> Response {
+    Response::Answers(Answers {
+        items: Vec::new(),
+        refusal: None,
+        storage: Some(Storage {
+            state: StorageState::Missing,
+            batch: None,
+            is_admitting,
+            has_quorum: !is_isolated,
+            is_lagging: is_isolated,
+        }),
+        delay: None,
+    })
+}
+
+#[test]
+fn declined_repeat_of_an_acknowledged_upload_does_not_make_it_late() {
+    let committee = create_offline_committee();
+    let (_, reasons) = run_after_lost_upload(Duration::MAX, |request, ids, now| {
+        match (now.as_secs(), &request.call) {
+            (0, Call::Outcomes { .. }) if request.node == NodeId(1) => {
+                create_missing_response(true, false)
+            }
+            (..2, _) => Response::Failed("refused".into()),
+            (..40, _) if request.node != ENTRY_NODE => Response::Failed("refused".into()),
+            (_, Call::Submit { .. }) => Response::Error(ApiError::new(ErrorCode::Closing, "")),
+            (..40, _) => create_missing_response(false, false),
+            _ => Response::Answers(refuse_items(&committee, request.node, ids, Reason::Late)),
+        }
+    });
+    assert_eq!(reasons, [Reason::NotRecordedBeforeClose; 2]);
+}
+
+#[test]
+fn cut_off_node_without_the_submission_does_not_delay_its_upload() {
+    for return_time in [300, 310, 320].map(Duration::from_secs) {
+        let respond = |request: &Request, _: &[_], now| match request.node {
+            NodeId(1..=7) => create_missing_response(false, true),
+            _ if now < return_time => Response::Failed("refused".into()),
+            _ => create_missing_response(true, false),
+        };
+        let (time, _) = run_after_lost_upload(return_time, respond);
+        assert!(time < return_time + Duration::from_secs(4), "{time:?}");
+    }
+}
