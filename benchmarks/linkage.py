@@ -3,7 +3,7 @@
 Usage: python3 benchmarks/linkage.py [LANE_COUNT]
 
 Each lane has 5 to 10 bidders and a demand of 1 to 3. Prices are normally distributed with a
-deviation of 8%, and rounded to 25, 50 or 100 around a mean of 2,000. Every rate is a share of lanes.
+deviation of 8%, and rounded to 25, 50 or 100 around a mean of 2,000. A rate is a share of lanes.
 The parties use only the rules below, so the rates are lower bounds. docs/threat-model.md has them.
 """
 
@@ -31,9 +31,7 @@ class Lane:
 
     @classmethod
     def draw(cls, rng: random.Random) -> "Lane":
-        return cls(
-            [draw_price(rng) for _ in range(rng.randint(5, 10))], rng.randint(1, 3)
-        )
+        return cls([draw_price(rng) for _ in range(rng.randint(5, 10))], rng.randint(1, 3))
 
     @property
     def clearing_price(self) -> int:
@@ -42,9 +40,7 @@ class Lane:
     def split_prices(self) -> tuple[list[int], list[int]]:
         """Return the prices of the bidders that say yes, and of those that say no."""
         limit = self.clearing_price
-        return [p for p in self.prices if p <= limit], [
-            p for p in self.prices if p > limit
-        ]
+        return [p for p in self.prices if p <= limit], [p for p in self.prices if p > limit]
 
 
 @dataclass
@@ -63,28 +59,20 @@ class Change:
             if rng.random() < CHURN:
                 left.append(price)
             else:
-                after.append(
-                    draw_price(rng) if rng.random() < reprice_fraction else price
-                )
+                after.append(draw_price(rng) if rng.random() < reprice_fraction else price)
         joined = [draw_price(rng) for _ in before if rng.random() < CHURN]
         after += joined
         if len(after) < 5:
             return cls([], [], [], [])  # The second curve is withheld.
         old, new = Counter(before), Counter(after)
-        return cls(
-            left, joined, list((old - new).elements()), list((new - old).elements())
-        )
+        return cls(left, joined, list((old - new).elements()), list((new - old).elements()))
 
     def guess_named_prices(self) -> list[bool]:
         """With both weeks' names, return whether each price that they single out is right."""
         if (len(self.removed), len(self.added)) != (len(self.left), len(self.joined)):
             return []
         pairs = [(self.removed, self.left), (self.added, self.joined)]
-        return [
-            sorted(seen) == sorted(actual)
-            for seen, actual in pairs
-            if len(set(seen)) == 1
-        ]
+        return [sorted(seen) == sorted(actual) for seen, actual in pairs if len(set(seen)) == 1]
 
 
 def names_price_across_weeks(rng: random.Random, reprice_fraction: float) -> bool:
@@ -104,9 +92,7 @@ def rank_gives_rival_price(rng: random.Random) -> bool:
     """A yes at an extreme rank shows that all ahead, or all behind, said yes."""
     lane = Lane.draw(rng)
     yes_prices, _ = lane.split_prices()
-    ranks = [
-        rank for rank, price in enumerate(lane.prices) if price <= lane.clearing_price
-    ]
+    ranks = [rank for rank, price in enumerate(lane.prices) if price <= lane.clearing_price]
     loser_count = len(ranks) - lane.demand
     for position, rank in enumerate(ranks):
         is_winner, behind_count = position < lane.demand, len(lane.prices) - 1 - rank
@@ -145,13 +131,11 @@ def list_experiments() -> dict[str, Callable[[random.Random], bool]]:
         for fraction in 0.0, 0.2:
             name = f"{test.__name__}, {fraction:.0%} reprice"
             experiments[name] = partial(test, reprice_fraction=fraction)
-    experiments |= {
-        test.__name__: test for test in (rank_gives_rival_price, only_yes_declares)
-    }
-    for test in exchange_learns_winner_price, exchange_learns_loser_price:
+    experiments |= {test.__name__: test for test in (rank_gives_rival_price, only_yes_declares)}
+    for rule_test in exchange_learns_winner_price, exchange_learns_loser_price:
         for rule in "draw", "cheapest-first":
-            experiments[f"{test.__name__}, {rule}"] = partial(
-                test, is_cheapest_first=rule != "draw"
+            experiments[f"{rule_test.__name__}, {rule}"] = partial(
+                rule_test, is_cheapest_first=rule != "draw"
             )
     return experiments
 
@@ -160,9 +144,7 @@ def main() -> None:
     lane_count = int(sys.argv[1]) if sys.argv[1:] else 100_000
     for name, run_trial in list_experiments().items():
         rng = random.Random(1)
-        print(
-            f"{sum(run_trial(rng) for _ in range(lane_count)) / lane_count:6.1%}  {name}"
-        )
+        print(f"{sum(run_trial(rng) for _ in range(lane_count)) / lane_count:6.1%}  {name}")
 
 
 if __name__ == "__main__":
