@@ -16,6 +16,7 @@
 
 mod award;
 mod book;
+mod calendar;
 mod delivery;
 mod document;
 mod download;
@@ -39,6 +40,7 @@ pub use book::{
     BidBook, BidPlan, BookError, MergeReport, RecordedItems, Recovery, RecoveryScope, RecoveryStep,
     RowEvidence, SavedItem, SavedLane, UndeclaredBid, recover_bid,
 };
+pub use calendar::create_claim_calendar;
 pub use delivery::{DeliveryOptions, ItemReport, Report, Transfer, Upload};
 pub use document::{
     Document, DocumentError, MAX_DOCUMENT_SIZE, decode_claims, decode_curve, decode_ending,

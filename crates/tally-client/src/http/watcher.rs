@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Committee, LaneIndex, VerifiedRound};
+use tally_protocol::{Committee, LaneIndex, Timestamp, VerifiedRound};
 use tokio::time::Instant;
 
 use super::driver::Driver;
@@ -68,6 +68,14 @@ impl Watcher {
     /// Returns [`Watch::status`], without a request.
     pub fn get_last_status(&self) -> Option<RoundStatus> {
         self.driver.operation.status()
+    }
+
+    /// Returns the committee's time, without a request. It errs on the side of an early deadline, also
+    /// after a suspension of this machine has stopped its monotonic clock.
+    pub fn get_time(&self) -> Timestamp {
+        let monotonic_ms = self.driver.client.now().as_millis() as u64;
+        let offset_ms = self.driver.operation.get_clock_offset_ms();
+        Timestamp(monotonic_ms.saturating_add_signed(offset_ms)).max(get_wall_time())
     }
 
     /// Returns the withdrawn lanes of the status, without a request.

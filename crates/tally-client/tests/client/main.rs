@@ -3,6 +3,7 @@
 #[cfg(feature = "http")]
 mod archive;
 mod book;
+mod calendar;
 mod ending;
 mod evidence;
 mod failover;
