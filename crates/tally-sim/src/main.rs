@@ -1,6 +1,6 @@
 //! Runs a range of seeds in parallel, and sums up what they covered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZero;
 use std::process::ExitCode;
 use std::sync::{Mutex, mpsc};
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 
+use tally_protocol::Digest;
 use tally_sim::{Report, Scenario, run_seed};
 use tracing_subscriber::EnvFilter;
 
@@ -43,6 +44,9 @@ struct Arguments {
     /// Remove every fault that the failure of the first seed does not need, and print the rest.
     #[arg(long, conflicts_with = "count")]
     minimize: bool,
+    /// Print a hash of each passing seed's messages. A refactoring must not change any.
+    #[arg(long)]
+    print_digests: bool,
 }
 
 fn main() -> ExitCode {
@@ -54,6 +58,7 @@ fn main() -> ExitCode {
         timeout_s,
         log,
         minimize,
+        print_digests,
     } = Arguments::parse();
     let mut seeds = Vec::from_iter(first_seed..first_seed.saturating_add(count));
     if let Some(text) = filter {
@@ -77,6 +82,12 @@ fn main() -> ExitCode {
         run_seeds(seeds, thread_count, Duration::from_secs(timeout_s))
             .into_iter()
             .unzip();
+    if print_digests {
+        let seeds = times.iter().map(|(_, seed)| seed);
+        for (seed, report) in BTreeMap::from_iter(seeds.zip(&reports)) {
+            println!("digest {seed} {}", Digest(report.trace_digest));
+        }
+    }
     let failure_count = count - reports.len();
     println!(
         "{count} seeds in {:.1?}: {failure_count} failed",
