@@ -15,9 +15,9 @@ use tally_protocol::{
 
 use crate::context::{Context, WriteTicket};
 use crate::decryption::Decryption;
-use crate::execution::Execution;
 use crate::ledger::{Endorsements, Ledger, Stage};
 use crate::peers::Peers;
+use crate::seam::ShardSource;
 use crate::timer::Timer;
 use crate::{ArchivePlan, BatchId, Write};
 
@@ -108,7 +108,7 @@ impl Checkpointer {
         &mut self,
         context: &mut Context,
         ledger: &Ledger,
-        execution: &Execution,
+        shard: &dyn ShardSource,
         decryption: &Decryption,
     ) {
         let create_plan = || ArchivePlan {
@@ -120,7 +120,7 @@ impl Checkpointer {
             && decryption.is_finished()
         {
             let plan = ArchivePlan {
-                bids: execution.outcomes.bids.get_batches(),
+                bids: shard.list_accepted_batches(ItemKind::Bid),
                 shares: decryption.get_share_records(),
                 result: Some(result.clone()),
                 ..create_plan()
@@ -143,7 +143,7 @@ impl Checkpointer {
                 self.store_plan(context, conclusion, plan);
             }
             (Stage::ClaimsClosed, Some(plan)) => {
-                self.is_planned = start_final_plan(context, execution, plan);
+                self.is_planned = start_final_plan(context, shard, plan);
             }
             _ => {}
         }
@@ -186,7 +186,7 @@ impl Checkpointer {
         &mut self,
         context: &mut Context,
         peers: &Peers,
-        execution: &Execution,
+        shard: &dyn ShardSource,
     ) -> Option<Certificate<Checkpoint>> {
         let certificate = (self.received_end.as_ref()).or(self.endorsements.certificate())?;
         let signers = self.endorsements.signers();
@@ -195,13 +195,13 @@ impl Checkpointer {
             .get_or_insert(context.now.monotonic + LINGER_TIMEOUT);
         let is_everyone_done =
             signers.contains(context.node) && peers.live().difference(signers).is_empty();
-        let has_receipts = execution.has_every_receipt()
+        let has_receipts = shard.has_every_receipt()
             || (certificate.statement.conclusion.get_cancellation()).is_some();
         let is_done = match self.received_end {
             // A crash of all nodes can leave this log as the only source of the last outcomes.
             Some(_) => {
                 self.stored_conclusion != Some(certificate.statement.conclusion)
-                    || execution.is_complete(ItemKind::Claim)
+                    || shard.is_complete(ItemKind::Claim)
             }
             None => is_everyone_done && has_receipts,
         };
@@ -210,16 +210,16 @@ impl Checkpointer {
 }
 
 /// Starts the job that adds the claims to `plan`, and returns whether they were ready for it.
-fn start_final_plan(context: &mut Context, execution: &Execution, plan: &ArchivePlan) -> bool {
-    let is_ready = execution.is_complete(ItemKind::Claim);
-    let Some(bids) = execution.get_closed_bids().filter(|_| is_ready) else {
+fn start_final_plan(context: &mut Context, shard: &dyn ShardSource, plan: &ArchivePlan) -> bool {
+    let is_ready = shard.is_complete(ItemKind::Claim);
+    let Some(bids) = shard.get_closed_bids().filter(|_| is_ready) else {
         return false;
     };
     let has_declarations = !bids.round.has_public_claims();
     let mut plan = plan.clone();
-    plan.claim_batches = execution.outcomes.claims.get_batches();
+    plan.claim_batches = shard.list_accepted_batches(ItemKind::Claim);
     if !has_declarations {
-        plan.claims = execution.outcomes.get_sorted_claims();
+        plan.claims = shard.list_claims();
     }
     context.run_job("plan_archive", move |source, _| {
         if has_declarations {

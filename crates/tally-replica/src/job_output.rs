@@ -1,51 +1,61 @@
-//! Lists the return types of all jobs, so that the replica routes them with an exhaustive match.
-
-use std::sync::Arc;
+//! Lists the return types of all jobs, so that each part routes its own with an exhaustive match.
 
 use tally_crypto::bid::Walks;
 use tally_protocol::ItemId;
 
-use crate::approval::ManifestCheck;
+use crate::JobOutput;
 use crate::checkpoint::FinalPlan;
+use crate::coordinator::ManifestCheck;
 use crate::decryption::{DecryptionOutput, PartialDecryptionOutput};
 use crate::dkg::{KeyOutput, RepairOutput};
 use crate::execution::{ExecutionOutput, Verdicts};
 use crate::ingress::Screened;
 use crate::job::IntoJobOutput;
 use crate::ledger::VerifiedDealing;
-use crate::{Batch, BatchId, JobOutput};
+use crate::log::LoadedRecords;
 
-/// Defines [`Output`], and the conversion from each variant's type.
+/// Defines [`Output`], an enum for each part, and the conversion from each variant's type.
 macro_rules! define_output {
-    ($($(#[$doc:meta])* $variant:ident($value:ty),)*) => {
+    ($($part:ident($name:ident) { $($(#[$doc:meta])* $variant:ident($value:ty),)* })*) => {
         pub(crate) enum Output {
-            $($(#[$doc])* $variant($value),)*
+            $($part($name),)*
         }
 
-        $(impl From<$value> for Output {
-            fn from(value: $value) -> Self {
-                Self::$variant(value)
+        $(
+            pub(crate) enum $name {
+                $($(#[$doc])* $variant($value),)*
             }
-        })*
+
+            $(impl From<$value> for Output {
+                fn from(value: $value) -> Self {
+                    Self::$part($name::$variant(value))
+                }
+            })*
+        )*
     };
 }
 
 define_output! {
-    /// Stored records, or `None` for an unreadable one.
-    Records(Vec<(BatchId, Option<Arc<Batch>>)>),
-    Screened(Screened),
-    Verdicts(Verdicts),
-    FinalPlan(FinalPlan),
-    Dealing(VerifiedDealing),
-    ManifestCheck(ManifestCheck),
-    Execution(ExecutionOutput),
-    /// The items of stored batches that a closed set lacks.
-    UncountedItems(Vec<ItemId>),
-    Keys(KeyOutput),
-    Repair(RepairOutput),
-    PartialDecryption(PartialDecryptionOutput),
-    Decryption(DecryptionOutput),
-    Walks(Walks),
+    Log(LogOutput) {
+        Records(LoadedRecords),
+    }
+    Shard(ShardOutput) {
+        Screened(Screened),
+        Verdicts(Verdicts),
+        Execution(ExecutionOutput),
+        /// The items of stored batches that a closed set lacks.
+        UncountedItems(Vec<ItemId>),
+    }
+    Coordinator(CoordinatorOutput) {
+        FinalPlan(FinalPlan),
+        Dealing(VerifiedDealing),
+        ManifestCheck(ManifestCheck),
+        Keys(KeyOutput),
+        Repair(RepairOutput),
+        PartialDecryption(PartialDecryptionOutput),
+        Decryption(DecryptionOutput),
+        Walks(Walks),
+    }
 }
 
 impl<T: Into<Output>> IntoJobOutput for T {

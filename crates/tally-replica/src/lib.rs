@@ -1,22 +1,16 @@
 //! One node's protocol logic, without sockets, disks, threads or clocks.
 //!
 //! A [`Replica`] takes [`Event`]s and returns [`Action`]s. The production node and the simulator
-//! drive the same code. A bid passes through these modules in order:
+//! drive the same code. It has three parts:
 //!
-//! | Module | What it does |
-//! |---|---|
-//! | `ingress` | Admits a submission into a [`Batch`], and later returns its receipts |
-//! | `mempool` | Gets the batch onto every disk, and counts acknowledgements |
-//! | `consensus` | Orders the batch's id in a [`Block`] |
-//! | `ledger` | Applies the log's records, and decides whether the block is before the close |
-//! | `execution` | Verifies the bid, gives it a verdict, adds it to its lane and signs the outcome |
-//! | `close` | Decides when this node seals the set |
-//! | `decryption` | Releases partial decryptions of the totals, and certifies the result |
+//! | Part | Its modules | Its work |
+//! |---|---|---|
+//! | `log` | `peers`, `mempool`, `consensus` | Gets each [`Batch`] onto every disk, and orders its id in a [`Block`] |
+//! | `shard` | `ingress`, `execution`, `close` | Per bid: admits it, verifies it, adds it to its lane and returns its receipt. Seals the set. |
+//! | `coordinator` | `ledger`, `dkg`, `decryption`, `checkpoint` | Per round: answers the exchange, generates the keys, holds the close after an outage, decrypts the totals, and ends the round |
 //!
-//! Before bidding, `approval` answers the exchange and `dkg` generates the keys. `checkpoint` ends
-//! the round.
+//! The shard and the coordinator exchange only the values of `seam`.
 
-mod approval;
 mod archive_plan;
 mod batch;
 mod certified_outcomes;
@@ -24,13 +18,12 @@ mod checkpoint;
 mod clock;
 mod close;
 mod close_view;
-mod commands;
 mod config;
 mod consensus;
 mod consensus_types;
 mod context;
+mod coordinator;
 mod decryption;
-mod delayed_amendments;
 mod dkg;
 mod ended;
 mod execution;
@@ -43,16 +36,16 @@ mod ingress;
 mod job;
 mod job_output;
 mod ledger;
+mod log;
 mod mempool;
 mod message;
-mod outbox;
 mod peers;
 mod replica;
 mod resolver;
+mod seam;
+mod shard;
 mod source;
 mod stack;
-mod status;
-mod status_certifier;
 mod timer;
 
 pub use archive_plan::{
@@ -64,6 +57,7 @@ pub use config::{Config, Limits, Policy, SearchLimits};
 pub use consensus_types::{
     Block, BlockProposal, Commit, ConsensusMessage, RecoveryReport, Vote, VoteKind,
 };
+pub use coordinator::MAX_ENDED_ROUNDS;
 pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
 pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};
 pub use host::{
@@ -77,7 +71,6 @@ pub use message::{
 pub use replica::Replica;
 pub use resolver::Resolver;
 pub use source::{BatchSource, CacheKey, CacheWrite};
-pub use status::MAX_ENDED_ROUNDS;
 pub use tally_crypto::Backend;
 
 // The test harness names this crate as an integration test does.

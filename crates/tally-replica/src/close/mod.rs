@@ -25,7 +25,6 @@ use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp, VerifiedRound};
 
 use self::drain_clock::DrainClock;
 use self::opening::Opening;
-pub(crate) use self::outage::Hold;
 use self::outage::OutageMonitor;
 use self::state::{Observation, State};
 use self::timing::CloseTiming;
@@ -33,32 +32,21 @@ use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
 use crate::close_view::CloseView;
 use crate::context::Context;
-use crate::ledger::{HoldDecision, Ledger, Stage};
-use crate::mempool::{Mempool, Relay};
-use crate::peers::Peers;
+use crate::log::Log;
+use crate::mempool::Relay;
+use crate::seam::{CloseReport, ControlReport, FinalDeadline, Outage, Stage};
+use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{BatchId, Deadline, DowntimeReport, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
-/// See [`is_log_stopped`].
-const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The parts of the replica that the close depends on.
+/// The parts of the shard that the close depends on.
 pub(crate) struct Environment<'a> {
-    pub ledger: &'a Ledger,
-    /// The certified round, from the ledger or from an earlier run.
-    pub round: Option<&'a VerifiedRound>,
-    pub mempool: &'a Mempool,
-    pub peers: &'a Peers,
-    /// Whether the node has caught up after its start.
-    pub is_ready: bool,
-    /// Whether it reads and admits clients' submissions promptly.
-    pub is_serving: bool,
-    /// Whether the seal waits for the decision on an amendment that was proposed in time.
-    pub is_awaiting_amendment: bool,
-    /// The number of committed blocks.
-    pub height: u64,
+    pub ledger: &'a ShardLedger,
+    pub control: &'a ControlReport,
+    pub log: &'a Log,
 }
 
 /// The set that the ledger has open.
@@ -94,9 +82,7 @@ pub(crate) struct Close {
     reported_expiry: Option<Timestamp>,
     /// What earlier runs measured, oldest first.
     stored_uptimes: Vec<Uptime>,
-    /// Whether the node has a quorum, its clocks, and every block that the quorum has committed.
-    is_synchronized: bool,
-    /// The latest time at which that held.
+    /// The latest time at which the node was synchronized with a quorum.
     synchronized_at: Timestamp,
     opening: Opening,
     claim_deadline: Option<Timestamp>,
@@ -134,14 +120,13 @@ impl Close {
         self.set.as_ref().map(OpenSet::deadline)
     }
 
-    pub fn hold(&self) -> Hold {
-        self.set
-            .as_ref()
-            .map_or(Hold::Released, |set| set.monitor.hold())
-    }
-
-    pub fn is_synchronized(&self) -> bool {
-        self.is_synchronized
+    pub fn get_close_report(&self) -> Option<CloseReport> {
+        self.set.as_ref().map(|set| CloseReport {
+            deadline: set.deadline(),
+            admission_end: set.monitor.effective_deadline(),
+            outage: set.monitor.outage(),
+            quorum_uptime: set.monitor.uptime.quorum_uptime(),
+        })
     }
 
     /// The end of the claim period when the node last had a quorum. A node without one cannot tell
@@ -150,7 +135,7 @@ impl Close {
         self.claim_deadline
     }
 
-    pub fn get_report(&self) -> Option<UptimeReport> {
+    pub fn get_uptime_report(&self) -> Option<UptimeReport> {
         self.set.as_ref().map(|set| set.monitor.uptime.get_report())
     }
 
@@ -169,40 +154,48 @@ impl Close {
     pub fn update_set(&mut self, environment: &Environment) {
         let deadline = self.find_deadline(environment);
         if self.deadline() != deadline {
-            self.set = deadline.map(|deadline| self.open_set(environment.round, deadline));
+            self.set = deadline
+                .map(|deadline| self.open_set(environment.control.round.as_deref(), deadline));
         }
     }
 
-    pub fn update_state(&mut self, context: &mut Context, environment: &Environment) {
-        let Environment { ledger, peers, .. } = environment;
+    /// `is_serving` is whether the node reads and admits clients' submissions promptly.
+    pub fn measure_availability(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        is_serving: bool,
+    ) {
+        let Environment { ledger, log, .. } = environment;
         self.update_set(environment);
-        let committee = context.committee();
+        let (peers, committee) = (&log.peers, context.committee());
         // A node that still verifies the dealings can admit no bid, but can store its peers' batches.
-        let terms = (ledger.terms.as_ref()).filter(|_| ledger.stage == Stage::Preparing);
-        self.reported_expiry = terms.and_then(|terms| {
-            let deadline = peers.find_reported_deadline(committee.weak_quorum())?;
-            (deadline.kind == ItemKind::Bid).then(|| deadline.time + terms.manifest.grace())
-        });
-        let voters = peers.get_voters().intersection(peers.get_reachable());
-        // After a pause, queued messages make peers look live. Only fresh heartbeats show a quorum.
-        let has_quorum = environment.is_ready
-            && !context.has_stalled_directory()
-            && voters.intersection(context.get_fresh_peers()).len() + 1 >= committee.threshold()
-            && !is_log_stopped(context, environment, voters);
-        let peers_ahead = peers.select(|heartbeat| heartbeat.height > environment.height);
-        self.is_synchronized =
-            has_quorum && ledger.is_idle() && peers_ahead.len() < committee.weak_quorum();
-        if self.is_synchronized {
+        let is_preparing = ledger.stage() == Stage::Preparing;
+        self.reported_expiry = ledger
+            .manifest()
+            .filter(|_| is_preparing)
+            .and_then(|manifest| {
+                let deadline = peers.find_reported_deadline(committee.weak_quorum())?;
+                (deadline.kind == ItemKind::Bid).then(|| deadline.time + manifest.grace())
+            });
+        let (has_quorum, is_synchronized) = (
+            log.connectivity.has_quorum,
+            log.connectivity.is_synchronized,
+        );
+        if is_synchronized {
             self.synchronized_at = context.get_time();
-            if ledger.terms.is_none() {
+            if ledger.manifest().is_none() {
                 self.opening = Opening::new(self.synchronized_at);
             }
         }
 
         let Some(set) = &mut self.set else {
             self.opening.update_allowance(context, has_quorum);
-            if let Some(terms) = terms.filter(|_| self.stored_uptimes.is_empty()) {
-                let (kind, time) = (ItemKind::Bid, terms.close_time);
+            if let Some(time) = ledger.close_time()
+                && is_preparing
+                && self.stored_uptimes.is_empty()
+            {
+                let kind = ItemKind::Bid;
                 let start = self.get_measurement_start(time);
                 (self.opening).write_start(context, Deadline { kind, time }, start);
             }
@@ -210,28 +203,35 @@ impl Close {
         };
         let silent_peers = context.peers().difference(peers.live());
         let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
-        let environment = &Environment {
-            is_serving: environment.is_serving && set.get_view(context).is_clock_confirmed,
-            ..*environment
-        };
-        let elapsed = (set.monitor).update(context, environment, has_quorum, set.state.is_sealed());
+        let is_serving = is_serving && set.get_view(context).is_clock_confirmed;
+        let elapsed = (set.monitor).update(context, environment, is_serving, set.state.is_sealed());
         set.has_quorum = has_quorum;
         let elapsed = if set.is_drain_suspended {
             Duration::ZERO
         } else {
             elapsed
         };
-        (set.drain_clock).advance_time(context, environment.mempool, elapsed);
+        (set.drain_clock).advance_time(context, &log.mempool, elapsed);
         set.connected_since =
             is_connected.then(|| set.connected_since.unwrap_or(set.drain_clock.now));
-        if self.is_synchronized && set.deadline().kind == ItemKind::Claim {
+        if is_synchronized && set.deadline().kind == ItemKind::Claim {
             self.claim_deadline = Some(set.monitor.effective_deadline());
         }
-        if let (Hold::Held { remaining }, false) = (set.monitor.hold(), set.was_held) {
-            tracing::warn!(round = %context.round, ?remaining, "an outage at the close holds the result");
-            set.was_held = true;
+        set.was_held |= set.monitor.outage() == Outage::Confirmed && !ledger.is_released();
+    }
+
+    /// Votes on an outage, drains the open set, and seals it if its deadline is `final_deadline`.
+    pub fn advance_set(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        final_deadline: Option<FinalDeadline>,
+    ) {
+        if let Some(set) = &mut self.set {
+            set.monitor.publish_vote(context);
+            let is_final = final_deadline == Some(FinalDeadline(set.deadline()));
+            set.apply_transitions(context, environment, is_final);
         }
-        set.apply_transitions(context, environment);
     }
 
     /// Returns the ledger's deadline or, while the ledger is on its way there, the latest one that an
@@ -240,22 +240,25 @@ impl Close {
     fn find_deadline(&self, environment: &Environment) -> Option<Deadline> {
         let Environment {
             ledger,
-            round,
-            is_ready,
-            ..
+            control,
+            log,
         } = environment;
         let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
         // A crash can keep the round and lose its first deadline. Extensions only move that later.
-        let earlier = round.filter(|_| !is_ready).map(|round| {
-            let weak_quorum = round.committee().weak_quorum();
-            let reported = environment.peers.find_reported_deadline(weak_quorum);
-            let kind = ItemKind::Bid;
-            let extended = (ledger.extensions.close_time).map(|time| Deadline { kind, time });
-            stored.max(reported).max(extended).unwrap_or(Deadline {
-                kind,
-                time: round.manifest().close_time,
-            })
-        });
+        let earlier = control
+            .round
+            .as_ref()
+            .filter(|_| !log.is_ready())
+            .map(|round| {
+                let weak_quorum = round.committee().weak_quorum();
+                let reported = log.peers.find_reported_deadline(weak_quorum);
+                let kind = ItemKind::Bid;
+                let extended = (control.ordered_close_time).map(|time| Deadline { kind, time });
+                stored.max(reported).max(extended).unwrap_or(Deadline {
+                    kind,
+                    time: round.manifest().close_time,
+                })
+            });
         let is_usable = |earlier: &Deadline| !ledger.is_closed(earlier.kind);
         ledger.deadline().max(earlier.filter(is_usable))
     }
@@ -308,17 +311,6 @@ impl Close {
     }
 }
 
-/// Returns whether lost bulk connections keep `voters` from ordering batches. Peers relay around a few
-/// lost ones, so the lack of a quorum of connections alone must not stop the close.
-fn is_log_stopped(context: &Context, environment: &Environment, voters: NodeSet) -> bool {
-    let Environment { peers, mempool, .. } = environment;
-    let connected = voters.difference(peers.select(|heartbeat| heartbeat.is_bulk_down));
-    let running = voters.union(context.node.into());
-    connected.len() + 1 < context.committee().threshold()
-        && (peers.is_isolated(context)
-            || (mempool.availability).has_overdue_batch(context, running, ORDERING_TIMEOUT))
-}
-
 /// Returns the view of a set of `kind` that admits no items, and collects batches until `expiry`.
 fn create_view(context: &Context, kind: ItemKind, expiry: Timestamp) -> CloseView {
     let (now, time) = (context.now.monotonic, context.get_time());
@@ -363,7 +355,7 @@ impl OpenSet {
         }
     }
 
-    fn observe(&self, context: &Context, environment: &Environment) -> Observation {
+    fn observe(&self, context: &Context, environment: &Environment, is_final: bool) -> Observation {
         let clock = &self.drain_clock;
         // The search takes time in proportion to the backlog, so it waits until it can matter.
         let is_quiet = clock.now >= clock.last_timely_sync.reading + self.timing.quiet_period;
@@ -372,35 +364,35 @@ impl OpenSet {
             deadline: self.monitor.effective_deadline(),
             time: context.get_time(),
             quorum_time: context.get_quorum_time(),
-            is_current: environment.is_ready && environment.ledger.is_idle(),
+            is_current: environment.log.is_current(),
             last_timely_sync: clock.last_timely_sync.reading,
             last_certification: clock.last_certification.reading,
             last_quorum_delivery: Some(clock.last_quorum_delivery.reading),
             connected_since: self.connected_since,
-            may_have_unordered_batch: environment.mempool.has_unordered(self.deadline().kind),
+            may_have_unordered_batch: environment.log.mempool.has_unordered(self.deadline().kind),
             is_awaiting_batch: matches!(self.state, State::Draining { .. })
                 && (is_quiet || !self.has_quorum)
-                && (environment.mempool).is_awaiting_batch(
+                && (environment.log.mempool).is_awaiting_batch(
                     context,
                     &self.get_view(context),
                     self.recent_peers,
                     self.steady_peers,
                 ),
-            was_held: environment.ledger.hold.decision == HoldDecision::Held,
-            is_released: self.monitor.hold() == Hold::Released
-                && !environment.is_awaiting_amendment,
+            was_held: environment.ledger.outage() == Outage::Confirmed,
+            is_released: is_final,
             are_frozen_batches_ordered: self.frozen_batches.is_empty(),
         }
     }
 
     /// Takes every transition that applies, and arms the timer of the next one.
-    fn apply_transitions(&mut self, context: &mut Context, environment: &Environment) {
-        let Environment {
-            ledger,
-            mempool,
-            peers,
-            ..
-        } = environment;
+    fn apply_transitions(
+        &mut self,
+        context: &mut Context,
+        environment: &Environment,
+        is_final: bool,
+    ) {
+        let Environment { ledger, log, .. } = environment;
+        let Log { mempool, peers, .. } = log;
         let Deadline {
             kind,
             time: deadline,
@@ -413,7 +405,7 @@ impl OpenSet {
         self.recent_peers = match is_early {
             true => peers.live(),
             // Without a quorum, the clients of a silent peer may have found no better node.
-            false if !self.has_quorum && environment.is_ready => context.peers(),
+            false if !self.has_quorum && log.is_ready() => context.peers(),
             false => self.recent_peers.union(peers.live()),
         };
         let observation = loop {
@@ -427,7 +419,7 @@ impl OpenSet {
             if self.frozen_batches.is_empty() && std::mem::take(&mut self.may_list_again) {
                 self.frozen_batches = mempool.find_weakly_certified(context, kind);
             }
-            let observation = self.observe(context, environment);
+            let observation = self.observe(context, environment, is_final);
             let state = self.state.get_next(&self.timing, &observation);
             if std::mem::replace(&mut self.state, state) == state {
                 break observation;
@@ -438,9 +430,7 @@ impl OpenSet {
                     self.frozen_batches = mempool.find_weakly_certified(context, kind);
                     self.may_list_again = true;
                 }
-                (State::Sealed { .. }, Some(time))
-                    if !ledger.get_sealers().contains(context.node) =>
-                {
+                (State::Sealed { .. }, Some(time)) if !ledger.has_seal_of(context.node) => {
                     context.publish_record(RecordBody::DatedSeal {
                         kind,
                         deadline,

@@ -13,8 +13,9 @@ use super::uptime::{
 };
 use crate::clock::{find_nth_highest, get_interval, subtract_duration};
 use crate::context::Context;
-use crate::ledger::{HoldDecision, Ledger};
 use crate::peers::Peers;
+use crate::seam::Outage;
+use crate::shard::ShardLedger;
 use crate::{Directory, DowntimeReport, Message, UptimeReport};
 
 /// The heartbeat intervals that two nodes may need to confirm that they hear each other.
@@ -31,27 +32,17 @@ const DOWNTIME_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The claim deadline follows the measurements in steps of at least this size.
 const DEADLINE_RESOLUTION_MS: u64 = 100;
 
-/// Whether an outage delays the seal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Hold {
-    /// The close has not come, or too few nodes have reported or voted on it.
-    Undecided,
-    /// The log has decided that there was an outage. The seal waits for this much more time with a quorum.
-    Held { remaining: Duration },
-    /// There was no outage, or the hold has ended.
-    Released,
-}
-
 pub(super) struct OutageMonitor {
     pub uptime: Uptime,
     /// The time with a quorum that is waited for: the outage hold, or the claim period.
     period: Duration,
     /// The ledger's deadline, which for claims is moved by the time without a quorum.
     effective_deadline: Timestamp,
-    hold: Hold,
+    outage: Outage,
+    /// Whether the reports call for a `Hold` of this node.
+    is_vote_due: bool,
     /// Whether this node has published `Hold`. It then seals only if the log decides against that.
     has_voted_to_hold: bool,
-    has_published_expiry: bool,
     last_update: Option<Duration>,
     /// Whether there was a quorum then. An interval counts only with one at both ends.
     had_quorum: bool,
@@ -70,9 +61,9 @@ impl OutageMonitor {
             uptime,
             period,
             effective_deadline: uptime.deadline.time,
-            hold: Hold::Undecided,
+            outage: Outage::Undecided,
+            is_vote_due: false,
             has_voted_to_hold: false,
-            has_published_expiry: false,
             last_update: None,
             had_quorum: false,
             last_available: None,
@@ -87,8 +78,8 @@ impl OutageMonitor {
         self.effective_deadline
     }
 
-    pub fn hold(&self) -> Hold {
-        self.hold
+    pub fn outage(&self) -> Outage {
+        self.outage
     }
 
     /// `has_sealed` is whether this node has published its seal in this run. Returns the time since the
@@ -98,14 +89,13 @@ impl OutageMonitor {
         context: &mut Context,
         Environment {
             ledger,
-            round,
-            peers,
-            is_serving,
-            ..
+            control,
+            log,
         }: &Environment,
-        has_quorum: bool,
+        is_serving: bool,
         has_sealed: bool,
     ) -> Duration {
+        let (peers, has_quorum) = (&log.peers, log.connectivity.has_quorum);
         let (now, time) = (context.now.monotonic, context.get_time());
         let deadline = self.uptime.deadline;
         let max_gap = MAX_SHORT_INTERRUPTION + context.limits().heartbeat_interval();
@@ -132,16 +122,20 @@ impl OutageMonitor {
 
         let is_measuring = match deadline.kind {
             ItemKind::Bid => {
-                self.update_availability(context, peers, *is_serving, elapsed);
+                self.update_availability(context, peers, is_serving, elapsed);
                 // A node of an earlier release closes a connection that brings an unknown message.
-                if round.is_some_and(|round| round.manifest().format >= Format::V4) {
+                if control
+                    .round
+                    .as_ref()
+                    .is_some_and(|round| round.manifest().format >= Format::V4)
+                {
                     self.send_downtime_report(context, peers);
                 }
                 // The ledger of a restarted node may still be at an earlier deadline.
                 if ledger.deadline() == Some(deadline) {
-                    self.update_hold(context, ledger, peers, has_sealed);
+                    self.update_outage(context, ledger, peers, has_sealed);
                 }
-                self.hold != Hold::Released && get_interval(time, deadline.time) <= OUTAGE_WINDOW
+                self.is_blocking_seal(ledger) && get_interval(time, deadline.time) <= OUTAGE_WINDOW
             }
             ItemKind::Claim => {
                 let end = subtract_duration(time + self.period, self.uptime.quorum_uptime());
@@ -151,7 +145,7 @@ impl OutageMonitor {
                 if end.0.abs_diff(self.effective_deadline.0) >= DEADLINE_RESOLUTION_MS {
                     self.effective_deadline = end.max(deadline.time);
                 }
-                self.hold = Hold::Released;
+                self.outage = Outage::RuledOut;
                 !self.get_remaining().is_zero()
             }
         };
@@ -254,38 +248,43 @@ impl OutageMonitor {
             || self.uptime.quorum_uptime() >= self.period.max(MIN_DECISION_TIMEOUT)
     }
 
+    /// Returns whether an outage at this deadline is undecided, or holds the round.
+    fn is_blocking_seal(&self, ledger: &ShardLedger) -> bool {
+        match self.outage {
+            Outage::Undecided => true,
+            Outage::Confirmed => !ledger.is_released(),
+            Outage::RuledOut => false,
+        }
+    }
+
     /// Follows the log's decision, and until there is one, the reports.
-    fn update_hold(
+    fn update_outage(
         &mut self,
-        context: &mut Context,
-        ledger: &Ledger,
+        context: &Context,
+        ledger: &ShardLedger,
         peers: &Peers,
         has_sealed: bool,
     ) {
-        if ledger.hold.is_released {
+        if ledger.is_released() {
             self.period = Duration::ZERO;
         }
-        self.has_voted_to_hold |= ledger.hold.has_hold_of(context.node);
-        let has_sealed = has_sealed || ledger.get_sealers().contains(context.node);
-        let (remaining, finding) = (self.get_remaining(), self.evaluate_reports(context, peers));
-        self.hold = match ledger.hold.decision {
-            _ if ledger.hold.is_in_force() => Hold::Held { remaining },
-            HoldDecision::Held | HoldDecision::NotHeld => Hold::Released,
-            HoldDecision::Pending if self.is_decision_overdue() => Hold::Released,
-            HoldDecision::Pending if self.has_voted_to_hold => Hold::Undecided,
-            HoldDecision::Pending if has_sealed || finding == Some(false) => Hold::Released,
-            HoldDecision::Pending => Hold::Undecided,
+        self.has_voted_to_hold |= ledger.has_hold_of(context.node);
+        let has_sealed = has_sealed || ledger.has_seal_of(context.node);
+        let finding = self.evaluate_reports(context, peers);
+        self.outage = match ledger.outage() {
+            Outage::Undecided if self.is_decision_overdue() => Outage::RuledOut,
+            Outage::Undecided if self.has_voted_to_hold => Outage::Undecided,
+            Outage::Undecided if has_sealed || finding == Some(false) => Outage::RuledOut,
+            outage => outage,
         };
-        let close_time = self.uptime.deadline.time;
-        if ledger.hold.is_in_force()
-            && remaining.is_zero()
-            && !std::mem::replace(&mut self.has_published_expiry, true)
-        {
-            context.publish_record(RecordBody::HoldExpired { close_time });
-        }
         // A node that votes after the decision adds its signature to the archive's evidence.
-        let is_voting = self.hold != Hold::Released && finding == Some(true);
-        if is_voting && !std::mem::replace(&mut self.has_voted_to_hold, true) {
+        self.is_vote_due = self.is_blocking_seal(ledger) && finding == Some(true);
+    }
+
+    /// Publishes this node's `Hold`, if it is due.
+    pub fn publish_vote(&mut self, context: &mut Context) {
+        if self.is_vote_due && !std::mem::replace(&mut self.has_voted_to_hold, true) {
+            let close_time = self.uptime.deadline.time;
             context.publish_record(RecordBody::Hold { close_time });
         }
     }

@@ -8,7 +8,6 @@ use super::state::{Observation, State};
 use super::timing::CloseTiming;
 use super::uptime::Uptime;
 use crate::harness::Harness;
-use crate::ledger::Stage;
 use crate::{Deadline, Heartbeat, Limits, Message, StoredState};
 
 /// The lowest, the default and the highest `grace_ms` of the default policy.
@@ -265,7 +264,7 @@ fn clock_step_is_not_downtime() {
 /// Sets the ledger's deadline, which takes a whole key generation through the public interface.
 /// There is no manifest, so the grace period is zero.
 fn open_bidding(node: &mut Harness) {
-    node.replica.ledger.stage = Stage::Open(DEADLINE);
+    node.replica.open_set(DEADLINE);
     node.poll();
 }
 
@@ -335,9 +334,9 @@ fn drain_waits_for_a_batch_that_this_node_has_yet_to_acknowledge() {
     let batch = node.create_bid_batch();
     node.acknowledge(2..=7, batch.id());
     let replica = &mut node.replica;
-    let view = replica.close.get_view(&replica.context);
-    let (context, mempool) = (&mut replica.context, &mut replica.mempool);
-    mempool.handle_batch(context, &view, &replica.peers, NodeId(2), batch);
+    let view = replica.shard.get_view(&replica.context);
+    let (context, mempool) = (&mut replica.context, &mut replica.log.mempool);
+    mempool.handle_batch(context, &view, &replica.log.peers, NodeId(2), batch);
     let peers = (2..=7).map(NodeId).collect();
     assert!(mempool.is_awaiting_batch(context, &view, peers, peers));
 }
@@ -367,7 +366,7 @@ fn receive_heartbeat(node: &mut Harness, peer: u8, is_fresh: bool, is_receiver_l
 }
 
 fn get_uptime(node: &Harness) -> Uptime {
-    let set = node.replica.close.set.as_ref();
+    let set = node.replica.shard.close().set.as_ref();
     set.expect("bidding is open").monitor.uptime
 }
 
@@ -417,7 +416,14 @@ fn node_that_declines_bids_for_an_unconfirmed_clock_has_an_outage() {
     for (fast_count, expected) in [(1, false), (2, true)] {
         let mut node = start_ready_node(4_000);
         let uptime = Uptime::new(DEADLINE, node.now.wall);
-        node.replica.close.set.as_mut().unwrap().monitor.uptime = uptime;
+        node.replica
+            .shard
+            .close_mut()
+            .set
+            .as_mut()
+            .unwrap()
+            .monitor
+            .uptime = uptime;
         for _ in 0..50 {
             advance_clocks(&mut node, 100);
             for index in 0..7 {
@@ -447,18 +453,19 @@ fn claim_deadline_that_has_passed_stays_after_a_restart() {
     );
     uptime.add_quorum_uptime(period - Duration::from_millis(100), Duration::ZERO);
     let get_deadline = |node: &mut Harness, uptime| {
-        node.replica.ledger.stage = Stage::Open(Deadline {
+        node.replica.open_set(Deadline {
             kind: ItemKind::Claim,
             ..DEADLINE
         });
         node.poll();
-        node.replica.close.set.as_mut().unwrap().monitor =
+        node.replica.shard.close_mut().set.as_mut().unwrap().monitor =
             super::OutageMonitor::new(uptime, period);
         (2..=14).for_each(|peer| receive_heartbeat(node, peer, true, true));
         advance_clocks(node, 200);
         node.poll();
         node.replica
-            .close
+            .shard
+            .close()
             .set
             .as_ref()
             .unwrap()

@@ -205,7 +205,7 @@ mod tests {
     fn reported_block_must_be_verified_although_it_has_just_arrived() {
         let mut node = Harness::new(Limits::default(), StoredState::default());
         let round = node.create_round();
-        (node.replica.execution).start_restore(&mut node.replica.context, &round);
+        (node.replica.shard.execution_mut()).start_restore(&mut node.replica.context, &round);
         node.poll();
         let output = (node.jobs.pop().unwrap()).run(&EmptySource, &mut *node.replica.context.rng);
         node.replica.handle_event(node.now, Event::JobDone(output));
@@ -216,13 +216,14 @@ mod tests {
             ticket: Default::default(),
         };
         let replica = &mut node.replica;
-        (replica.execution).add_block(
+        (replica.shard.execution_mut()).add_block(
             &mut replica.context,
-            &replica.mempool,
+            &replica.log.mempool,
             block,
             Duration::ZERO,
         );
-        let is_caught_up = |height| replica.execution.is_caught_up(&replica.context, height);
+        let execution = replica.shard.execution_mut();
+        let is_caught_up = |height| execution.is_caught_up(&replica.context, height);
         assert_eq!([4, 5].map(is_caught_up), [true, false]);
     }
 }

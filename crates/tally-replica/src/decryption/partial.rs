@@ -14,10 +14,11 @@ use zeroize::Zeroizing;
 
 use crate::context::Context;
 use crate::dkg::{ReleaseGate, Secrets};
-use crate::execution::{Execution, TotalError, Totals};
+use crate::execution::{TotalError, Totals};
 use crate::ledger::{FinalKeys, Ledger};
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::seam::ShardSource;
 use crate::timer::Timer;
 use crate::{BatchId, BatchSource};
 
@@ -143,10 +144,10 @@ impl PartialDecryption {
         peers: &Peers,
         ledger: &Ledger,
         keys: &FinalKeys,
-        execution: &Execution,
+        shard: &dyn ShardSource,
         secrets: &mut Secrets,
     ) -> Option<Arc<KeyShare>> {
-        self.update_draft(context, ledger, execution);
+        self.update_draft(context, ledger, shard);
         let share = secrets.get_key_share(keys.statement.dealers).cloned();
         let sealed_set =
             (share.as_ref()).and_then(|_| self.gate.poll_release(context, peers, ledger));
@@ -187,8 +188,8 @@ impl PartialDecryption {
     }
 
     /// Makes sure that the draft, if any, is for exactly the bids accepted and the lanes withdrawn so far.
-    fn update_draft(&mut self, context: &mut Context, ledger: &Ledger, execution: &Execution) {
-        let accepted_count = execution.outcomes.bids.count();
+    fn update_draft(&mut self, context: &mut Context, ledger: &Ledger, shard: &dyn ShardSource) {
+        let accepted_count = shard.get_accepted_bid_count();
         if accepted_count != self.accepted.0 {
             (self.accepted, self.draft) = ((accepted_count, context.now.monotonic), None);
         }
@@ -197,16 +198,16 @@ impl PartialDecryption {
         };
         self.draft
             .take_if(|draft| draft.set.withdrawn_lanes != terms.withdrawn_lanes);
-        self.is_closed = execution.is_complete(ItemKind::Bid);
+        self.is_closed = shard.is_complete(ItemKind::Bid);
         let is_past_close = context.get_time() >= terms.close_time;
         if self.draft.is_none()
             && !self.is_building_set
             && (self.is_closed
                 || is_past_close
-                    && execution.is_idle()
+                    && shard.is_idle()
                     && context
                         .poll_deadline(Timer::DecryptionDraft, self.accepted.1 + SETTLING_TIME))
-            && let Some((build_set, totals)) = execution.get_accepted_set()
+            && let Some((build_set, totals)) = shard.get_accepted_set()
         {
             self.is_building_set = true;
             self.running_job_count += 1;

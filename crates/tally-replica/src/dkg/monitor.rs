@@ -118,8 +118,8 @@ mod tests {
                 node.receive(peer, Message::Heartbeat(heartbeat));
             }
             let replica = &mut node.replica;
-            let (context, peers) = (&mut replica.context, &replica.peers);
-            monitor.check_shares(context, peers, &replica.ledger, true, true);
+            let (context, peers) = (&mut replica.context, &replica.log.peers);
+            monitor.check_shares(context, peers, replica.coordinator.ledger_mut(), true, true);
         }
         (monitor.get_alarm(&node.replica.context)).map(|alarm| alarm.detail)
     }

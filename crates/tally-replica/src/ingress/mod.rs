@@ -37,9 +37,9 @@ use self::uncounted::UncountedItems;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::execution::Execution;
-use crate::ledger::Ledger;
 use crate::mempool::Mempool;
 use crate::peers::Peers;
+use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{Action, Batch, BatchId, Request, RequestId};
 
@@ -47,7 +47,7 @@ use crate::{Action, Batch, BatchId, Request, RequestId};
 pub(crate) struct Environment<'a> {
     pub context: &'a mut Context,
     pub mempool: &'a mut Mempool,
-    pub ledger: &'a Ledger,
+    pub ledger: &'a ShardLedger,
     pub peers: &'a Peers,
     /// The certified round, from the ledger or from an earlier run.
     pub round: Option<&'a Arc<VerifiedRound>>,

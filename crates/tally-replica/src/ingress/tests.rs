@@ -11,7 +11,6 @@ use tally_protocol::{
 
 use super::*;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
-use crate::ledger::Stage;
 use crate::{BatchId, BatchSource, Deadline, Event, Heartbeat, Message, Write};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
@@ -113,9 +112,9 @@ impl EntryNode {
     fn start_unconfirmed() -> Self {
         let (mut node, _) = Harness::start_voting();
         let round = node.create_round();
-        node.replica.checkpointer.round = Some(round.clone());
+        node.replica.coordinator.set_round(round.clone());
         node.replica.context.set_manifest(round.manifest());
-        node.replica.ledger.stage = Stage::Open(Deadline {
+        node.replica.open_set(Deadline {
             kind: ItemKind::Bid,
             time: CLOSE_TIME,
         });
@@ -484,9 +483,16 @@ fn known_issue_restart_changes_the_reason_for_a_late_bid() {
     let id = submission.header().item_ids[0];
     entry.send_request(Request::Submit(submission), 0);
     entry.receive_heartbeats(2..=14, CLOSE_TIME + Duration::from_millis(100));
-    assert!(!entry.node.replica.ingress.uncounted.contains(&id));
+    assert!(!entry.node.replica.shard.ingress().uncounted.contains(&id));
     assert!(
-        !entry.node.restart().replica.ingress.uncounted.contains(&id),
+        !entry
+            .node
+            .restart()
+            .replica
+            .shard
+            .ingress()
+            .uncounted
+            .contains(&id),
         "known issue: a restarted node takes a late bid for a timely one"
     );
 }
@@ -562,7 +568,7 @@ fn node_without_a_quorum_after_its_start_keeps_a_query_waiting() {
     entry.send_request(Request::Submit(submission.clone()), 0);
     entry.finish_jobs();
     let mut restarted = entry.node.restart();
-    restarted.replica.ingress = std::mem::take(&mut entry.node.replica.ingress);
+    *restarted.replica.shard.ingress_mut() = std::mem::take(entry.node.replica.shard.ingress_mut());
     entry.node = restarted;
     entry.node.poll();
     entry.node.responses.clear();
@@ -634,7 +640,7 @@ fn undecided_items_of_a_carrier_are_bounded_until_they_are_decided() {
 fn carriers_that_find_no_capacity_or_come_too_late_are_counted_once() {
     let mut entry = EntryNode::start();
     let get_state = |entry: &EntryNode| {
-        let service = &entry.node.replica.ingress.service;
+        let service = &entry.node.replica.shard.ingress().service;
         (
             service.turned_away_count(),
             service.is_serving(entry.node.now.monotonic),
@@ -723,7 +729,7 @@ fn bid_that_waits_for_a_worker_is_known_after_a_restart() {
         entry.sign_items(0, &[item]).header().item_ids[0]
     });
     let node = entry.node.restart();
-    let uncounted = &node.replica.ingress.uncounted;
+    let uncounted = &node.replica.shard.ingress().uncounted;
     assert_eq!(ids.map(|id| uncounted.contains(&id)), [false, false, true]);
 }
 
@@ -912,7 +918,7 @@ fn bids_cannot_use_up_the_quota_for_declarations() {
         let batch = entry.node.sign_batch(1, entry.create_lane_submission(lane));
         entry.node.receive(2, Message::Batch(batch));
     }
-    entry.node.replica.ledger.stage = Stage::Open(Deadline {
+    entry.node.replica.open_set(Deadline {
         kind: ItemKind::Claim,
         time: CLOSE_TIME,
     });

@@ -13,7 +13,7 @@ use tally_protocol::encoding::{decode_versioned, encode_versioned};
 use tally_protocol::{ItemId, ItemKind};
 
 use crate::context::Context;
-use crate::ledger::Ledger;
+use crate::shard::ShardLedger;
 use crate::timer::Timer;
 use crate::{BatchId, Write};
 
@@ -93,7 +93,7 @@ impl UncountedItems {
         !self.is_reading && self.batches.first().is_none_or(|id| id.kind > Some(kind))
     }
 
-    pub fn read_closed_batches(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn read_closed_batches(&mut self, context: &mut Context, ledger: &ShardLedger) {
         let is_closed = |id: &BatchId| id.kind.is_some_and(|kind| ledger.is_closed(kind));
         if self.is_reading || ledger.is_cancelled() || !self.batches.first().is_some_and(is_closed)
         {

@@ -1,91 +1,67 @@
-//! Finds the extensions among ordered records that the ledger has not reached, since it may take long to
-//! verify the dealings before them (replication.md, section 5.2).
+//! Finds the close of bidding that the ledger will have once it has applied the ordered records. It may
+//! take long to verify the dealings before an extension (replication.md, section 5.2).
 
-use std::collections::{BTreeMap, HashMap};
+use tally_protocol::{Motion, RecordBody, Timestamp, VerifiedRound};
 
-use tally_protocol::{Digest, Motion, NodeId, Record, RecordBody, Signed, Timestamp};
-
-use crate::BatchId;
+use super::{Ledger, Terms};
 use crate::context::Context;
-
-/// The ordered records that name one proposal, by their indices in the log.
-#[derive(Default)]
-struct Candidate {
-    /// The first `Propose` record and its motion, if that is an extension or a release.
-    proposal: Option<(u64, Motion)>,
-    /// Each node's last `Approve` record.
-    approvals: BTreeMap<NodeId, u64>,
-}
-
-impl Candidate {
-    /// Returns the index of the approval that completes a quorum, and the motion.
-    fn find_adoption(&self, threshold: usize) -> Option<(u64, &Motion)> {
-        let (first_index, motion) = self.proposal.as_ref()?;
-        let mut indices =
-            Vec::from_iter(self.approvals.values().filter(|index| *index > first_index));
-        indices.sort_unstable();
-        Some((**indices.get(threshold - 1)?, motion))
-    }
-}
+use crate::log::EntryQueue;
 
 #[derive(Default)]
-pub(crate) struct OrderedExtensions {
-    /// The latest close that a quorum has approved before any release. The ledger will adopt it, unless
-    /// bidding ends first.
-    pub close_time: Option<Timestamp>,
-    candidates: BTreeMap<Digest, Candidate>,
-    /// The indices of the ordered records whose content has not been added.
-    missing_records: HashMap<BatchId, u64>,
-    record_count: u64,
+pub(crate) struct ExtensionPreview {
+    close_time: Option<Timestamp>,
+    /// The [`EntryQueue::revision`] that `close_time` is for.
+    revision: u64,
 }
 
-impl OrderedExtensions {
-    /// Takes the id of the next record of the log.
-    pub(super) fn add_id(&mut self, id: BatchId) {
-        self.missing_records.insert(id, self.record_count);
-        self.record_count += 1;
+impl ExtensionPreview {
+    /// The close that the ledger will adopt unless bidding ends first, or `None` without an amendment.
+    pub fn close_time(&self) -> Option<Timestamp> {
+        self.close_time
     }
 
-    /// Takes the content of a record, and ignores it unless the record is ordered.
-    pub(super) fn add_record(&mut self, context: &Context, id: &BatchId, record: &Signed<Record>) {
-        let Some(index) = self.missing_records.remove(id) else {
+    /// Applies the proposals that bear on the close, and their approvals, to a copy of `ledger`.
+    pub fn update_close_time(
+        &mut self,
+        context: &Context,
+        ledger: &Ledger,
+        round: &VerifiedRound,
+        entries: &EntryQueue,
+    ) {
+        if std::mem::replace(&mut self.revision, entries.revision()) == entries.revision() {
             return;
-        };
-        let candidate = match &record.statement.body {
-            RecordBody::Approve(digest) => {
-                let candidate = self.candidates.entry(*digest).or_default();
-                let last_index = candidate.approvals.entry(record.signer).or_default();
-                *last_index = index.max(*last_index);
-                candidate
-            }
-            RecordBody::Propose(signed)
-                if let motion @ (Motion::Extend { .. } | Motion::Release { .. }) =
-                    &signed.proposal.motion
-                    && let Some(digest) = signed.verify(context.committee()) =>
-            {
-                let candidate = self.candidates.entry(digest).or_default();
-                let (first_index, _) = candidate.proposal.get_or_insert((index, motion.clone()));
-                *first_index = index.min(*first_index);
-                candidate
-            }
-            _ => return,
-        };
-        if candidate.proposal.is_some() {
-            self.close_time = self.find_close_time(context.committee().threshold());
         }
-    }
-
-    fn find_close_time(&self, threshold: usize) -> Option<Timestamp> {
-        let candidates = self.candidates.values();
-        let adoptions = candidates.filter_map(|candidate| candidate.find_adoption(threshold));
-        let mut latest_close = None;
-        for motion in BTreeMap::from_iter(adoptions).into_values() {
-            match *motion {
-                Motion::Extend { close_time } => latest_close = latest_close.max(Some(close_time)),
-                Motion::Release { close_time } if latest_close <= Some(close_time) => break,
+        let is_relevant = |motion: &Motion| {
+            matches!(
+                motion,
+                Motion::Extend { .. } | Motion::Release { .. } | Motion::Cancel { .. }
+            )
+        };
+        let proposals = ledger.proposals.filter_motions(is_relevant);
+        let is_proposed = |body: &RecordBody| matches!(body, RecordBody::Propose(signed) if is_relevant(&signed.proposal.motion));
+        if proposals.iter().next().is_none()
+            && !(entries.iterate_records()).any(|(_, record)| is_proposed(&record.statement.body))
+        {
+            return;
+        }
+        let mut copy = Ledger {
+            stage: ledger.stage,
+            terms: (ledger.terms.clone()).or_else(|| Terms::new(&round.certified().manifest)),
+            proposals,
+            hold: ledger.hold,
+            ..Ledger::default()
+        };
+        for (position, record) in entries.iterate_records() {
+            match &record.statement.body {
+                body @ RecordBody::Propose(signed) if is_proposed(body) => {
+                    copy.add_proposal(context, signed, position)
+                }
+                RecordBody::Approve(digest) => {
+                    copy.add_approval(context, record.signer, digest, position);
+                }
                 _ => {}
             }
         }
-        latest_close
+        self.close_time = copy.terms.map(|terms| terms.close_time);
     }
 }

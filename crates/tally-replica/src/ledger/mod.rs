@@ -1,8 +1,8 @@
-//! The round's state machine: applies ordered records, and decides which batches count
-//! (replication.md, sections 4 to 6).
+//! The coordinator's state machine: applies the ordered records of proposals, key generation, the
+//! hold and the result (replication.md, sections 4 to 6).
 //!
-//! Its state is a function of the log alone, so it is the same on every node. It never waits for a
-//! bid, so a verification backlog does not delay the close.
+//! Its state is a function of the log and of the shard's [`Decision`]s in it, so it is the same on
+//! every node.
 
 mod endorsements;
 mod extensions;
@@ -14,7 +14,7 @@ mod succession;
 mod tests;
 mod voiding;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,30 +22,26 @@ use tally_crypto::bid::BidLayout;
 use tally_crypto::threshold::Dealing;
 use tally_protocol::{
     CertifiedRound, Conclusion, Digest, Format, ItemKind, LaneIndex, Manifest, Motion, NodeId,
-    NodeSet, Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed,
+    Record, RecordBody, ResultSummary, RoundEvents, RoundKeys, Signature, Signed, SignedProposal,
     Timestamp, VerifiedRound, is_valid_withdrawal,
 };
 
 pub(crate) use self::endorsements::Endorsements;
-use self::extensions::OrderedExtensions;
-use self::hold::HoldBallot;
-pub(crate) use self::hold::HoldDecision;
+pub(crate) use self::extensions::ExtensionPreview;
+use self::hold::HoldState;
 pub(crate) use self::key_generation::{FinalKeys, KeyGeneration};
 pub(crate) use self::proposals::{MAX_OBJECTION_LENGTH, ProposalState, Proposals};
 use self::succession::Successors;
 pub(crate) use self::succession::check_candidate;
 use self::voiding::Voiding;
-use crate::consensus::OrderedBlock;
 use crate::context::Context;
-use crate::mempool::Mempool;
+use crate::log::Position;
+pub(crate) use crate::seam::Stage;
+use crate::seam::{Decision, Directive};
 use crate::{BatchId, Deadline};
 
-const IDLE_QUEUE_CAPACITY: usize = 256;
-
-/// A record's index among the round's records, and its batch.
-type Position = (u64, BatchId);
-
 /// The adopted manifest.
+#[derive(Clone)]
 pub(crate) struct Terms {
     pub manifest: Arc<Manifest>,
     digest: Digest,
@@ -56,31 +52,22 @@ pub(crate) struct Terms {
     pub withdrawn_lanes: BTreeSet<LaneIndex>,
 }
 
-/// What the log allows at its current position. Stages only move forward.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum Stage {
-    /// The manifest or the keys are not certified yet.
-    #[default]
-    Preparing,
-    /// Items count until a quorum seals this deadline.
-    Open(Deadline),
-    /// The set of bids is closed, and the result is not in the log yet.
-    BidsClosed,
-    /// The set of claims is closed.
-    ClaimsClosed,
-    /// The proposal with this digest cancelled the round.
-    Cancelled(Digest),
+impl Terms {
+    /// Returns `None` if `manifest` is invalid. An honest node validates it before approving it.
+    fn new(manifest: &Arc<Manifest>) -> Option<Self> {
+        Some(Self {
+            layout: manifest.get_layout().ok()?,
+            manifest: manifest.clone(),
+            digest: manifest.get_digest(),
+            close_time: manifest.close_time,
+            withdrawn_lanes: BTreeSet::new(),
+        })
+    }
 }
 
 /// Evidence that a quorum has sealed the set of bids, and that a quorum has stated that it holds key
 /// shares. Only the ledger gives it out, and no partial decryption is released without it.
 pub(crate) struct SealedSet(());
-
-enum Entry {
-    /// A block's batches of submissions. They come before its records.
-    Items(OrderedBlock),
-    Record(BatchId),
-}
 
 #[derive(Default)]
 enum DealingCheck {
@@ -98,16 +85,13 @@ pub(crate) struct Ledger {
     pub stage: Stage,
     pub proposals: Proposals,
     pub terms: Option<Terms>,
-    pub extensions: OrderedExtensions,
     pub key_generation: KeyGeneration,
     pub voiding: Voiding,
     pub successors: Successors,
     pub key_endorsements: Endorsements<RoundKeys>,
     pub round: Option<Arc<VerifiedRound>>,
-    /// The seals of the open deadline.
-    seals: BTreeMap<NodeId, Position>,
     sealed_set: Option<SealedSet>,
-    pub hold: HoldBallot,
+    pub hold: HoldState,
     /// They are final once the set of bids is closed, unless a void follows.
     pub events: RoundEvents,
     result_endorsements: Endorsements<ResultSummary>,
@@ -115,30 +99,19 @@ pub(crate) struct Ledger {
     pub claim_deadline: Option<Timestamp>,
     /// The records that belong in the archive.
     transcript: BTreeSet<Position>,
-
-    queue: VecDeque<Entry>,
-    /// Synced records that are not applied yet, or `None` for one that the ledger ignores.
-    records: HashMap<BatchId, Option<Arc<Signed<Record>>>>,
-    record_count: u64,
+    /// What the record that is being applied directs the shards to do.
+    directives: Vec<Directive>,
     dealing_check: DealingCheck,
 }
 
 impl Ledger {
     pub fn deadline(&self) -> Option<Deadline> {
-        match self.stage {
-            Stage::Open(deadline) => Some(deadline),
-            _ => None,
-        }
+        self.stage.deadline()
     }
 
     /// Returns whether no further item of `kind` can count.
     pub fn is_closed(&self, kind: ItemKind) -> bool {
-        match self.stage {
-            Stage::Preparing => false,
-            Stage::Open(deadline) => kind < deadline.kind,
-            Stage::BidsClosed => kind == ItemKind::Bid,
-            Stage::ClaimsClosed | Stage::Cancelled(_) => true,
-        }
+        self.stage.is_closed(kind)
     }
 
     pub fn sealed_set(&self) -> Option<&SealedSet> {
@@ -158,16 +131,7 @@ impl Ledger {
     }
 
     pub fn is_cancelled(&self) -> bool {
-        matches!(self.stage, Stage::Cancelled(_))
-    }
-
-    /// Returns whether every committed block has been applied.
-    pub fn is_idle(&self) -> bool {
-        self.queue.is_empty()
-    }
-
-    pub fn get_sealers(&self) -> NodeSet {
-        self.seals.keys().copied().collect()
+        self.stage.is_cancelled()
     }
 
     pub fn get_transcript(&self) -> Vec<BatchId> {
@@ -246,63 +210,33 @@ impl Ledger {
         }
     }
 
-    /// Takes the content of a record batch that is authentic and synced.
-    pub fn add_record(&mut self, context: &Context, id: BatchId, record: &Arc<Signed<Record>>) {
-        self.extensions.add_record(context, &id, record);
-        let is_ignored = matches!(
-            record.statement.body,
-            RecordBody::Shares { .. } | RecordBody::EndorseCheckpoint { .. }
-        );
-        self.records
-            .insert(id, (!is_ignored).then(|| record.clone()));
-    }
-
-    pub fn add_block(&mut self, context: &Context, mempool: &mut Mempool, mut block: OrderedBlock) {
-        let records: Vec<_> = block
-            .batches
-            .extract_if(.., |id| id.kind.is_none())
-            .collect();
-        self.queue.push_back(Entry::Items(block));
-        for id in records {
-            mempool.require(context, id);
-            self.extensions.add_id(id);
-            if let Some(Some(record)) = self.records.get(&id) {
-                self.extensions.add_record(context, &id, record);
-            }
-            self.queue.push_back(Entry::Record(id));
-        }
-    }
-
     pub fn handle_dealing_check(&mut self, dealing: Option<Arc<Dealing>>) {
         self.dealing_check = DealingCheck::Done(dealing);
     }
 
-    /// Applies entries until one is not ready, and returns the next block whose items count.
-    pub fn apply_entries(&mut self, context: &mut Context) -> Option<OrderedBlock> {
-        loop {
-            let Some(entry) = self.queue.pop_front() else {
-                // At a start the queue held the whole log.
-                self.queue.shrink_to(IDLE_QUEUE_CAPACITY);
-                return None;
-            };
-            match entry {
-                Entry::Items(mut block) => {
-                    let open_kind = self.deadline().map(|deadline| deadline.kind);
-                    block.batches.retain(|id| id.kind == open_kind);
-                    if !block.batches.is_empty() {
-                        return Some(block);
-                    }
-                }
-                Entry::Record(id) => {
-                    let record = self.records.get(&id).cloned();
-                    if !record.is_some_and(|record| {
-                        record.is_none_or(|record| self.try_apply(context, id, &record))
-                    }) {
-                        self.queue.push_front(Entry::Record(id));
-                        return None;
-                    }
-                    self.records.remove(&id);
-                    self.record_count += 1;
+    /// Applies the next `record` of the log, and returns what that directs the shards to do. It returns
+    /// `None` if a job has to check the record first.
+    pub fn apply_record(
+        &mut self,
+        context: &mut Context,
+        position: Position,
+        record: &Signed<Record>,
+    ) -> Option<Vec<Directive>> {
+        (self.try_apply(context, position, record)).then(|| std::mem::take(&mut self.directives))
+    }
+
+    pub fn apply_decision(&mut self, decision: Decision) {
+        match decision {
+            Decision::Outage { close_time, votes } => {
+                self.hold.is_held = true;
+                self.events.held_closes.insert(close_time);
+                self.transcript.extend(votes);
+            }
+            Decision::Closed { kind, seals } => {
+                self.stage = Stage::from_closed_set(kind);
+                if kind == ItemKind::Bid {
+                    self.transcript.extend(seals);
+                    self.sealed_set = Some(SealedSet(()));
                 }
             }
         }
@@ -312,16 +246,16 @@ impl Ledger {
     fn try_apply(
         &mut self,
         context: &mut Context,
-        id: BatchId,
-        record: &Arc<Signed<Record>>,
+        position: Position,
+        record: &Signed<Record>,
     ) -> bool {
-        let (node, position) = (record.signer, (self.record_count, id));
+        let node = record.signer;
         let keys = &mut self.key_generation;
         let mut is_archived = false;
         let (attempt, body) = record.statement.body.split_attempt();
         match body {
             _ if body.is_dkg_step() && attempt != keys.attempt => return true,
-            _ if matches!(self.stage, Stage::Cancelled(_)) => return true,
+            _ if self.stage.is_cancelled() => return true,
             RecordBody::TransportKey { .. }
             | RecordBody::Timeout(_)
             | RecordBody::Dealing(_)
@@ -345,38 +279,26 @@ impl Ledger {
             RecordBody::EndorseKeys(signature) => {
                 self.add_key_endorsement(context, node, *signature)
             }
-            RecordBody::Propose(signed) => {
-                if signed.proposal.round == context.round
-                    && self.check_motion(&signed.proposal.motion).is_ok()
-                    && self.check_capacity(&signed.proposal.motion).is_ok()
-                    && let Some(digest) = signed.verify(context.committee())
-                {
-                    self.proposals
-                        .add(digest, &signed.proposal.motion, position);
+            RecordBody::Propose(signed) => self.add_proposal(context, signed, position),
+            RecordBody::Approve(digest) => {
+                if let Some(proposal) = self.add_approval(context, node, digest, position) {
+                    let summary = proposal.get_status().summary;
+                    tracing::info!(round = %context.round, proposal = %summary, "adopted a proposal");
                 }
             }
-            RecordBody::Approve(digest) => self.add_approval(context, node, digest, position),
             RecordBody::Decline { proposal, reason } => {
                 self.proposals.add_objection(proposal, node, reason)
             }
-            body @ (RecordBody::Seal { .. } | RecordBody::DatedSeal { .. }) => {
-                if let Some(terms) = &self.terms
-                    && let Some((kind, time)) = body.get_sealed_deadline(terms.manifest.format)
+            RecordBody::HoldExpired { close_time } => {
+                if self.is_bidding_until(*close_time)
+                    && self.hold.add_expiry(context.committee(), node)
                 {
-                    self.add_seal(context, node, Deadline { kind, time }, position);
+                    self.hold.is_released = true;
+                    self.directives.push(Directive::Release);
                 }
             }
-            RecordBody::Hold { close_time } if self.is_bidding_until(*close_time) => {
-                let records = self.hold.add_hold(context.committee(), node, position);
-                self.transcript.extend(records);
-                if self.hold.decision == HoldDecision::Held {
-                    self.events.held_closes.insert(*close_time);
-                }
-            }
-            RecordBody::HoldExpired { close_time } if self.is_bidding_until(*close_time) => {
-                self.hold.add_expiry(context.committee(), node)
-            }
-            RecordBody::Hold { .. } | RecordBody::HoldExpired { .. } => {}
+            // The shard's ledger applies these.
+            RecordBody::Seal { .. } | RecordBody::DatedSeal { .. } | RecordBody::Hold { .. } => {}
             RecordBody::EndorseResult {
                 summary,
                 signature,
@@ -456,68 +378,67 @@ impl Ledger {
         })
     }
 
+    fn add_proposal(&mut self, context: &Context, signed: &SignedProposal, position: Position) {
+        let motion = &signed.proposal.motion;
+        if signed.proposal.round == context.round
+            && self.check_motion(motion).is_ok()
+            && self.check_capacity(motion).is_ok()
+            && let Some(digest) = signed.verify(context.committee())
+        {
+            self.proposals.add(digest, motion, position);
+        }
+    }
+
+    /// Counts the approval of `node`, and returns the proposal if that adopts it.
     fn add_approval(
         &mut self,
         context: &Context,
         node: NodeId,
         digest: &Digest,
         position: Position,
-    ) {
-        let is_applicable = self
-            .proposals
-            .get(digest)
-            .is_some_and(|proposal| self.check_motion(&proposal.motion).is_ok());
-        let Some(proposal) = self.proposals.get_mut(digest).filter(|_| is_applicable) else {
-            return;
-        };
+    ) -> Option<&ProposalState> {
+        self.check_motion(&self.proposals.get(digest)?.motion)
+            .ok()?;
+        let proposal = self.proposals.get_mut(digest)?;
         if proposal.is_late_void() && self.voiding.decrypters.contains(node)
             || !proposal.approvals.insert(node)
         {
-            return;
+            return None;
         }
         proposal.records.push(position);
         if proposal.approvals.len() < context.committee().threshold() {
-            return;
+            return None;
         }
         match &proposal.motion {
             Motion::Open(manifest) => {
-                // An honest node validated the manifest before approving it.
-                let Ok(layout) = manifest.get_layout() else {
-                    return;
-                };
-                let (digest, close_time) = (manifest.get_digest(), manifest.close_time);
-                self.terms = Some(Terms {
-                    manifest: manifest.clone(),
-                    digest,
-                    layout,
-                    close_time,
-                    withdrawn_lanes: BTreeSet::new(),
-                });
+                self.terms = Some(Terms::new(manifest)?);
+                self.directives.push(Directive::Adopt(manifest.clone()));
             }
             Motion::Extend { close_time } => {
-                self.terms
-                    .iter_mut()
-                    .for_each(|terms| terms.close_time = *close_time);
-                if let Stage::Open(deadline) = &mut self.stage {
-                    deadline.time = *close_time;
-                }
-                self.seals.clear();
-                self.hold = HoldBallot::default();
+                (self.terms.iter_mut()).for_each(|terms| terms.close_time = *close_time);
+                self.stage.move_deadline(*close_time);
+                self.hold = HoldState::default();
+                self.directives.push(Directive::Extend(*close_time));
             }
-            Motion::Release { .. } => self.hold.is_released = true,
+            Motion::Release { .. } => {
+                self.hold.is_released = true;
+                self.directives.push(Directive::Release);
+            }
             Motion::WithdrawLanes { lanes, .. } => {
                 (self.terms.iter_mut()).for_each(|terms| terms.withdrawn_lanes.extend(lanes));
             }
-            Motion::Cancel { .. } => self.stage = Stage::Cancelled(*digest),
-            Motion::Void { .. } | Motion::LateVoid { .. } => {
+            Motion::Cancel { .. } | Motion::Void { .. } | Motion::LateVoid { .. } => {
                 self.stage = Stage::Cancelled(*digest);
-                self.transcript.extend(&self.voiding.records);
+                self.directives.push(Directive::Cancel(*digest));
+                if proposal.motion.is_void() {
+                    self.transcript.extend(&self.voiding.records);
+                }
             }
         }
         proposal.is_adopted = true;
         self.events.proposals.insert(*digest);
         self.transcript.extend(&proposal.records);
-        tracing::info!(round = %context.round, proposal = %proposal.get_status().summary, "adopted a proposal");
+        Some(proposal)
     }
 
     fn open_bidding(&mut self, context: &Context) {
@@ -532,7 +453,9 @@ impl Ledger {
             )
         {
             tracing::info!(round = %context.round, confirmations = keys.statement.confirmations.len(), "bidding is open");
-            self.round = Some(Arc::new(round.with_backend(context.config.backend)));
+            let round = Arc::new(round.with_backend(context.config.backend));
+            self.directives.push(Directive::OpenBids(round.clone()));
+            self.round = Some(round);
             self.stage = Stage::Open(Deadline {
                 kind: ItemKind::Bid,
                 time: terms.close_time,
@@ -543,33 +466,6 @@ impl Ledger {
     fn is_bidding_until(&self, time: Timestamp) -> bool {
         let kind = ItemKind::Bid;
         self.stage == Stage::Open(Deadline { kind, time })
-    }
-
-    fn add_seal(
-        &mut self,
-        context: &Context,
-        node: NodeId,
-        deadline: Deadline,
-        position: Position,
-    ) {
-        if self.stage != Stage::Open(deadline) || self.hold.is_in_force() {
-            return;
-        }
-        self.seals.entry(node).or_insert(position);
-        (self.hold).set_seal_count(context.committee(), self.seals.len());
-        if self.seals.len() < context.committee().threshold() {
-            return;
-        }
-        tracing::info!(round = %context.round, kind = ?deadline.kind, "the set is closed");
-        let seals = std::mem::take(&mut self.seals);
-        self.stage = match deadline.kind {
-            ItemKind::Bid => {
-                self.transcript.extend(seals.values());
-                self.sealed_set = Some(SealedSet(()));
-                Stage::BidsClosed
-            }
-            ItemKind::Claim => Stage::ClaimsClosed,
-        };
     }
 
     /// Starts the claim period at the median clock of the result's signers, which lies between
@@ -589,6 +485,7 @@ impl Ledger {
             let time =
                 times[times.len() / 2] + Duration::from_millis(terms.manifest.claim_period_ms);
             self.claim_deadline = Some(time);
+            self.directives.push(Directive::OpenClaims(time));
             self.stage = Stage::Open(Deadline {
                 kind: ItemKind::Claim,
                 time,

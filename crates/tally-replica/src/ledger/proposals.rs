@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::discriminant;
 
 use tally_protocol::api::{Objection, ProposalStatus};
-use tally_protocol::{Digest, Format, Manifest, Motion, NodeId, NodeSet, RecordBody};
+use tally_protocol::{Digest, Format, Manifest, Motion, NodeId, NodeSet};
 
 use super::{Ledger, Position};
 
@@ -25,6 +25,7 @@ fn get_escaped_size(text: &str) -> usize {
     text.len() + 5 * text.bytes().filter(needs_escape).count()
 }
 
+#[derive(Clone)]
 pub(crate) struct ProposalState {
     pub digest: Digest,
     pub motion: Motion,
@@ -52,6 +53,12 @@ impl Proposals {
         self.0
             .iter_mut()
             .find(|proposal| proposal.digest == *digest)
+    }
+
+    /// Returns a copy of the proposals whose motions satisfy `predicate`.
+    pub(super) fn filter_motions(&self, predicate: impl Fn(&Motion) -> bool) -> Self {
+        let matching = self.iter().filter(|proposal| predicate(&proposal.motion));
+        Self(matching.cloned().collect())
     }
 
     pub(super) fn has_adopted_release(&self) -> bool {
@@ -126,26 +133,6 @@ impl Ledger {
             is_expired: !proposal.is_adopted && self.check_motion(&proposal.motion).is_err(),
             ..proposal.get_status()
         }
-    }
-
-    /// Returns why `node` declines `proposal`, in the log or in a stored record that is not ordered
-    /// yet. [`Objection::PAST_CLOSE`] overrules any other reason.
-    pub fn find_objection<'a>(
-        &'a self,
-        proposal: &'a ProposalState,
-        node: NodeId,
-    ) -> Option<&'a str> {
-        let records = self.records.values().flatten();
-        let unordered_reasons = records.filter_map(|record| match &record.statement.body {
-            RecordBody::Decline {
-                proposal: digest,
-                reason,
-            } if record.signer == node && *digest == proposal.digest => Some(reason),
-            _ => None,
-        });
-        (unordered_reasons.chain(proposal.objections.get(&node)))
-            .map(String::as_str)
-            .max_by_key(|reason| (*reason == Objection::PAST_CLOSE, *reason))
     }
 }
 

@@ -5,7 +5,11 @@ use tally_protocol::api::{ErrorCode, Objection};
 use tally_protocol::{Format, Proposal, SignedProposal, Statement};
 
 use super::*;
+use crate::consensus::OrderedBlock;
 use crate::harness::{Harness, ROUND, create_digest, derive_key};
+use crate::log::EntryQueue;
+use crate::seam::Outage;
+use crate::shard::ShardLedger;
 use crate::{Event, Heartbeat, Limits, Message, Request, RequestId, StoredState, UptimeReport};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
@@ -37,33 +41,23 @@ fn create_open_ledger() -> Ledger {
 /// From seed 31004648. Node 8 has sealed, lost its data, and then voted for the hold.
 #[test]
 fn seals_that_were_in_transit_do_not_end_a_hold() {
-    let ((mut harness, _), mut ledger) = (Harness::start_voting(), create_open_ledger());
+    let mut round = HeldRound::new(Format::CURRENT);
     let create_seal = |delay_ms| RecordBody::DatedSeal {
         kind: ItemKind::Bid,
         deadline: CLOSE_TIME,
-        time: CLOSE_TIME + std::time::Duration::from_millis(delay_ms),
+        time: CLOSE_TIME + Duration::from_millis(delay_ms),
     };
     let close_time = CLOSE_TIME;
     for (signers, body, is_closed) in [
-        (1..=8, RecordBody::Hold { close_time }, false),
         (8..=21, create_seal(5_000), false),
         (1..=6, RecordBody::HoldExpired { close_time }, false),
         (8..=21, create_seal(2 * HOLD_MS), false),
         (7..=7, RecordBody::HoldExpired { close_time }, false),
         (8..=21, create_seal(2 * HOLD_MS), true),
     ] {
-        for signer in signers {
-            let (round, body) = (ROUND, body.clone());
-            let record = Arc::new(harness.sign(signer, Record { round, body }));
-            let (kind, digest) = (None, create_digest(signer.into()));
-            ledger.try_apply(
-                &mut harness.replica.context,
-                BatchId { kind, digest },
-                &record,
-            );
-        }
-        assert_eq!(ledger.hold.decision, HoldDecision::Held);
-        assert_eq!(ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
+        round.order_records(signers, body.clone());
+        assert_eq!(round.shard_ledger.outage(), Outage::Confirmed);
+        assert_eq!(round.ledger.is_closed(ItemKind::Bid), is_closed, "{body:?}");
     }
 }
 
@@ -79,6 +73,9 @@ const RELEASE: Motion = Motion::Release {
 struct HeldRound {
     harness: Harness,
     ledger: Ledger,
+    shard_ledger: ShardLedger,
+    /// Every record, as at a node that has applied none.
+    entries: EntryQueue,
     record_count: u32,
 }
 
@@ -87,7 +84,12 @@ impl HeldRound {
         let mut ledger = create_open_ledger();
         let terms = ledger.terms.as_mut().expect("the round is open");
         Arc::make_mut(&mut terms.manifest).format = format;
+        let mut shard_ledger = ShardLedger::default();
+        shard_ledger.apply_directive(Directive::Adopt(terms.manifest.clone()));
+        shard_ledger.set_stage(ledger.stage);
         let mut round = Self {
+            shard_ledger,
+            entries: EntryQueue::default(),
             harness: Harness::start_voting().0,
             ledger,
             record_count: 0,
@@ -109,10 +111,22 @@ impl HeldRound {
             let record = Arc::new(self.harness.sign(signer, Record { round, body }));
             let (kind, digest) = (None, create_digest(self.record_count));
             let (id, context) = (BatchId { kind, digest }, &mut self.harness.replica.context);
-            self.ledger.extensions.add_id(id);
-            self.ledger.queue.push_back(Entry::Record(id));
-            self.ledger.add_record(context, id, &record);
-            self.ledger.apply_entries(context);
+            self.entries.add_record(id, &record);
+            self.entries.add_block(OrderedBlock {
+                height: self.record_count.into(),
+                id: digest,
+                batches: vec![id],
+                ticket: Default::default(),
+            });
+            let position = (self.record_count.into(), id);
+            let directives = self.ledger.apply_record(context, position, &record);
+            for directive in directives.expect("the record needs no job") {
+                self.shard_ledger.apply_directive(directive);
+            }
+            if let Some(decision) = self.shard_ledger.apply_record(context, position, &record) {
+                self.ledger.apply_decision(decision);
+            }
+            assert_eq!(self.shard_ledger.stage(), self.ledger.stage);
         }
     }
 
@@ -147,7 +161,15 @@ fn only_the_first_of_a_release_and_an_extension_is_adopted() {
         assert!(!round.approve_motion(second));
         assert!((round.ledger).is_bidding_until(expected_extension.unwrap_or(CLOSE_TIME)));
         // A node that replays its log admits bids until this time.
-        assert_eq!(round.ledger.extensions.close_time, expected_extension);
+        let (mut preview, mut ledger) = (ExtensionPreview::default(), create_open_ledger());
+        ledger.stage = Stage::Preparing;
+        let (context, stored_round) =
+            (&round.harness.replica.context, round.harness.create_round());
+        preview.update_close_time(context, &ledger, &stored_round, &round.entries);
+        assert_eq!(
+            preview.close_time(),
+            expected_extension.or(Some(CLOSE_TIME))
+        );
     }
 }
 
@@ -238,7 +260,8 @@ fn known_issue_version_3_round_is_released_after_its_hold_has_expired() {
 #[test]
 fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() {
     let mut node = Harness::new(Limits::default(), StoredState::default());
-    node.replica.ledger.terms = create_open_ledger().terms;
+    let terms = create_open_ledger().terms.expect("the round is open");
+    (node.replica.shard).apply_directive(Directive::Adopt(terms.manifest));
     let (kind, time) = (ItemKind::Bid, CLOSE_TIME);
     for peer in 2..=8 {
         let heartbeat = Heartbeat {

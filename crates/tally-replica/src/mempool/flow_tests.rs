@@ -4,7 +4,6 @@ use tally_protocol::{Item, LaneIndex, SigningKey, Submission, Timestamp};
 
 use super::*;
 use crate::harness::{Harness, ROUND};
-use crate::ledger::Stage;
 use crate::{Deadline, Heartbeat, Limits, StoredState};
 
 const CLOSE_TIME: Timestamp = Timestamp(1_000_000);
@@ -14,7 +13,7 @@ fn start_node() -> Harness {
     let mut node = Harness::new(Limits::default(), StoredState::default());
     // Flow control does not depend on who has signed a batch.
     node.replica.context.has_batch_origins = false;
-    node.replica.ledger.stage = Stage::Open(Deadline {
+    node.replica.open_set(Deadline {
         kind: ItemKind::Bid,
         time: CLOSE_TIME,
     });
@@ -63,8 +62,9 @@ fn take_requests(node: &mut Harness) -> Vec<(u8, BatchId)> {
 
 fn get_credit(node: &Harness) -> u32 {
     node.replica
+        .log
         .mempool
-        .get_credit(&node.replica.context, &node.replica.peers)
+        .get_credit(&node.replica.context, &node.replica.log.peers)
 }
 
 #[test]
@@ -78,10 +78,10 @@ fn batches_are_pushed_within_the_credit_and_otherwise_offered_after_their_sync()
     let publish_batch = |node: &mut Harness, number| {
         let batch = Arc::into_inner(create_batch(node, number, 1)).unwrap();
         let (id, replica) = (batch.id(), &mut node.replica);
-        (replica.mempool).publish_batch(
+        (replica.log.mempool).publish_batch(
             &mut replica.context,
             &CloseView::default(),
-            &replica.peers,
+            &replica.log.peers,
             batch,
             Duration::ZERO,
         );
@@ -143,7 +143,7 @@ fn only_a_peer_that_keeps_pushing_without_credit_is_paused() {
     assert_eq!(get_credit(&node), 0);
     for number in 10..30 {
         let requested = offer_batch(&mut node, 7, number, 0);
-        (node.replica.mempool).expedite_batch(&node.replica.context, requested.id());
+        (node.replica.log.mempool).expedite_batch(&node.replica.context, requested.id());
         run_for(&mut node, 50);
         node.receive(7, Message::Batch(requested));
     }
@@ -191,7 +191,7 @@ fn hints_are_declined_only_on_a_full_link() {
             Vec::from_iter((0..batch_count).map(|number| create_batch(&node, number, 1).id()));
         let replica = &mut node.replica;
         for id in ids {
-            (replica.mempool.fetcher).add_holder(&replica.context, id, NodeId(2));
+            (replica.log.mempool.fetcher).add_holder(&replica.context, id, NodeId(2));
         }
         run_for(&mut node, 2_100);
         let get_flag = |(_, message): (NodeSet, _)| match message {
@@ -226,7 +226,7 @@ fn required_batch_is_requested_from_other_peers_once_its_holder_is_silent() {
     let mut node = start_node();
     offer_batch(&mut node, 2, 0, 0);
     let id = offer_batch(&mut node, 2, 1, 0).id();
-    node.replica.mempool.require(&node.replica.context, id);
+    node.replica.log.mempool.require(&node.replica.context, id);
     node.poll();
     take_requests(&mut node);
     (node.replica).handle_event(node.now, crate::Event::Disconnected(NodeId(2)));
@@ -248,14 +248,15 @@ fn busy_workers_defer_new_batches_until_a_client_asks_or_the_deadline_passes() {
     );
     assert!(
         node.replica
+            .log
             .mempool
             .expedite_batch(&node.replica.context, ids[1])
     );
     node.poll();
     assert_eq!(take_requests(&mut node), [(4, ids[1])]);
-    let backlog = node.replica.execution.backlog();
+    let backlog = node.replica.shard.execution_mut().backlog();
     node.receive(4, Message::Batch(create_batch(&node, 4, 1)));
-    assert_eq!(node.replica.execution.backlog(), backlog);
+    assert_eq!(node.replica.shard.execution_mut().backlog(), backlog);
     node.now.wall = CLOSE_TIME;
     node.poll();
     assert_eq!(take_requests(&mut node), [(3, ids[0])]);
@@ -281,7 +282,7 @@ fn backlog_stays_announced_while_many_later_batches_pass() {
         }
     }
     assert_eq!(
-        node.replica.mempool.availability.get_acknowledgers(&id),
+        node.replica.log.mempool.availability.get_acknowledgers(&id),
         NodeId(2).into()
     );
 }
@@ -295,6 +296,7 @@ fn batches_that_their_holder_has_lost_do_not_starve_its_others() {
             let id = offer_batch(&mut node, 2, number, 0).id();
             if are_expedited {
                 node.replica
+                    .log
                     .mempool
                     .expedite_batch(&node.replica.context, id);
             }
@@ -360,7 +362,7 @@ fn requested_batch_is_stored_although_the_disk_has_fallen_behind() {
     ];
     let receive_batch = |batch: Arc<Batch>| {
         node.receive(2, Message::Batch(batch.clone()));
-        node.replica.mempool.contains(&batch.id())
+        node.replica.log.mempool.contains(&batch.id())
     };
     assert_eq!(batches.map(receive_batch), [true, false, true]);
 }
@@ -374,7 +376,7 @@ fn own_batch_of_an_earlier_run_is_written_again() {
     mempool.publish_batch(
         &mut replica.context,
         &CloseView::default(),
-        &replica.peers,
+        &replica.log.peers,
         batch,
         Duration::ZERO,
     );
@@ -388,8 +390,8 @@ fn unreadable_unordered_batch_is_requested_only_after_an_acknowledgement() {
     let id = batch.id();
     node.receive(2, Message::Batch(batch));
     let replica = &mut node.replica;
-    assert!(replica.mempool.is_synced(&replica.context, &id));
-    replica.mempool.handle_unreadable(&replica.context, id);
+    assert!(replica.log.mempool.is_synced(&replica.context, &id));
+    replica.log.mempool.handle_unreadable(&replica.context, id);
     run_for(&mut node, 1_000);
     assert_eq!(take_requests(&mut node), []);
     offer_batch(&mut node, 3, 0, 0);

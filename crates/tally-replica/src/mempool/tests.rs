@@ -60,10 +60,8 @@ fn run_with_live_peer(node: &mut Harness, duration_ms: u64) -> Vec<BatchId> {
 fn advance_relay(node: &mut Harness, relay: &mut Relay, frozen: &[BatchId]) {
     node.advance_time(1_000);
     node.sent.clear();
-    let Replica {
-        context, mempool, ..
-    } = &mut node.replica;
-    relay.relay_acknowledgements(context, &mempool.availability, NodeId(8).into(), frozen);
+    let Replica { context, log, .. } = &mut node.replica;
+    relay.relay_acknowledgements(context, &log.mempool.availability, NodeId(8).into(), frozen);
     node.poll();
 }
 
@@ -74,7 +72,7 @@ fn relay_frozen(node: &mut Harness, frozen: &[BatchId]) {
 
 fn freeze_bids(node: &Harness) -> Vec<BatchId> {
     let replica = &node.replica;
-    (replica.mempool).find_weakly_certified(&replica.context, ItemKind::Bid)
+    (replica.log.mempool).find_weakly_certified(&replica.context, ItemKind::Bid)
 }
 
 #[test]
@@ -169,7 +167,7 @@ fn blocks_of_a_backlog_double_from_4_096_to_16_384_items() {
         node.acknowledge(2..=15, batch.id());
         node.receive(2, Message::Batch(batch));
     }
-    let mempool = &mut node.replica.mempool;
+    let mempool = &mut node.replica.log.mempool;
     for range in [0..16, 16..48, 48..112, 112..176, 176..190] {
         let block = Block {
             height: 1,

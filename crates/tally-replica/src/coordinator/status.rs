@@ -1,39 +1,38 @@
 //! Describes a replica's state for operators and the public page.
 
+use std::sync::Arc;
+
 use tally_protocol::api::{
     Alarm, AlarmKind, EndedRound, HoldStatus, NodeStatus, Phase, encode_base64,
 };
-use tally_protocol::{ItemKind, NodeSet, RoundStatus, TimeoutPhase};
+use tally_protocol::{ItemKind, NodeSet, RoundStatus, Signed, TimeoutPhase};
 
-use crate::Replica;
-use crate::close::Hold;
-use crate::ledger::Stage;
+use super::Coordinator;
+use super::hold::Hold;
+use crate::context::Context;
+use crate::log::Log;
+use crate::seam::{ShardStatus, Stage};
 
 /// The most entries of [`NodeStatus::ended_rounds`].
 pub const MAX_ENDED_ROUNDS: usize = 100;
 const HOLD_REASON: &str =
     "an outage at the close holds the result; the exchange can extend, cancel or release";
 
-impl Replica {
+impl Coordinator {
     /// Returns this node's view of itself and of the round.
-    pub fn get_status(&self) -> NodeStatus {
-        let Self {
-            context,
-            ledger,
-            execution,
-            ..
-        } = self;
+    pub fn get_status(&self, context: &Context, log: &Log, shard: &ShardStatus) -> NodeStatus {
+        let ledger = &self.ledger;
         let RoundStatus {
             phase,
             close_time,
             claim_deadline,
             ..
-        } = self.get_round_status();
+        } = self.get_round_status(context, shard);
         let faulty_sets = [
             ledger.key_generation.faulty_nodes,
             self.repair.culprits,
             self.decryption.faulty_nodes,
-            self.consensus.double_voters(),
+            log.consensus.double_voters(),
         ];
         let faulty_nodes: NodeSet = faulty_sets.into_iter().flat_map(NodeSet::iter).collect();
         let checkpoints =
@@ -49,13 +48,14 @@ impl Replica {
             committee: *context.committee().id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             time: context.now.wall,
-            is_recovering: !self.has_reported_blocks(),
-            is_admitting: self.close.get_view(context).admission.is_some(),
+            is_recovering: !log.has_reported_blocks(),
+            is_admitting: (self.close)
+                .is_some_and(|close| context.get_time() < close.admission_end),
             round: context.round,
             phase,
             close_time,
             withdrawn_lanes: self.list_withdrawn_lanes(),
-            hold: match self.close.hold() {
+            hold: match self.hold_timer.hold() {
                 Hold::Held { remaining } => Some(HoldStatus {
                     end_time: context.get_time() + remaining,
                 }),
@@ -63,27 +63,27 @@ impl Replica {
             },
             claim_deadline,
             certificate: self.status_certifier.certificate().map(encode_base64),
-            delay_reason: self.get_delay_reason(phase),
-            height: self.consensus.height(),
-            leader: self.consensus.leader(),
-            accepted_bid_count: execution.outcomes.bids.count() as u64,
-            refused_count: execution.outcomes.refused_count() as u64,
-            accepted_claim_count: execution.outcomes.claims.count() as u64,
-            turned_away_carrier_count: self.ingress.service.turned_away_count() as u64,
-            verification_backlog: execution.unverified_count() as u64,
-            has_key_share: self.has_key_share(),
+            delay_reason: self.get_delay_reason(context, log, shard, phase),
+            height: log.consensus.height(),
+            leader: log.consensus.leader(),
+            accepted_bid_count: shard.accepted_bid_count as u64,
+            refused_count: shard.refused_count as u64,
+            accepted_claim_count: shard.accepted_claim_count as u64,
+            turned_away_carrier_count: shard.turned_away_carrier_count as u64,
+            verification_backlog: shard.unverified_count as u64,
+            has_key_share: self.has_key_share() || self.has_stored_key_share(),
             confirmation_count: ledger.key_generation.confirmations.len() as u32,
-            is_resuming: self.is_resuming,
+            is_resuming: shard.is_resuming,
             missing_archives: Vec::new(),
             missing_awards: Vec::new(),
             is_disk_stalled: false,
             lacks_succession_key: false,
             is_direct_connection: false,
-            alarms: (self.get_halt_alarm().into_iter())
+            alarms: (self.get_halt_alarm(shard).into_iter())
                 .chain(self.share_monitor.get_alarm(context))
                 .collect(),
             faulty_nodes: faulty_nodes.iter().collect(),
-            peers: self.peers.get_statuses(context),
+            peers: log.peers.get_statuses(context),
             proposals: ledger
                 .proposals
                 .iter()
@@ -95,11 +95,10 @@ impl Replica {
     }
 
     /// After a restart, the stored round names the dealers before the ledger has replayed them.
-    fn has_key_share(&self) -> bool {
+    fn has_stored_key_share(&self) -> bool {
         let stored_round = self.checkpointer.round.as_ref();
         let dealers = stored_round.map(|round| round.certified().keys.statement.dealers);
-        self.get_key_share().is_some()
-            || dealers.is_some_and(|dealers| self.secrets.get_key_share(dealers).is_some())
+        dealers.is_some_and(|dealers| self.secrets.get_key_share(dealers).is_some())
     }
 
     fn list_withdrawn_lanes(&self) -> Vec<u32> {
@@ -107,11 +106,25 @@ impl Replica {
         lanes.map(|lane| lane.0).collect()
     }
 
-    pub(crate) fn get_round_status(&self) -> RoundStatus {
+    /// Signs the round's status once `log` is ready, and returns it for the heartbeats.
+    pub fn certify_status(
+        &mut self,
+        context: &Context,
+        log: &Log,
+        shard: &ShardStatus,
+    ) -> Option<Arc<Signed<RoundStatus>>> {
+        if log.is_ready() {
+            let status = self.get_round_status(context, shard);
+            self.status_certifier.update_status(context, status);
+        }
+        self.status_certifier.own_status()
+    }
+
+    pub(super) fn get_round_status(&self, context: &Context, shard: &ShardStatus) -> RoundStatus {
         let get_deadline = |kind| {
             let deadline = self
                 .close
-                .deadline()
+                .map(|close| close.deadline)
                 .filter(|deadline| deadline.kind == kind);
             deadline.map(|deadline| deadline.time)
         };
@@ -120,19 +133,19 @@ impl Replica {
         RoundStatus {
             withdrawn_lane_count: withdrawn_lanes.len(),
             withdrawn_lanes_digest: RoundStatus::hash_lanes(&withdrawn_lanes),
-            round: self.context.round,
-            phase: self.get_phase(),
+            round: context.round,
+            phase: self.get_phase(context),
             close_time: get_deadline(ItemKind::Bid).or(terms.map(|terms| terms.close_time)),
-            is_held: matches!(self.close.hold(), Hold::Held { .. }),
-            claim_deadline: (self.close.claim_deadline())
+            is_held: matches!(self.hold_timer.hold(), Hold::Held { .. }),
+            claim_deadline: (shard.claim_deadline)
                 .or(get_deadline(ItemKind::Claim))
                 .or(self.ledger.claim_deadline),
         }
     }
 
-    fn get_halt_alarm(&self) -> Option<Alarm> {
+    fn get_halt_alarm(&self, shard: &ShardStatus) -> Option<Alarm> {
         let cause = match (
-            self.execution.diverged_height,
+            shard.diverged_height,
             self.decryption.partial.mismatched_lane,
         ) {
             (Some(height), _) => {
@@ -151,10 +164,10 @@ impl Replica {
         })
     }
 
-    fn get_phase(&self) -> Phase {
-        let is_past_deadline = self.close.deadline().is_some()
-            && self.close.get_view(&self.context).admission.is_none();
-        match self.close.deadline().map_or(self.ledger.stage, Stage::Open) {
+    fn get_phase(&self, context: &Context) -> Phase {
+        let is_past_deadline =
+            (self.close).is_some_and(|close| context.get_time() >= close.admission_end);
+        match (self.close).map_or(self.ledger.stage, |close| Stage::Open(close.deadline)) {
             Stage::Cancelled(_) => Phase::Cancelled,
             Stage::Preparing if self.ledger.terms.is_none() => Phase::AwaitingManifest,
             Stage::Preparing => Phase::KeyGeneration,
@@ -162,24 +175,30 @@ impl Replica {
                 Phase::Closing
             }
             Stage::Open(deadline) if deadline.kind == ItemKind::Bid => Phase::Bidding,
-            _ if self.get_result().is_none() => Phase::Decrypting,
+            _ if self.get_result(context).is_none() => Phase::Decrypting,
             Stage::ClaimsClosed => Phase::Concluding,
             _ if is_past_deadline => Phase::Concluding,
             _ => Phase::Claiming,
         }
     }
 
-    fn get_delay_reason(&self, phase: Phase) -> Option<String> {
-        let threshold = self.context.committee().threshold();
+    fn get_delay_reason(
+        &self,
+        context: &Context,
+        log: &Log,
+        shard: &ShardStatus,
+        phase: Phase,
+    ) -> Option<String> {
+        let threshold = context.committee().threshold();
         let describe = |what: &str, count: usize| {
             Some(format!(
                 "waiting for {what}: {count} of the {threshold} needed"
             ))
         };
-        if let Some(alarm) = self.get_halt_alarm() {
+        if let Some(alarm) = self.get_halt_alarm(shard) {
             return Some(alarm.detail);
         }
-        if let Some(succession) = self.get_succession() {
+        if let Some(succession) = self.get_succession(log) {
             return match succession.signatures.len() {
                 count if count < threshold => describe("signatures on the successor", count),
                 _ => {
@@ -187,12 +206,12 @@ impl Replica {
                 }
             };
         }
-        let live_count = self.peers.live().len() + 1;
+        let live_count = log.peers.live().len() + 1;
         if live_count < threshold {
             return describe("live nodes", live_count);
         }
         match phase {
-            _ if !self.has_reported_blocks() => {
+            _ if !log.has_reported_blocks() => {
                 Some("this node is catching up after a start".to_owned())
             }
             Phase::AwaitingManifest | Phase::Bidding | Phase::Claiming => None,
@@ -203,7 +222,7 @@ impl Replica {
                         TimeoutPhase::Dealings => "dealings",
                         TimeoutPhase::Confirmations => "confirmations",
                     };
-                    let node_count = self.context.committee().node_count();
+                    let node_count = context.committee().node_count();
                     Some(format!(
                         "waiting for {what}: {} of {node_count}, or {threshold} after a timeout",
                         done.len()
@@ -214,11 +233,11 @@ impl Replica {
                     self.ledger.key_endorsements.signers().len(),
                 ),
             },
-            Phase::Closing if matches!(self.close.hold(), Hold::Held { .. }) => {
+            Phase::Closing if matches!(self.hold_timer.hold(), Hold::Held { .. }) => {
                 Some(HOLD_REASON.to_owned())
             }
             Phase::Closing | Phase::Concluding if self.ledger.deadline().is_some() => {
-                describe("seals", self.ledger.get_sealers().len())
+                describe("seals", shard.seal_count)
             }
             Phase::Decrypting if self.ledger.voiding.is_allowed => Some(format!(
                 "{} nodes hold no key share; the exchange can void the round{}",
@@ -234,7 +253,7 @@ impl Replica {
             Phase::Decrypting => match self.decryption.get_share_count() {
                 None => Some(format!(
                     "verifying the closed set: {} bids are queued",
-                    self.execution.unverified_count()
+                    shard.unverified_count
                 )),
                 Some(count) if count < threshold => describe("nodes' decryption shares", count),
                 Some(_) => describe(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tally_protocol::{Digest, ItemKind, Motion, Record, RecordBody, Signed};
 
-use crate::close::Close;
+use crate::Deadline;
 use crate::context::Context;
 use crate::ledger::{Ledger, ProposalState};
 
@@ -16,12 +16,12 @@ const MIN_INTERRUPTION: Duration = Duration::from_secs(1);
 /// also the limit of `time_past_close`, so repeated interruptions cannot delay the seal indefinitely.
 const REVIEW_PERIOD: Duration = Duration::from_secs(10);
 
-pub(crate) fn is_amendment(motion: &Motion) -> bool {
+pub(super) fn is_amendment(motion: &Motion) -> bool {
     matches!(motion, Motion::Extend { .. } | Motion::WithdrawLanes { .. })
 }
 
 #[derive(Default)]
-pub(crate) struct DelayedAmendments {
+pub(super) struct DelayedAmendments {
     /// The amendments that this node stored before the close.
     timely_digests: BTreeSet<Digest>,
     /// The monotonic time at which the node was last synchronized.
@@ -32,12 +32,11 @@ pub(crate) struct DelayedAmendments {
 }
 
 impl DelayedAmendments {
-    /// Takes any synced record.
-    pub fn add_record(&mut self, context: &Context, close: &Close, record: &Signed<Record>) {
+    /// Takes any record that is synced while the set of `deadline` is open.
+    pub fn add_record(&mut self, context: &Context, deadline: Deadline, record: &Signed<Record>) {
         if let RecordBody::Propose(signed) = &record.statement.body
             && is_amendment(&signed.proposal.motion)
             && signed.proposal.round == context.round
-            && let Some(deadline) = close.deadline()
             && deadline.kind == ItemKind::Bid
             && context.get_time() < deadline.time
         {

@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tally_protocol::api::Objection;
-use tally_protocol::{Certificate, Checkpoint, Digest, Format, Motion, RecordBody};
+use tally_protocol::{Certificate, Checkpoint, Digest, Format, Motion, Record, RecordBody, Signed};
 
-use crate::close::{Close, Hold};
+use super::delayed_amendments::{DelayedAmendments, is_amendment};
+use super::hold::Hold;
 use crate::context::Context;
-use crate::delayed_amendments::{DelayedAmendments, is_amendment};
 use crate::ledger::{Ledger, MAX_OBJECTION_LENGTH};
+use crate::seam::CloseReport;
 
 enum Review {
     Checking,
@@ -24,10 +25,12 @@ enum Review {
 /// A job's result: a proposal's digest, and why its manifest is invalid.
 pub(crate) struct ManifestCheck(pub Digest, pub Option<String>);
 
-pub(crate) struct Approval {
+pub(super) struct Approval {
     min_format: Format,
     reviews: BTreeMap<Digest, Review>,
     operator_approvals: BTreeSet<Digest>,
+    /// The proposals that a stored record of this node declines, and whether one does so as late.
+    objections: BTreeMap<Digest, bool>,
     pub delayed: DelayedAmendments,
 }
 
@@ -40,6 +43,7 @@ impl Approval {
             min_format: events.map_or(Format::V3, |_| Format::V4),
             reviews: BTreeMap::new(),
             operator_approvals: BTreeSet::new(),
+            objections: BTreeMap::new(),
             delayed: DelayedAmendments::default(),
         }
     }
@@ -57,11 +61,25 @@ impl Approval {
         self.reviews.insert(digest, Review::Checked(defect));
     }
 
-    pub fn answer_proposals(&mut self, context: &mut Context, ledger: &Ledger, close: &Close) {
-        // An answer is final, so it must rest neither on one clock nor on an old close_time.
-        if !close.is_synchronized() {
-            return;
+    /// Takes any synced record. `close` is the shard's open set.
+    pub fn add_record(
+        &mut self,
+        context: &Context,
+        close: Option<&CloseReport>,
+        record: &Signed<Record>,
+    ) {
+        if let Some(close) = close {
+            self.delayed.add_record(context, close.deadline, record);
         }
+        if let RecordBody::Decline { proposal, reason } = &record.statement.body
+            && record.signer == context.node
+        {
+            *self.objections.entry(*proposal).or_default() |= reason == Objection::PAST_CLOSE;
+        }
+    }
+
+    /// Runs while the node is synchronized with a quorum.
+    pub fn answer_proposals(&mut self, context: &mut Context, ledger: &Ledger, hold: Hold) {
         let is_past_close = ledger
             .deadline()
             .is_some_and(|deadline| context.get_time() >= deadline.time);
@@ -91,26 +109,26 @@ impl Approval {
             };
             // An objection of an earlier run stands, although the time or the policy has changed.
             if matches!(review, Review::Checked(None))
-                && let Some(reason) = ledger.find_objection(proposal, context.node)
+                && let Some(is_late) = self.objections.get(&digest)
             {
-                *review = match reason {
-                    Objection::PAST_CLOSE => Review::Rejected(reason.to_owned()),
-                    _ => Review::LeftToOperator,
+                *review = match is_late {
+                    true => Review::Rejected(Objection::PAST_CLOSE.to_owned()),
+                    false => Review::LeftToOperator,
                 };
             }
-            let is_unheld = is_late_amendment && close.hold() == Hold::Released;
+            let is_unheld = is_late_amendment && hold == Hold::Released;
             let may_be_delayed = matches!(review, Review::Checked(None))
                 && self.delayed.is_reviewing(context.now.monotonic);
             let (answer, next_review) = match review {
                 Review::Checking | Review::Rejected(_) | Review::Approved => continue,
                 Review::Checked(Some(defect)) => reject(defect),
                 // See replication.md, section 5.3.
-                _ if is_late_amendment && close.hold() == Hold::Undecided => continue,
+                _ if is_late_amendment && hold == Hold::Undecided => continue,
                 _ if is_unheld && !may_be_delayed => reject(Objection::PAST_CLOSE),
                 _ if is_unheld && !self.delayed.is_timely(context, proposal) => continue,
                 // A release ends the voting on the hold, so an early one would keep an outage out of the archive.
                 _ if matches!(motion, Motion::Release { .. })
-                    && (!is_past_close || close.hold() == Hold::Undecided) =>
+                    && (!is_past_close || hold == Hold::Undecided) =>
                 {
                     continue;
                 }

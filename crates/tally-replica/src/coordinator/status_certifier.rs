@@ -10,7 +10,7 @@ use tally_protocol::{NodeId, RoundStatus, Signed, StatusCertificate};
 use crate::context::Context;
 
 #[derive(Default)]
-pub(crate) struct StatusCertifier {
+pub(super) struct StatusCertifier {
     own: Option<Arc<Signed<RoundStatus>>>,
     /// The latest valid status of each peer.
     peers: BTreeMap<NodeId, Arc<Signed<RoundStatus>>>,
@@ -93,10 +93,14 @@ mod tests {
     use super::*;
     use crate::harness::Harness;
 
+    fn get_own_status(Harness { replica, .. }: &Harness) -> RoundStatus {
+        (replica.coordinator).get_round_status(&replica.context, &replica.shard.get_status())
+    }
+
     #[test]
     fn decryption_is_over_only_by_the_reports_of_a_weak_quorum() {
         let (node, _) = Harness::start_voting();
-        let (context, own) = (&node.replica.context, node.replica.get_round_status());
+        let (context, own) = (&node.replica.context, get_own_status(&node));
         let mut certifier = StatusCertifier::default();
         for (phase, peers, expected) in [
             (Phase::Decrypting, 2..=21, false),
@@ -114,7 +118,7 @@ mod tests {
     #[test]
     fn node_without_the_result_relays_that_a_weak_quorum_has_it() {
         let (node, _) = Harness::start_voting();
-        let (context, own) = (&node.replica.context, node.replica.get_round_status());
+        let (context, own) = (&node.replica.context, get_own_status(&node));
         let mut certifier = StatusCertifier::default();
         let mut report_phase = |phase, peers: std::ops::RangeInclusive<u8>| {
             for peer in peers {

@@ -1,0 +1,104 @@
+//! Passes clients' requests to the ingress, with the close as it was when each was read.
+
+use std::time::Duration;
+
+use super::Shard;
+use crate::RequestId;
+use crate::context::Context;
+use crate::ingress::{self, ClientRequest, Ingress};
+use crate::log::Log;
+
+impl Shard {
+    /// Takes a `request` whose last byte was read `age` ago.
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        request: ClientRequest,
+        age: Duration,
+    ) {
+        if let Some(request) = self.startup_queue.defer_request(
+            &self.close.get_view(context),
+            self.control.round.as_deref(),
+            &mut self.ingress.uncounted,
+            request,
+        ) {
+            self.start_request(context, log, request, age);
+        }
+    }
+
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.ingress.cancel_request(id);
+    }
+
+    /// See [`Event::ApiStalled`](crate::Event::ApiStalled).
+    pub fn set_api_stalled(&mut self, is_stalled: bool) {
+        self.ingress.service.is_api_stalled = is_stalled;
+    }
+
+    fn start_request(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        request: ClientRequest,
+        age: Duration,
+    ) {
+        let close = self.close.get_past_view(context, age);
+        self.serve_clients(context, log, |ingress, environment| {
+            environment.close = close;
+            let max_wait = match request.reports_lag && environment.is_lagging() {
+                true => Duration::ZERO,
+                false => request.max_wait,
+            };
+            ingress.handle_request(environment, request.id, request.request, max_wait)
+        });
+    }
+
+    /// Admits the submissions that have waited for the clock's confirmation, and publishes what is due.
+    pub fn publish_submissions(&mut self, context: &mut Context, log: &mut Log) {
+        let view = self.close.get_view(context);
+        for mut request in self.startup_queue.take_requests(context, &view) {
+            // Timestamps have whole milliseconds. Rounding down could move the arrival past the deadline.
+            let age_ns = (context.now.monotonic - request.read_at).as_nanos();
+            let age = Duration::from_millis(age_ns.div_ceil(1_000_000) as u64);
+            request.max_wait = request.max_wait.saturating_sub(age);
+            if (self.close.get_past_view(context, age).admission).is_none() {
+                request.handle_expiry(context, &mut self.ingress.uncounted);
+            }
+            self.start_request(context, log, request, age);
+        }
+        self.serve_clients(context, log, Ingress::publish_batches);
+    }
+
+    /// Answers the requests whose outcomes are known, or whose wait has ended.
+    pub fn answer_requests(&mut self, context: &mut Context, log: &mut Log) {
+        self.serve_clients(context, log, Ingress::process_requests);
+        self.execution.receipts.start_read(context);
+    }
+
+    /// Answers every waiting request with what is known now.
+    pub fn end_round(&mut self, context: &mut Context, log: &mut Log) {
+        self.serve_clients(context, log, Ingress::respond_to_all);
+    }
+
+    pub(super) fn serve_clients(
+        &mut self,
+        context: &mut Context,
+        log: &mut Log,
+        serve: impl FnOnce(&mut Ingress, &mut ingress::Environment),
+    ) {
+        let environment = &mut ingress::Environment {
+            close: self.close.get_view(context),
+            context,
+            is_ready: log.is_ready(),
+            mempool: &mut log.mempool,
+            ledger: &self.ledger,
+            peers: &log.peers,
+            round: self.control.round.as_ref(),
+            execution: &mut self.execution,
+            checkpoints: &self.checkpoints,
+            is_resuming: self.is_resuming,
+        };
+        serve(&mut self.ingress, environment);
+    }
+}
