@@ -10,6 +10,7 @@ mod exchange;
 mod exchange_key;
 mod exit;
 mod files;
+mod lane_errors;
 mod network;
 #[cfg(feature = "node")]
 mod operator;

@@ -10,6 +10,7 @@ use serde::Serialize;
 use tally_protocol::{Lane, Manifest, NodeId};
 
 use crate::exit::ExitStatus;
+use crate::lane_errors::LaneErrors;
 use crate::sheets::InputErrors;
 
 /// Prints in the format that the user chose.
@@ -62,6 +63,9 @@ impl Output {
             let mut value = serde_json::json!({ "error": { "code": status, "message": message } });
             if let Some(errors) = error.downcast_ref::<InputErrors>() {
                 value["error"]["input_errors"] = serde_json::json!(errors);
+            }
+            if let Some(LaneErrors { errors, .. }) = ExitStatus::find_cause(error) {
+                value["error"]["lane_errors"] = serde_json::json!(errors);
             }
             self.print_result(&value, String::new);
         } else {

@@ -10,6 +10,7 @@ use tally_protocol::{Committee, VerifiedRound};
 use super::session::{Carrier, Session};
 use crate::exit::ExitStatus;
 use crate::files::{read_file, write_private_file};
+use crate::lane_errors::LaneError;
 use crate::output::{Output, format_table};
 
 #[derive(clap::Args)]
@@ -53,15 +54,16 @@ impl ExportArguments {
             self.lane_ids.is_empty() || self.lane_ids.contains(get_id(lane))
         });
         let is_proven = |id: &String| (proof.disclosures.iter()).any(|entry| get_id(entry.0) == id);
-        let cause = match self.lane_ids.iter().find(|id| !is_proven(id)) {
-            Some(id) => format!("lane {id:?} is not"),
-            None if proof.disclosures.is_empty() => "no lane is".to_owned(),
+        let error = match self.lane_ids.iter().find(|id| !is_proven(id)) {
+            Some(id) => LaneError::new(id, format!("lane {id:?} is not awarded to you in {name}"))
+                .into_error(),
+            None if proof.disclosures.is_empty() => anyhow!("no lane is awarded to you in {name}"),
             None => {
                 write_private_file(path, |file| file.write_all(&encode_versioned(&proof)))?;
                 return Ok(Some(path));
             }
         };
-        Err(ExitStatus::Failed.attach(anyhow!("{cause} awarded to you in {name}")))
+        Err(ExitStatus::Failed.attach(error))
     }
 }
 

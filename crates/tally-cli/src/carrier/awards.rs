@@ -1,23 +1,29 @@
 //! `tally carrier awards`: the carrier's outcome on each lane, with the exchange's notice checked.
 
+use std::path::PathBuf;
+
 use serde::Serialize;
 use tally_client::{AwardRecord, CarrierAwards, LaneOutcome, OutcomeKind, decode_openings};
 use tally_protocol::api::Phase;
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::{Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, LaneSummary, Price};
+use tally_protocol::{
+    Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, LaneSummary, Price, RoundId,
+};
+use tally_sheets::{DECOY, Format, Value, WriteError, write_table};
 
 use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::format_bid_price;
 use crate::exit::ExitStatus;
+use crate::files::write_private_file;
 use crate::network::attach_status;
 use crate::output::{Output, format_table};
 
 /// Show the clearing price and the carrier's outcome on each lane that it bid on
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tally carrier awards --round 7
+  tally carrier awards --round 7 --output awards.xlsx
   tally carrier awards --round 7 --export round-7.award
 
 The exchange's notice is checked against what the committee certified, and saved. If it is wrong,
@@ -25,6 +31,9 @@ the evidence is saved for `tally carrier verify --dispute`.
 Exit codes: 0 the awards are final, 1 the exchange broke the award rule, 3 there is no result yet,
 the claim period is not over, or the exchange has not posted its notices.")]
 pub struct Arguments {
+    /// Also write each lane's route, prices and outcome to this .xlsx or .csv file, replacing it.
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
     #[command(flatten)]
     export: ExportArguments,
     #[command(flatten)]
@@ -34,6 +43,9 @@ pub struct Arguments {
 #[derive(Serialize)]
 struct OutcomeRow<'a> {
     lane_id: &'a str,
+    origin: &'a str,
+    destination: &'a str,
+    currency: &'a str,
     bid_price: Option<Price>,
     lane_status: LaneStatus,
     clearing_price: Option<Price>,
@@ -46,6 +58,9 @@ impl<'a> OutcomeRow<'a> {
         let terms = session.get_lane(outcome.lane);
         Self {
             lane_id: &terms.id,
+            origin: &terms.origin,
+            destination: &terms.destination,
+            currency: &terms.currency,
             bid_price: outcome.step.map(|step| terms.get_price(step)),
             lane_status: outcome.summary.status(),
             clearing_price: outcome
@@ -133,21 +148,41 @@ fn load_openings(
     Ok(openings)
 }
 
-pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(
-        arguments.options,
-        DefaultRound::LatestKnownFrom(Phase::Claiming),
-        output,
-    )?;
+/// A carrier's outcome on each of its lanes.
+#[derive(Serialize)]
+pub struct AwardReport<'a> {
+    round: RoundId,
+    /// Whether no outcome will change.
+    is_final: bool,
+    lanes: Vec<OutcomeRow<'a>>,
+    /// The proof that `--export` has written.
+    award_file: Option<String>,
+    /// The saved evidence of a notice that breaks the award rule.
+    dispute_file: Option<String>,
+    /// What that file reveals.
+    dispute_disclosure: Option<String>,
+    /// The summary for a person.
+    #[serde(skip)]
+    pub conclusion: String,
+    #[serde(skip)]
+    pub exit_status: ExitStatus,
+}
+
+/// Checks and saves the exchange's notice, and the evidence if it is wrong.
+pub fn check_awards<'a>(
+    session: &'a Session,
+    export: &ExportArguments,
+    output: &Output,
+) -> anyhow::Result<AwardReport<'a>> {
     let saved = session.read_carrier()?;
     let Documents {
         summaries,
         mut awards,
         record,
         delay,
-    } = load_documents(&session, &saved)?;
+    } = load_documents(session, &saved)?;
     // The standing alone gives the outcome of every declared lane.
-    let carrier = read_or_recover_carrier(&session, output).or_else(|error| {
+    let carrier = read_or_recover_carrier(session, output).or_else(|error| {
         if awards.standing.is_none() {
             return Err(error);
         }
@@ -163,7 +198,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     if let Some(standing) = &awards.standing
         && outcomes.iter().any(LaneOutcome::needs_openings)
     {
-        match load_openings(&session, &standing.checkpoint.statement) {
+        match load_openings(session, &standing.checkpoint.statement) {
             Ok(openings) => awards.openings = Some(openings),
             Err(error) => output.print_message(&format!(
                 "Warning: the exchange's list of re-listed lanes is not checked: {error}."
@@ -173,7 +208,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     }
     let rows: Vec<_> = outcomes
         .iter()
-        .map(|outcome| OutcomeRow::new(&session, outcome))
+        .map(|outcome| OutcomeRow::new(session, outcome))
         .collect();
     let disputed = LaneOutcome::select_disputed(&session.round, &outcomes);
     let disclosure = disputed.map(|outcome| outcome.describe_disclosure(&session.round));
@@ -184,53 +219,105 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         .map(|dispute| session.directory.save_dispute(&session.round, &dispute))
         .transpose()?
         .map(|path| path.display().to_string());
-    let proof_path =
-        arguments
-            .export
-            .export_proof(&session, &carrier, record, awards.is_final())?;
-    let proof_path = proof_path.map(|path| path.display().to_string());
+    let proof_path = export.export_proof(session, &carrier, record, awards.is_final())?;
 
-    let value = serde_json::json!({
-        "round": session.round.id(),
-        "is_final": awards.is_final(),
-        "lanes": rows,
-        "award_file": proof_path,
-        "dispute_file": dispute_path,
-        "dispute_disclosure": disclosure,
-    });
-    output.print_result(&value, || {
-        let header = ["lane", "bid", "clearing price", "outcome"];
-        let table = format_table(header, rows.iter().map(OutcomeRow::format_cells));
-        let count_outcomes = |kind| outcomes.iter().filter(|outcome| outcome.kind == kind).count();
-        let round = session.describe_round();
-        let conclusion = match (&delay, disputed.zip(dispute_path.as_ref())) {
-            (_, Some((outcome, path))) => format!(
-                "Lane {:?}: {}\nThe evidence is saved privately. {}\nIf you share it, anyone can check \
-                 it with `tally carrier verify --dispute {path}`.",
-                session.get_lane(outcome.lane).id,
-                outcome.explain(session.round.manifest().award_rule),
-                disclosure.unwrap_or_default()
-            ),
-            (Some(cause), _) if !awards.has_ended() => format!(
-                "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
-                carrier.book.list_open_lanes(&summaries).len() + carrier.book.list_unconfirmed_lanes(&summaries).len()
-            ),
-            (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
-            (None, _) => format!("Lanes awarded in {round}: {} of {}.", count_outcomes(OutcomeKind::Awarded), rows.len()),
-        };
-        let export = (proof_path.as_ref()).map_or(String::new(), |path| {
-            format!("Anyone can check your awards with `tally carrier verify --award {path}`.")
-        });
-        format!("{table}\n{conclusion}\n{export}")
-    });
-    Ok(
-        match (
-            disputed,
-            awards.is_final() && !outcomes.iter().any(LaneOutcome::is_unproven),
-        ) {
+    let round = session.describe_round();
+    let conclusion = match (&delay, disputed.zip(dispute_path.as_ref())) {
+        (_, Some((outcome, path))) => format!(
+            "Lane {:?}: {}\nThe evidence is saved privately. {}\nIf you share it, anyone can check \
+             it with `tally carrier verify --dispute {path}`.",
+            session.get_lane(outcome.lane).id,
+            outcome.explain(session.round.manifest().award_rule),
+            disclosure.as_deref().unwrap_or_default()
+        ),
+        (Some(cause), _) if !awards.has_ended() => format!(
+            "The awards of {round} are not final: {cause}.\nLanes left for `tally carrier claim`: {}.",
+            carrier.book.list_open_lanes(&summaries).len()
+                + carrier.book.list_unconfirmed_lanes(&summaries).len()
+        ),
+        (Some(cause), _) => format!("The awards of {round} are not final: {cause}."),
+        (None, _) => {
+            let awarded = (outcomes.iter()).filter(|outcome| outcome.kind == OutcomeKind::Awarded);
+            format!(
+                "Lanes awarded in {round}: {} of {}.",
+                awarded.count(),
+                rows.len()
+            )
+        }
+    };
+    let is_proven = awards.is_final() && !outcomes.iter().any(LaneOutcome::is_unproven);
+    Ok(AwardReport {
+        round: session.round.id(),
+        is_final: awards.is_final(),
+        lanes: rows,
+        award_file: proof_path.map(|path| path.display().to_string()),
+        dispute_file: dispute_path,
+        dispute_disclosure: disclosure,
+        conclusion,
+        exit_status: match (disputed, is_proven) {
             (Some(_), _) => ExitStatus::Failed,
             (None, true) => ExitStatus::Success,
             (None, false) => ExitStatus::Unavailable,
         },
-    )
+    })
+}
+
+/// Returns the file of `--output`. It says in each row whether the outcome is final.
+fn write_outcomes(format: Format, report: &AwardReport) -> Result<Vec<u8>, WriteError> {
+    let header = [
+        "round_id",
+        "lane_id",
+        "origin",
+        "destination",
+        "currency",
+        "bid_price",
+        "clearing_price",
+        "outcome",
+        "is_final",
+        "explanation",
+    ];
+    let is_final = if report.is_final { "yes" } else { "no" };
+    let rows = report.lanes.iter().map(|row| {
+        [
+            Value::Integer(report.round.0),
+            row.lane_id.into(),
+            row.origin.into(),
+            row.destination.into(),
+            row.currency.into(),
+            row.bid_price.map_or(DECOY.into(), Value::Price),
+            row.clearing_price.into(),
+            row.outcome.into(),
+            is_final.into(),
+            row.explanation.as_str().into(),
+        ]
+    });
+    write_table(format, header, rows)
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let format = arguments
+        .output
+        .as_deref()
+        .map(Format::from_path)
+        .transpose()?;
+    let session = Session::open(
+        arguments.options,
+        DefaultRound::LatestKnownFrom(Phase::Claiming),
+        output,
+    )?;
+    let report = check_awards(&session, &arguments.export, output)?;
+    if let Some((path, format)) = arguments.output.as_deref().zip(format) {
+        let bytes = write_outcomes(format, &report)?;
+        write_private_file(path, |file| file.write_all(&bytes))?;
+        output.print_message(&format!("Wrote the outcomes to {}.", path.display()));
+    }
+    output.print_result(&report, || {
+        let header = ["lane", "bid", "clearing price", "outcome"];
+        let table = format_table(header, report.lanes.iter().map(OutcomeRow::format_cells));
+        let export = (report.award_file.as_ref()).map_or(String::new(), |path| {
+            format!("Anyone can check your awards with `tally carrier verify --award {path}`.")
+        });
+        format!("{table}\n{}\n{export}", report.conclusion)
+    });
+    Ok(report.exit_status)
 }

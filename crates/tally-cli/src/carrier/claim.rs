@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::anyhow;
 use serde::Serialize;
 use tally_client::{RecoveryScope, SavedLane, UndeclaredBid};
 use tally_protocol::api::Phase;
@@ -17,6 +17,7 @@ use super::send::{SendOptions, prove_in_parallel, send_items};
 use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::{STOLEN_KEY_ADVICE, VerdictSummary, format_bid_price};
 use crate::exit::ExitStatus;
+use crate::lane_errors::LaneError;
 use crate::output::{Output, format_table};
 use crate::random::create_rng;
 use crate::time::{format_time, parse_duration};
@@ -58,6 +59,14 @@ losing declarations look the same to everyone else, so claim even if every bid h
 Exit codes: 0 all received, 1 some refused or unconfirmed, or the claim period is over, 3 no result
 yet, some not yet known, or too few nodes listed the key's bids.")]
 pub struct Arguments {
+    #[command(flatten)]
+    claim_options: ClaimOptions,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+pub struct ClaimOptions {
     /// Wait for the result, and retry until every declaration has an answer or the round has ended.
     /// A duration limits both.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -74,8 +83,32 @@ pub struct Arguments {
     dry_run: bool,
     #[command(flatten)]
     send_options: SendOptions,
-    #[command(flatten)]
-    options: Options,
+}
+
+impl ClaimOptions {
+    /// Returns the options of `claim --wait`.
+    pub fn unattended(send_options: &SendOptions) -> Self {
+        Self {
+            wait: Some(Duration::MAX),
+            lane_ids: Vec::new(),
+            confirm_recovered: false,
+            dry_run: false,
+            send_options: send_options.clone(),
+        }
+    }
+}
+
+/// The declarations of a carrier.
+#[derive(Serialize)]
+pub struct ClaimReport<'a> {
+    claim_deadline: Option<Timestamp>,
+    claims: VerdictSummary<'a>,
+    /// The bids of another device, which are not declared until the carrier confirms them.
+    unconfirmed: Vec<PreviewRow<'a>>,
+    /// Always empty.
+    skipped: [u8; 0],
+    #[serde(skip)]
+    pub exit_status: ExitStatus,
 }
 
 #[derive(Serialize)]
@@ -123,7 +156,7 @@ impl LaneFilter<'_> {
 }
 
 /// The declarations of one carrier in a round that has a result.
-struct Claimant<'a> {
+pub struct Claimant<'a> {
     session: &'a Session,
     carrier: Carrier,
     summaries: Vec<LaneSummary>,
@@ -283,33 +316,46 @@ impl<'a> Claimant<'a> {
         Ok(())
     }
 
-    fn print_result(&self, output: &Output) -> ExitStatus {
-        let summary =
-            VerdictSummary::new(self.session, &self.carrier, ItemKind::Claim, Some(false));
+    /// Returns the verdicts on the bids.
+    pub fn summarize_bids(&self) -> VerdictSummary<'a> {
+        VerdictSummary::new(self.session, &self.carrier, ItemKind::Bid, Some(false))
+    }
+
+    pub fn create_report(&self) -> ClaimReport<'a> {
+        let claims = VerdictSummary::new(self.session, &self.carrier, ItemKind::Claim, Some(false));
         let unconfirmed = self.list_rows(self.list_unconfirmed_lanes());
-        let value = serde_json::json!({
-            "claim_deadline": self.deadline,
-            "claims": summary,
-            "unconfirmed": unconfirmed,
-            "skipped": [],
-        });
-        output.print_result(&value, || match self.list_cleared_ids().len() {
+        ClaimReport {
+            exit_status: match claims.get_exit_status() {
+                _ if !self.is_complete => ExitStatus::Unavailable,
+                ExitStatus::Success if !unconfirmed.is_empty() => ExitStatus::Failed,
+                status => status,
+            },
+            claim_deadline: self.deadline,
+            claims,
+            unconfirmed,
+            skipped: [],
+        }
+    }
+
+    pub fn format_text(&self, report: &ClaimReport) -> String {
+        match self.list_cleared_ids().len() {
             0 => format!(
                 "This key has no counted bid on a cleared lane of {}, so there is nothing to claim.",
                 self.session.describe_round()
             ),
             _ => format!(
                 "{}An accepted declaration is not an award: `tally carrier awards` shows those after the claim period.\n{}{}",
-                summary.format_text(self.session),
-                describe_omitted_bids(&unconfirmed),
+                report.claims.format_text(self.session),
+                describe_omitted_bids(&report.unconfirmed),
                 self.describe_deadline()
             ),
-        });
-        match summary.get_exit_status() {
-            _ if !self.is_complete => ExitStatus::Unavailable,
-            ExitStatus::Success if !unconfirmed.is_empty() => ExitStatus::Failed,
-            status => status,
         }
+    }
+
+    fn print_result(&self, output: &Output) -> ExitStatus {
+        let report = self.create_report();
+        output.print_result(&report, || self.format_text(&report));
+        report.exit_status
     }
 }
 
@@ -317,7 +363,7 @@ impl<'a> Claimant<'a> {
 fn load_claimant<'a>(
     session: &'a Session,
     summaries: &[LaneSummary],
-    arguments: &'a Arguments,
+    arguments: &'a ClaimOptions,
     output: &Output,
 ) -> anyhow::Result<Claimant<'a>> {
     let status = session.get_committee_status();
@@ -367,7 +413,9 @@ fn load_claimant<'a>(
             "--lane {id:?} is not a cleared lane with a counted bid; see `tally carrier awards`"
         );
         // A command that starts before the result cannot know which lanes will clear.
-        ensure!(arguments.wait.is_some(), message);
+        if arguments.wait.is_none() {
+            return Err(LaneError::new(id, message).into_error());
+        }
         output.print_message(&format!("Warning: {message}."));
     }
     if arguments.confirm_recovered {
@@ -385,9 +433,9 @@ fn load_claimant<'a>(
 }
 
 /// Waits for the result if the arguments say so, and declares the bids unless it is a dry run.
-fn claim_round<'a>(
+pub fn claim_round<'a>(
     session: &'a mut Session,
-    arguments: &'a Arguments,
+    arguments: &'a ClaimOptions,
     retry: &Retry,
     output: &Output,
 ) -> anyhow::Result<Claimant<'a>> {
@@ -395,12 +443,12 @@ fn claim_round<'a>(
     if arguments.wait.is_some() {
         let lanes = &session.round.manifest().lanes;
         let known_ids: HashSet<_> = lanes.iter().map(|lane| &lane.id).collect();
-        for id in &arguments.lane_ids {
-            ensure!(
-                known_ids.contains(id),
+        if let Some(id) = (arguments.lane_ids.iter()).find(|id| !known_ids.contains(id)) {
+            let message = format!(
                 "--lane {id:?} is not a lane of {}",
                 session.describe_round()
             );
+            return Err(LaneError::new(id, message).into_error());
         }
         session.wait_for_result(retry.get_remaining_time(), output)?;
     }
@@ -458,7 +506,7 @@ fn claim_round<'a>(
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let options = &arguments.options;
+    let (options, arguments) = (&arguments.options, &arguments.claim_options);
     let retry = Retry::new(
         options.committee.load()?,
         arguments.wait.unwrap_or_default(),
@@ -471,7 +519,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         // One node suffices to declare the saved bids, but not to show that their round is the latest.
         let is_round_known = session.status.is_some() || options.round.is_some();
         let round = session.round.id();
-        let result = claim_round(&mut session, &arguments, &retry, output);
+        let result = claim_round(&mut session, arguments, &retry, output);
         let latest =
             (!is_round_known).then(|| open_session(DefaultRound::LatestFrom(Phase::Bidding)));
         let is_round_known = match latest.transpose() {

@@ -4,6 +4,7 @@ mod award_proof;
 mod awards;
 mod backup;
 mod bid;
+mod calendar;
 mod claim;
 mod confirmed;
 mod directory;
@@ -15,8 +16,10 @@ mod progress;
 mod recover;
 mod retry;
 mod send;
+mod send_time;
 mod session;
 mod status;
+mod submit;
 mod verify;
 mod withdrawals;
 
@@ -26,10 +29,9 @@ use crate::output::Output;
 /// Enrol, bid from a spreadsheet, check receipts and claim awards
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
-  tally carrier init MC-104233            once; send carrier/enrolment.toml to the exchange
-  tally carrier lanes lanes.xlsx          then fill in the price column
-  tally carrier submit lanes.xlsx
-  tally carrier claim                     after the result
+  tally carrier init MC-104233              once; send carrier/enrolment.toml to the exchange
+  tally carrier lanes lanes.xlsx            then fill in the price column
+  tally carrier submit lanes.xlsx --claim   stays until the result; or run `claim` then
   tally carrier awards")]
 pub struct Arguments {
     #[command(subcommand)]
@@ -42,7 +44,7 @@ enum Command {
     Lanes(bid::LanesArguments),
     Preview(bid::PreviewArguments),
     Prepare(bid::PrepareArguments),
-    Submit(bid::SubmitArguments),
+    Submit(submit::Arguments),
     Import(import::Arguments),
     Status(status::Arguments),
     Verify(verify::Arguments),
@@ -60,7 +62,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Lanes(arguments) => bid::run_lanes(arguments, output),
         Command::Preview(arguments) => bid::run_preview(arguments, output),
         Command::Prepare(arguments) => bid::run_prepare(arguments, output),
-        Command::Submit(arguments) => bid::run_submit(arguments, output),
+        Command::Submit(arguments) => submit::run(arguments, output),
         Command::Import(arguments) => import::run(arguments, output),
         Command::Status(arguments) => status::run(arguments, output),
         Command::Verify(arguments) => verify::run(arguments, output),

@@ -149,8 +149,17 @@ impl Session {
 
     /// Returns `false` once a weak quorum says that the round has ended, or a successor runs.
     pub fn may_be_running(&self) -> bool {
+        self.may_have_status(|status| status.round <= self.round.id())
+    }
+
+    /// Returns `false` once a weak quorum says that the round has reached `phase`, or a successor runs.
+    pub fn may_precede(&self, phase: Phase) -> bool {
+        self.may_have_status(|status| (status.round, status.phase) < (self.round.id(), phase))
+    }
+
+    fn may_have_status(&self, is_expected: impl Fn(RoundStatus) -> bool) -> bool {
         match self.runtime.block_on(self.client.get_current_round()) {
-            Ok(status) => status.round <= self.round.id(),
+            Ok(status) => is_expected(status),
             Err(error) => !error.is_final(self.client.committee()),
         }
     }

@@ -166,7 +166,7 @@ pub fn read_or_recover_carrier(session: &Session, output: &Output) -> anyhow::Re
 pub struct RefreshOptions {
     /// Use only what is saved. Do not ask for a cancellation, or for bids from other devices.
     #[arg(long)]
-    offline: bool,
+    pub offline: bool,
 }
 
 impl RefreshOptions {

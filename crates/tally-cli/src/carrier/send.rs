@@ -20,7 +20,7 @@ const HOLD_EXPLANATION: &str = "The round is held after an outage at its close. 
 const HOLD_CHECK_DELAY: Duration = Duration::from_secs(5);
 
 /// The options of the commands that send.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct SendOptions {
     /// How long to wait for answers before reporting the rest as not yet known.
     #[arg(long, value_name = "DURATION", default_value = "2m", value_parser = parse_duration)]

@@ -47,6 +47,7 @@ pub enum DefaultRound {
 }
 
 /// A verified round, and the means to reach its committee.
+#[derive(Clone)]
 pub struct Session {
     pub client: Client,
     pub directory: Directory,
@@ -55,7 +56,7 @@ pub struct Session {
     pub status: Option<RoundStatus>,
     /// The withdrawn lanes that came with `status`, if any did.
     pub withdrawn_lanes: Vec<LaneIndex>,
-    pub runtime: Runtime,
+    pub runtime: Arc<Runtime>,
 }
 
 /// The carrier's key and saved bids in a [`Session`]'s round.
@@ -254,7 +255,7 @@ impl Session {
             round,
             status,
             withdrawn_lanes: watcher.list_withdrawn_lanes(),
-            runtime: loader.runtime,
+            runtime: Arc::new(loader.runtime),
         })
     }
 
@@ -311,6 +312,11 @@ impl Session {
 
     pub fn save_book(&self, carrier: &Carrier) -> anyhow::Result<()> {
         self.directory.save_book(&self.round, &carrier.book)
+    }
+
+    /// Returns whether the status says that the session's round is the committee's current one.
+    pub fn is_current(&self) -> bool {
+        (self.status).is_some_and(|status| status.round == self.round.id())
     }
 
     /// Returns a lane of a sheet or book that was checked against the round.

@@ -10,6 +10,7 @@ use tally_protocol::api::encode_base64;
 use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
 use tally_sheets::{DECOY, Format, write_receipts};
 
+use super::calendar::CalendarOption;
 use super::confirmed::describe_interrupted_sheet;
 use super::recover::RefreshOptions;
 use super::session::{Carrier, DefaultRound, Options, Session};
@@ -22,6 +23,7 @@ use crate::output::{Output, format_table};
 #[command(after_help = "Examples:
   tally carrier status
   tally carrier status --round 7 --output receipts.xlsx
+  tally carrier status --calendar claim.ics
 
 Exit codes: 0 all accepted, 1 some refused, or the round was cancelled, 3 some not yet known or not sent,
 or too few nodes say whether the round was cancelled.")]
@@ -29,6 +31,8 @@ pub struct Arguments {
     /// Also write the lanes and their receipts to this .xlsx or .csv file, replacing it. It has no prices.
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    #[command(flatten)]
+    calendar: CalendarOption,
     #[command(flatten)]
     refresh_options: RefreshOptions,
     #[command(flatten)]
@@ -250,7 +254,11 @@ impl<'a> VerdictSummary<'a> {
 }
 
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let session = Session::open(arguments.options, DefaultRound::LatestSaved, output)?;
+    let mut session = Session::open(arguments.options, DefaultRound::LatestSaved, output)?;
+    if arguments.calendar.is_set() && !arguments.refresh_options.offline {
+        session.status = session.get_committee_status();
+    }
+    arguments.calendar.write_calendar(&session, output)?;
     let (mut carrier, is_cancelled) = arguments.refresh_options.load_carrier(&session, output)?;
     let interruption = describe_interrupted_sheet(&session, &mut carrier)?;
     if let Some(path) = &arguments.output {

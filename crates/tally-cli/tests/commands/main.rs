@@ -26,5 +26,6 @@ mod size_limits;
 mod succession;
 #[cfg(target_os = "linux")]
 mod testnet;
+mod unattended;
 mod unreliable_nodes;
 mod workspace;

@@ -340,6 +340,11 @@ impl BidBook {
         Ok(discarded.count())
     }
 
+    /// Returns whether a bid is only prepared.
+    pub fn has_unsent_bids(&self) -> bool {
+        self.lanes.values().any(|saved| !saved.bid.is_sent())
+    }
+
     /// Returns whether an item of this `kind` was sent and has no verdict.
     pub fn has_undecided_items(&self, kind: ItemKind) -> bool {
         let mut items = self.lanes.values().filter_map(|saved| saved.get_item(kind));

@@ -1,0 +1,160 @@
+//! When prepared bids are sent.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::ensure;
+use borsh::{BorshDeserialize, BorshSerialize};
+use tally_client::RoundStatus;
+use tally_protocol::Timestamp;
+use tally_protocol::api::Phase;
+
+use super::bid::get_close_time;
+use super::session::Session;
+use crate::network::attach_status;
+use crate::output::Output;
+use crate::time::{format_deadline, format_time, parse_duration, parse_time};
+
+/// A timer stops while the machine is suspended, so a wait reads the clock at least this often.
+const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Less time than this before the close does not suffice to save and upload a bid.
+const MIN_LEAD: Duration = Duration::from_secs(1);
+
+/// The time at which to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SendTime {
+    Now,
+    /// This long before the close, with all extensions until then.
+    BeforeClose {
+        lead_ms: u64,
+    },
+    At(Timestamp),
+}
+
+impl FromStr for SendTime {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match text.trim().strip_prefix("close").map(str::trim_start) {
+            None if text.trim() == "now" => Ok(Self::Now),
+            None => (parse_time(text).map(Self::At))
+                .map_err(|error| format!("{error}; `now` and `close-5m` also work")),
+            Some(offset) => match offset.strip_prefix('-').map(parse_duration).transpose()? {
+                Some(lead) if lead >= MIN_LEAD => Ok(Self::BeforeClose {
+                    lead_ms: lead.as_millis().try_into().unwrap_or(u64::MAX),
+                }),
+                _ => Err(format!(
+                    "expected a time at least {MIN_LEAD:?} before the close, such as close-5m"
+                )),
+            },
+        }
+    }
+}
+
+impl SendTime {
+    /// Returns the time in a round that closes at `close_time`.
+    pub fn get_time(self, close_time: Timestamp) -> Timestamp {
+        match self {
+            Self::Now => Timestamp(0),
+            Self::BeforeClose { lead_ms } => Timestamp(close_time.0.saturating_sub(lead_ms)),
+            Self::At(time) => time,
+        }
+    }
+
+    /// Returns how long to sleep at `now` before the next call, or `None` if it is time to send.
+    pub fn get_sleep_time(self, close_time: Timestamp, now: Timestamp) -> Option<Duration> {
+        let remaining_ms = self.get_time(close_time).0.saturating_sub(now.0);
+        (remaining_ms > 0).then(|| Duration::from_millis(remaining_ms).min(CLOCK_CHECK_INTERVAL))
+    }
+
+    /// Fails if waiting for this time would make the bids late.
+    pub fn check_before_close(self, close_time: Timestamp) -> anyhow::Result<()> {
+        let time = self.get_time(close_time);
+        ensure!(
+            time + MIN_LEAD <= close_time,
+            "the send time, {}, is not at least {MIN_LEAD:?} before the close, {}",
+            format_time(time),
+            format_time(close_time)
+        );
+        Ok(())
+    }
+}
+
+/// Returns at `send_time`, or once the round takes no bids. It keeps the session's status current. If no
+/// node answers, it goes by the last close that it knows.
+pub fn wait_for_send_time(
+    session: &mut Session,
+    send_time: SendTime,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (runtime, mut watcher) = (session.runtime.clone(), session.client.create_watcher());
+    watcher.add_round(&session.round);
+    watcher.set_has_unsent_bids(true);
+    let mut change = Some(runtime.block_on(watcher.get_status()));
+    let mut announced_close = None;
+    loop {
+        match change {
+            Some(Ok(status)) => session.status = Some(status),
+            Some(Err(error)) if error.is_final(session.client.committee()) => {
+                return Err(attach_status(error));
+            }
+            Some(Err(error)) => output.print_message(&format!("Warning: {error}.")),
+            None => {}
+        }
+        let known = session.status;
+        let is_over = |status: RoundStatus| {
+            (status.round, status.phase) > (session.round.id(), Phase::Closing)
+        };
+        if known.is_some_and(is_over) {
+            return Ok(());
+        }
+        let close_time = get_close_time(session);
+        let Some(sleep_time) = send_time.get_sleep_time(close_time, watcher.get_time()) else {
+            return Ok(());
+        };
+        if announced_close.replace(close_time) != Some(close_time) {
+            send_time.check_before_close(close_time)?;
+            output.print_message(&format!(
+                "The bids are saved, but NOT SENT. Keep this command running: it sends them {}.",
+                format_deadline(send_time.get_time(close_time))
+            ));
+        }
+        let wait = watcher.wait_until(|status| Some(status) != known);
+        change = runtime.block_on(async { tokio::time::timeout(sleep_time, wait).await.ok() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_are_relative_to_the_close_or_absolute() {
+        for (text, expected_ms) in [
+            ("now", 0),
+            ("close-90s", 910_000),
+            ("close - 5m", 700_000),
+            ("close-30d", 0),
+            ("1970-01-01T00:10Z", 600_000),
+        ] {
+            let time = text.parse::<SendTime>().unwrap();
+            assert_eq!(time.get_time(Timestamp(1_000_000)).0, expected_ms, "{text}");
+        }
+    }
+
+    #[test]
+    fn late_times_are_refused() {
+        for text in [
+            "close",
+            "close-0s",
+            "close+5m",
+            "close--5m",
+            "close-5",
+            "5m",
+        ] {
+            assert!(text.parse::<SendTime>().is_err(), "{text}");
+        }
+        let check = |time_ms| SendTime::At(Timestamp(time_ms)).check_before_close(Timestamp(5_000));
+        assert!(check(4_000).is_ok() && check(4_001).is_err());
+    }
+}
