@@ -1,5 +1,7 @@
 //! The `tally` command. Each command group is one module with an `Arguments` type and a `run`.
 
+#[cfg(feature = "node")]
+mod allocator;
 mod archive;
 mod audit;
 mod carrier;
@@ -29,28 +31,6 @@ use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::exit::ExitStatus;
 use crate::output::Output;
-
-/// A node frees most buffers on another thread than the one that allocated them, which mimalloc
-/// does faster than glibc. See `journal/host-costs.md`.
-#[cfg(feature = "node")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
-/// How long a node keeps freed pages. In a virtual machine, faulting one in again is expensive.
-#[cfg(feature = "node")]
-const NODE_PURGE_DELAY_MS: std::ffi::c_long = 30_000;
-
-/// Makes a node return its free pages at once if it `has_memory_pressure`, and otherwise keep them.
-#[cfg(feature = "node")]
-fn set_purge_delay(has_memory_pressure: bool) {
-    let mut delay_ms = NODE_PURGE_DELAY_MS;
-    if has_memory_pressure {
-        // Without a delay, the allocator no longer looks for the pages that already wait.
-        mimalloc::collect(true);
-        delay_ms = 0;
-    }
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
-}
 
 const DEMO_EXAMPLE: &str = if cfg!(feature = "testnet") {
     "  tally demo\n"
@@ -107,7 +87,7 @@ fn run_command(command: Command, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Committee(arguments) => committee::run(arguments, output),
         #[cfg(feature = "node")]
         Command::Node(arguments) => {
-            set_purge_delay(false);
+            allocator::handle_memory_state(tally_node::MemoryState::Active);
             operator::node::run(*arguments, output)
         }
         #[cfg(feature = "node")]
@@ -121,7 +101,20 @@ fn run_with_current_committee(matches: &ArgMatches, output: &Output) -> anyhow::
     committee::run_with_updates(matches, output, run_once)
 }
 
+/// Rayon rounds a CPU quota down, so it would use one thread for 1.9 CPUs.
+fn use_fractional_cpu_quota() {
+    let capacity = tally_os::get_cpu_capacity();
+    if capacity.ceil() > capacity.floor().max(1.0)
+        && std::env::var_os("RAYON_NUM_THREADS").is_none()
+    {
+        let builder = rayon::ThreadPoolBuilder::new().num_threads(capacity.ceil() as usize);
+        // After a failure, rayon uses the calling thread.
+        let _ = builder.build_global();
+    }
+}
+
 fn main() -> ExitCode {
+    use_fractional_cpu_quota();
     let matches = Cli::command().try_get_matches().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
             let text = error.to_string();

@@ -24,6 +24,7 @@ mod fixture_tests;
 mod host;
 mod http;
 mod inbox;
+mod memory;
 mod metrics;
 mod network;
 mod node;
@@ -38,7 +39,8 @@ mod workers;
 pub use api::get_openapi_document;
 pub use clock::get_wall_time;
 pub use config::{ApiConfig, IDENTITY_FILE_NAME, NodeConfig, RetentionConfig, SAMPLE_CONFIG};
-pub use network::{connect_to_host, get_crypto_provider};
+pub use memory::MemoryState;
+pub use network::get_crypto_provider;
 pub use node::{Node, NodeSetup};
 pub use storage::{StoredRound, SuccessionKeys, get_available_bytes};
 

@@ -1,17 +1,13 @@
 //! Socket and scheduling functions that the peer transport and the HTTP servers share.
 
-use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// The input size above which hashing would delay a network thread by more than about 0.3 ms.
 const MAX_INLINE_SIZE: usize = 1 << 20;
-const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// Returns the TLS algorithms that a node uses.
 pub fn get_crypto_provider() -> rustls::crypto::CryptoProvider {
@@ -39,33 +35,6 @@ pub(crate) fn bind_listener(setting: &str, address: SocketAddr) -> Result<TcpLis
         socket.listen(4096)
     };
     bind().with_context(|| format!("cannot listen on {address} ({setting})"))
-}
-
-/// Connects to `address`, a `host:port`. The host's addresses are tried with overlap (RFC 8305), so
-/// one that drops packets delays the next by only 250 ms.
-pub async fn connect_to_host(address: &str) -> io::Result<TcpStream> {
-    race_attempts(
-        tokio::net::lookup_host(address)
-            .await?
-            .map(TcpStream::connect),
-    )
-    .await
-}
-
-async fn race_attempts<T>(
-    attempts: impl Iterator<Item = impl Future<Output = io::Result<T>>>,
-) -> io::Result<T> {
-    let (mut attempts, mut running) = (attempts.fuse(), FuturesUnordered::new());
-    let mut last_error = io::Error::other("the host has no address");
-    loop {
-        running.extend(attempts.next());
-        match tokio::time::timeout(ATTEMPT_DELAY, running.next()).await {
-            Ok(Some(Ok(value))) => return Ok(value),
-            Ok(Some(Err(error))) => last_error = error,
-            Ok(None) => return Err(last_error),
-            Err(_) => {}
-        }
-    }
 }
 
 /// Accepts the next connection. It outlasts errors such as a lack of file descriptors.
@@ -116,22 +85,5 @@ pub(crate) async fn run_sized_work<T: Send + 'static>(
         work()
     } else {
         run_blocking(work).await
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn address_that_never_answers_does_not_hide_the_next() {
-        let attempt = async |index| match index {
-            0 => std::future::pending().await,
-            1 => Err(io::ErrorKind::ConnectionRefused.into()),
-            _ => Ok(index),
-        };
-        assert_eq!(race_attempts((0..4).map(attempt)).await.unwrap(), 2);
-        let error = race_attempts((1..2).map(attempt)).await.unwrap_err();
-        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
     }
 }

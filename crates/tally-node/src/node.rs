@@ -1,7 +1,6 @@
 //! Assembles a node from its configuration, and runs it.
 
-use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -22,6 +21,7 @@ use crate::config::{ApiConfig, NodeConfig};
 use crate::host::Host;
 use crate::http::{ApiCertificate, HttpMetrics, Server};
 use crate::inbox::Inbox;
+use crate::memory::{MemoryState, monitor_memory};
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
 use crate::storage::Storage;
@@ -84,6 +84,14 @@ impl NodeSetup {
             node,
             api_tls,
         })
+    }
+
+    /// Describes each succession key or key share that is exposed, or that the node could not erase.
+    pub fn list_key_file_problems(&self) -> Result<Vec<String>> {
+        let files = Storage::list_misconfigured_secrets(&self.config.key_directory)?.into_iter();
+        Ok(files
+            .map(|(path, error)| format!("{}: {error}", path.display()))
+            .collect())
     }
 
     /// Returns why clients refuse the API's certificate, or soon will.
@@ -178,7 +186,7 @@ pub struct Node {
     inbox: Arc<Inbox>,
     replica_thread: Option<JoinHandle<Result<()>>>,
     api_tls: Option<Arc<ApiCertificate>>,
-    http_metrics: HttpMetrics,
+    api: Weak<Api>,
     max_buffered_bytes: usize,
     _peer_thread: PeerThread,
     runtime: Runtime,
@@ -200,6 +208,7 @@ impl Node {
             &committee,
             &identity,
         )?;
+        storage.make_secrets_private()?;
         if let Some(round) = config.abandoned_round {
             storage.declare_abandonment(RoundId(round), get_wall_time())?;
         }
@@ -208,7 +217,7 @@ impl Node {
         }
         let storage = Arc::new(storage);
         config.api.max_connections = config.api.max_connections.min(raise_descriptor_limit());
-        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        let core_count = tally_os::get_cpu_capacity().ceil() as usize;
         let backend = config.get_backend()?;
         let worker_count = config.worker_count.unwrap_or(core_count);
         let runtime = create_runtime(&config, core_count)?;
@@ -234,7 +243,7 @@ impl Node {
         let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
         start_api_tasks(&config, node, &api, api_tls.as_ref())?;
         tokio::spawn(monitor_succession_key(api.clone()));
-        tokio::spawn(enforce_retention(api, retention_period));
+        tokio::spawn(enforce_retention(api.clone(), retention_period));
         let peer_thread = PeerThread::start()?;
         let transport = Transport::start(
             &peer_thread,
@@ -263,7 +272,7 @@ impl Node {
             transport.clone(),
             storage.clone(),
         )?;
-        let (policy, limits, http_metrics) = (config.policy, config.limits, metrics.http.clone());
+        let (policy, limits) = (config.policy, config.limits);
         let host = Host {
             config: tally_replica::Config {
                 committee: committee.without_chain(),
@@ -289,35 +298,18 @@ impl Node {
             inbox,
             replica_thread,
             api_tls,
-            http_metrics,
+            api: Arc::downgrade(&api),
             max_buffered_bytes: config.api.max_buffered_bytes,
             _peer_thread: peer_thread,
             runtime,
         })
     }
 
-    /// Calls `handler` with `true` when clients hold over half of `max_buffered_bytes`, and with `false`
-    /// a minute after they last did. Meanwhile the allocator should keep no free pages, since buffers of
-    /// another size may not reuse them.
-    pub fn set_memory_pressure_handler(&self, handler: fn(bool)) {
-        const INTERVAL: Duration = Duration::from_millis(100);
-        const RECOVERY_INTERVAL_COUNT: u32 = 600;
-        let gauge = self.http_metrics.buffered_bytes.clone();
-        let threshold = (self.max_buffered_bytes / 2) as i64;
-        self.runtime.spawn(async move {
-            let mut remaining_count = 0_u32;
-            loop {
-                tokio::time::sleep(INTERVAL).await;
-                let had_pressure = remaining_count > 0;
-                remaining_count = match gauge.get() > threshold {
-                    true => RECOVERY_INTERVAL_COUNT,
-                    false => remaining_count.saturating_sub(1),
-                };
-                if had_pressure != (remaining_count > 0) {
-                    drop(tokio::task::spawn_blocking(move || handler(!had_pressure)).await);
-                }
-            }
-        });
+    /// Calls `handler` with each change of the [`MemoryState`], and periodically while that is idle.
+    pub fn set_memory_handler(&self, handler: fn(MemoryState)) {
+        if let Some(api) = self.api.upgrade() {
+            (self.runtime).spawn(monitor_memory(api, self.max_buffered_bytes, handler));
+        }
     }
 
     /// Keeps SIGHUP from ending the process before [`Self::run_until_stopped`] handles it. Call this

@@ -71,23 +71,43 @@ pub fn create_key_file(path: &Path, key: &SigningKey) -> io::Result<()> {
     create().map_err(|error| add_context("create", path, &error))
 }
 
-/// Reads a key file. On Unix it refuses a file that other users can access.
+/// Reads a key file, unless [`check_key_mode`] refuses it.
 pub fn read_key_file(path: &Path) -> io::Result<SigningKey> {
+    check_key_mode(path).map_err(|error| add_context("read", path, &error))?;
+    read_key_file_of_any_mode(path)
+}
+
+/// Reads a key file whoever else can, for callers that must find an exposed key to erase or keep it.
+pub fn read_key_file_of_any_mode(path: &Path) -> io::Result<SigningKey> {
     let read = || {
-        let file = File::open(path)?;
-        #[cfg(unix)]
-        {
-            let mode = std::os::unix::fs::MetadataExt::mode(&file.metadata()?) & 0o777;
-            if mode & 0o077 != 0 {
-                let message = format!("its mode is {mode:o}; make it private with `chmod 600`");
-                return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-            }
-        }
         let mut text = Zeroizing::new(String::with_capacity(2 * MAX_FILE_SIZE));
-        file.take(MAX_FILE_SIZE as u64).read_to_string(&mut text)?;
+        (File::open(path)?.take(MAX_FILE_SIZE as u64)).read_to_string(&mut text)?;
         decode_key(&text).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     };
     read().map_err(|error| add_context("read", path, &error))
+}
+
+/// On Unix, fails if other users can access the secret at `path`. Group access passes only in a setgid
+/// directory of the same group, which is how Kubernetes gives a volume to one pod at every mount.
+pub fn check_key_mode(path: &Path) -> io::Result<()> {
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::MetadataExt;
+        const SETGID_BIT: u32 = 0o2000;
+        let file = path.metadata()?;
+        let is_on_group_volume = || {
+            let directory = path.canonicalize()?.with_file_name(".").metadata()?;
+            io::Result::Ok(directory.mode() & SETGID_BIT != 0 && directory.gid() == file.gid())
+        };
+        let mode = file.mode() & 0o777;
+        if mode & 0o007 != 0 || mode & 0o070 != 0 && !is_on_group_volume()? {
+            let message = format!("its mode is {mode:o}; make it private with `chmod 600`");
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
+        }
+    }
+    #[cfg(not(unix))]
+    path.metadata()?;
+    Ok(())
 }
 
 fn add_context(verb: &str, path: &Path, error: &io::Error) -> io::Error {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tally_node::{IDENTITY_FILE_NAME, SuccessionKeys};
 use tally_protocol::api::encode_base64;
-use tally_protocol::key_file::{create_key_file, read_key_file};
+use tally_protocol::key_file::{create_key_file, read_key_file, read_key_file_of_any_mode};
 use tally_protocol::{Endorsement, Member, Signed, SigningKey, SuccessionKey};
 
 use crate::committee::check_member;
@@ -106,7 +106,7 @@ enum NewKeys {
 /// Writes `text`, unless that would replace a key.
 fn write_public_file(path: &Path, text: &str) -> anyhow::Result<()> {
     ensure!(
-        !path.is_file() || read_key_file(path).is_err(),
+        !path.is_file() || read_key_file_of_any_mode(path).is_err(),
         "--output is the identity file or another secret key; write the public part elsewhere with \
          `tally identity export`"
     );

@@ -4,6 +4,8 @@ mod audit;
 mod awards;
 mod bidder_list;
 mod carrier;
+#[cfg(unix)]
+mod containers;
 mod devices;
 mod ended_rounds;
 #[cfg(unix)]

@@ -1,11 +1,10 @@
 //! How a node is reached: name resolution, the environment's proxy, and TLS.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::Uri;
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::TokioIo;
@@ -14,6 +13,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, NamedGroup, RootCertStore};
 use rustls_platform_verifier::BuilderVerifierExt;
+use tally_os::Addresses;
 use tally_protocol::{Committee, Member, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
@@ -154,7 +154,7 @@ impl Endpoint {
 
     /// Returns the addresses of the node or its proxy. Only the system resolver's timeouts apply,
     /// since it waits several seconds for a dead server before it asks the next.
-    pub async fn resolve_addresses(&self) -> Result<Vec<SocketAddr>, BoxError> {
+    pub async fn resolve_addresses(&self) -> Result<Addresses, BoxError> {
         let uri = self
             .proxy
             .as_ref()
@@ -164,22 +164,20 @@ impl Endpoint {
         } else {
             80
         };
-        let target = (get_host(uri), uri.port_u16().unwrap_or(default_port));
-        Ok(tokio::net::lookup_host(target).await?.collect())
+        let port = uri.port_u16().unwrap_or(default_port);
+        Ok(Addresses::resolve(get_host(uri), port).await?)
     }
 
     /// Opens a connection to one of `addresses`, and returns it with the negotiated protocol.
     pub async fn connect(
         &self,
-        addresses: Vec<SocketAddr>,
+        addresses: Addresses,
         layer: Option<Arc<dyn SocketLayer>>,
     ) -> Result<(Box<dyn Socket>, Protocol), BoxError> {
-        let mut connector = HttpConnector::new_with_resolver(tower::service_fn(move |_| {
-            std::future::ready(std::io::Result::Ok(addresses.clone().into_iter()))
-        }));
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        connector.enforce_http(false);
+        let connector = tower::service_fn(move |_: Uri| {
+            let connection = tokio::time::timeout(CONNECT_TIMEOUT, addresses.clone().connect());
+            Box::pin(async { std::io::Result::Ok(TokioIo::new(connection.await??)) })
+        });
         let mut socket: Box<dyn Socket> = match &self.proxy {
             None => Box::new(connector.oneshot(self.uri.clone()).await?.into_inner()),
             Some((proxy, config)) => {

@@ -1,6 +1,5 @@
 //! The open connections to one node: usually one with HTTP/2, or one per concurrent request with HTTP/1.1.
 
-use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use hyper::client::conn::{http1, http2};
 use hyper::header::HOST;
 use hyper::{Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tally_os::Addresses;
 use tokio::time::{Instant, timeout};
 
 use super::endpoint::{BoxError, Endpoint, Protocol, SocketLayer};
@@ -41,7 +41,7 @@ enum Sender {
 
 #[derive(Debug, Default)]
 struct State {
-    addresses: Option<Vec<SocketAddr>>,
+    addresses: Option<Addresses>,
     http2: Vec<Http2Sender>,
     /// Each is ready once the body of its last response has been read.
     http1: Vec<http1::SendRequest<Full<Bytes>>>,
@@ -108,7 +108,7 @@ impl Pool {
         result.unwrap_or_else(|_| Err(format!("no response within {header_timeout:?}").into()))
     }
 
-    async fn get_addresses(&self) -> Result<Vec<SocketAddr>, BoxError> {
+    async fn get_addresses(&self) -> Result<Addresses, BoxError> {
         let _guard = self.lookup_lock.lock().await;
         if let Some(addresses) = self.lock_state().addresses.clone() {
             return Ok(addresses);
@@ -130,7 +130,7 @@ impl Pool {
         Some(Sender::Http1(state.http1.swap_remove(index)))
     }
 
-    async fn get_sender(self: &Arc<Self>, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
+    async fn get_sender(self: &Arc<Self>, addresses: Addresses) -> Result<Sender, BoxError> {
         let guard = self.handshake_lock.clone().lock_owned().await;
         if let Some(sender) = self.take_open_sender() {
             return Ok(sender);
@@ -143,7 +143,7 @@ impl Pool {
         tokio::spawn(handshake).await?
     }
 
-    async fn open_sender(&self, addresses: Vec<SocketAddr>) -> Result<Sender, BoxError> {
+    async fn open_sender(&self, addresses: Addresses) -> Result<Sender, BoxError> {
         let (socket, protocol) = self.endpoint.connect(addresses, self.layer.clone()).await?;
         self.lock_state().is_http1 = protocol == Protocol::Http1;
         if protocol == Protocol::Http1 {

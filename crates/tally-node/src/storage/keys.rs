@@ -1,10 +1,12 @@
 //! One round's files in the key directory: vote logs and secrets.
 
-use std::fs;
-use std::io::Write;
-use std::path::Path;
+use std::fs::{self, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use tally_protocol::key_file::check_key_mode;
 use tally_replica::StoredState;
 use zeroize::Zeroizing;
 
@@ -13,6 +15,7 @@ use super::files::{
 };
 use super::log::Log;
 use super::record::{FileTag, Header, RecordCodec};
+use super::{ROUND_PREFIX, Storage, SuccessionKeys};
 
 const VOTES_PREFIX: &str = "votes";
 const SECRETS_PREFIX: &str = "secrets";
@@ -128,4 +131,40 @@ pub(super) fn erase_round(directory: &Path) -> Result<()> {
     erase_secrets(&Series::new(directory, SECRETS_PREFIX), None)?;
     fs::remove_dir_all(directory).with_path("delete", directory)?;
     sync_parent(directory)
+}
+
+pub(super) fn make_private(path: &Path) -> io::Result<()> {
+    fs::set_permissions(path, Permissions::from_mode(0o600))
+}
+
+impl Storage {
+    /// Returns the succession keys and key shares in `key_directory` that other users can access or
+    /// this one cannot, each with the cause.
+    pub fn list_misconfigured_secrets(key_directory: &Path) -> Result<Vec<(PathBuf, io::Error)>> {
+        let mut paths = SuccessionKeys::new(key_directory).list_paths()?;
+        for round in Series::new(key_directory, ROUND_PREFIX).list_paths()? {
+            paths.extend(Series::new(&round, SECRETS_PREFIX).list_paths()?);
+        }
+        let find_error = |path: PathBuf| {
+            let open_for_erasure = |()| fs::File::options().read(true).write(true).open(&path);
+            let error = check_key_mode(&path).and_then(open_for_erasure).err()?;
+            // A running node replaces its files.
+            (error.kind() != ErrorKind::NotFound).then_some((path, error))
+        };
+        Ok(paths.into_iter().filter_map(find_error).collect())
+    }
+
+    /// Sets the mode of each file of [`Self::list_misconfigured_secrets`] to 600.
+    pub fn make_secrets_private(&self) -> Result<()> {
+        for (path, cause) in Self::list_misconfigured_secrets(&self.key_rounds.directory)? {
+            let (result, path) = (make_private(&path), path.display());
+            match result {
+                Ok(()) => tracing::warn!(%path, %cause, "set the mode of a key file to 600"),
+                Err(error) => {
+                    tracing::error!(%path, %cause, %error, "cannot make a key file private")
+                }
+            }
+        }
+        Ok(())
+    }
 }

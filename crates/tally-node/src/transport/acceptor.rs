@@ -85,10 +85,6 @@ impl Acceptor {
             .and_then(|(peer, channel)| self.transport.get_link(peer, channel))
             .ok_or_else(|| io::Error::other("the client named no channel"))?;
         link.record_inbound_handshake();
-        if link.is_dialler() {
-            link.peer_is_up.notify_one();
-            return Ok(());
-        }
         // Of a peer's overlapping attempts, only the one that it keeps sends the opening frame.
         read_opening_frame(&mut stream).await?;
         link.accepted

@@ -1,4 +1,7 @@
 //! One channel to one peer: it gets a connection, serves it, and gets another when that one fails.
+//!
+//! Both nodes dial, so one working direction suffices. The node with the lower number selects one of
+//! the connections by sending its opening frame on it.
 
 use std::io;
 use std::sync::Arc;
@@ -7,8 +10,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
+use tally_os::connect_to_host;
 use tally_protocol::NodeId;
 use tally_protocol::api::{Alarm, AlarmKind};
+use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -23,7 +28,6 @@ use super::{Channel, HANDSHAKE_TIMEOUT};
 use crate::alarms::Alarms;
 use crate::inbox::Inbox;
 use crate::metrics::LinkMetrics;
-use crate::network::connect_to_host;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 /// The longest time between the starts of two attempts. They overlap, so that one that was lost in
@@ -43,10 +47,8 @@ pub(super) struct Link {
     pub connector: TlsConnector,
     pub queue: SendQueue,
     pub tls: Arc<PeerTls>,
-    /// Takes the connections that the peer has dialled. Each replaces the previous one.
+    /// Takes the connections that the peer has dialled, and on which it has sent its opening frame.
     pub accepted: mpsc::Sender<Stream>,
-    /// Signalled when the peer has connected to this node, which then dials it at once.
-    pub peer_is_up: Notify,
     /// The received bytes that can wait for the replica. It outlives connections.
     pub allowance: Arc<Semaphore>,
     /// Since when the bulk channel to the peer has had no connection. Both of its links share this.
@@ -62,11 +64,6 @@ pub(super) struct Link {
 }
 
 impl Link {
-    /// Returns whether the pair's connection is the one that this node dials.
-    pub fn is_dialler(&self) -> bool {
-        self.tls.node < Some(self.peer)
-    }
-
     /// Notes a completed handshake that the peer's identity dialled.
     pub fn record_inbound_handshake(&self) {
         if self.metrics.is_connected.get() == 1
@@ -99,25 +96,51 @@ impl Link {
     }
 
     /// Reconnects the link after each failure. `accepted` is the other end of [`Link::accepted`].
-    pub async fn run(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
-        let mut first_connection = None;
+    pub async fn run(self: Arc<Self>, accepted: mpsc::Receiver<Stream>) {
+        match self.tls.node < Some(self.peer) {
+            true => self.select_connections(accepted).await,
+            false => self.offer_connections(accepted).await,
+        }
+    }
+
+    /// Serves the first connection that either node dials, and closes further ones until that fails.
+    async fn select_connections(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+        loop {
+            let (stream, is_opened) = tokio::select! {
+                stream = self.connect() => (stream, false),
+                Some(stream) = accepted.recv() => (stream, true),
+            };
+            tokio::select! {
+                () = self.serve_connection(stream, is_opened) => {}
+                () = async { while accepted.recv().await.is_some() {} } => {}
+            }
+        }
+    }
+
+    /// Serves the connection that the peer has selected last, and dials while there is none.
+    async fn offer_connections(self: Arc<Self>, mut accepted: mpsc::Receiver<Stream>) {
+        let mut selected = None;
         loop {
             let serve_connections = async {
-                if let Some(stream) = first_connection.take() {
-                    self.serve_connection(stream).await;
+                if let Some(stream) = selected.take() {
+                    self.serve_connection(stream, true).await;
                 }
                 loop {
-                    let stream = self.connect().await;
-                    if self.is_dialler() {
-                        self.serve_connection(stream).await;
+                    let mut stream = self.connect().await;
+                    let offer = async {
+                        stream.write_all(&[0; 4]).await?;
+                        stream.flush().await?;
+                        read_opening_frame(&mut stream).await
+                    };
+                    if let Ok(Ok(())) = timeout(HANDSHAKE_TIMEOUT, offer).await {
+                        self.serve_connection(stream, true).await;
                     } else {
-                        // The handshake has told the peer to dial.
                         drop(stream);
                         sleep(MAX_RETRY_DELAY).await;
                     }
                 }
             };
-            first_connection = tokio::select! {
+            selected = tokio::select! {
                 stream = accepted.recv() => stream,
                 never = serve_connections => never,
             };
@@ -130,8 +153,9 @@ impl Link {
         }
     }
 
-    /// Returns once `stream` has failed and it is time to dial again.
-    async fn serve_connection(&self, mut stream: Stream) {
+    /// Returns once `stream` has failed and it is time to dial again. `is_opened` says whether the peer's
+    /// opening frame has been read.
+    async fn serve_connection(&self, mut stream: Stream, is_opened: bool) {
         let (peer, channel, start) = (self.peer.0, self.channel.name(), Instant::now());
         match &mut stream {
             Stream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_SIZE)),
@@ -144,8 +168,7 @@ impl Link {
         let (mut reader, writer) = tokio::io::split(stream);
         let read_connection = async {
             widening?;
-            // The acceptor has read the opening frame of a connection that the peer dialled.
-            if self.is_dialler() {
+            if !is_opened {
                 timeout(HANDSHAKE_TIMEOUT, read_opening_frame(&mut reader)).await??;
             }
             self.metrics.is_connected.set(1);
@@ -204,7 +227,7 @@ impl Link {
                     }
                     last_error = error;
                     if attempts.is_empty() {
-                        let _ = timeout(retry_delay, self.peer_is_up.notified()).await;
+                        sleep(retry_delay).await;
                     }
                     retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
                 }
@@ -215,7 +238,6 @@ impl Link {
 
     async fn dial(self: Arc<Self>) -> io::Result<Stream> {
         let socket = connect_to_host(&self.address).await?;
-        socket.set_nodelay(true)?;
         // The verifier checks the pinned key and ignores the name.
         let name = ServerName::from(socket.peer_addr()?.ip());
         let stream = self.connector.connect(name, wrap_socket(socket)).await;

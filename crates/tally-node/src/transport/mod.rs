@@ -127,7 +127,6 @@ impl Transport {
                     queue: SendQueue::new(channel.send_queue_size()),
                     tls: tls.clone(),
                     accepted,
-                    peer_is_up: Notify::new(),
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
                     bulk_down_since: bulk_down_since.clone(),
                     paused_until: parking_lot::Mutex::new(Instant::now()),

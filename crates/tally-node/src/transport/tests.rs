@@ -474,11 +474,18 @@ async fn dialler_refuses_a_server_without_the_peers_private_key_or_protocol() {
 }
 
 #[tokio::test]
-async fn connection_from_the_higher_number_is_closed() {
-    let node = Endpoint::start(2, bind_loopback().await, &[]);
+async fn connection_from_the_higher_number_never_replaces_a_working_one() {
+    let (acceptor, dialler) = start_pair().await;
     let committee = create_committee(&KEY_NUMBERS, 1);
-    assert!(node.connect_as(3, &committee, 2).await.is_err());
-    assert!(node.connect_as(1, &committee, 2).await.is_ok());
+    assert!(dialler.connect_as(2, &committee, 1).await.is_err());
+    exchange_messages(&dialler, &acceptor).await;
+}
+
+#[tokio::test]
+async fn higher_number_that_cannot_be_dialled_connects_by_itself() {
+    let lower = Endpoint::start(1, bind_loopback().await, &[]);
+    let higher = Endpoint::start(2, bind_loopback().await, &[(1, lower.address)]);
+    exchange_messages(&lower, &higher).await;
 }
 
 async fn wait_for_alarm(endpoint: &Endpoint, peer: u8, kind: tally_protocol::api::AlarmKind) {

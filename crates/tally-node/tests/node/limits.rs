@@ -253,8 +253,12 @@ async fn allocator_is_told_when_clients_hold_half_of_the_budget() {
         api.max_buffered_bytes = BUDGET;
         api.client_timeout_ms = 3_600_000;
     });
-    (nodes.get_node(0))
-        .set_memory_pressure_handler(|value| HAS_PRESSURE.store(value, Ordering::Relaxed));
+    (nodes.get_node(0)).set_memory_handler(|state| {
+        HAS_PRESSURE.store(
+            state == tally_node::MemoryState::UnderPressure,
+            Ordering::Relaxed,
+        )
+    });
     let bytes = [create_post_header(3 << 20), vec![0; (3 << 20) - 1]].concat();
     let _first = send_raw(&nodes, &bytes).await;
     wait_for_buffered_bytes(&nodes, |count| count > 3 << 20).await;

@@ -1,6 +1,5 @@
 //! Measures how fast this machine verifies bids, and compares that with a round's closing rate.
 
-use std::num::NonZero;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -46,7 +45,8 @@ pub fn check_capacity(setup: &NodeSetup, round: Option<&VerifiedRound>) -> anyho
             DEFAULT_CARRIER_COUNT,
         )?,
     };
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let cpu_count = tally_os::get_cpu_capacity();
+    let core_count = cpu_count.ceil() as usize;
     let thread_count = setup
         .config
         .worker_count
@@ -56,7 +56,7 @@ pub fn check_capacity(setup: &NodeSetup, round: Option<&VerifiedRound>) -> anyho
     let bid_count = round
         .map(VerifiedRound::manifest)
         .map(|manifest| manifest.carriers.len() * manifest.lanes.len().min(BIDS_PER_CARRIER));
-    Ok(speed.judge_round(bid_count))
+    Ok(speed.judge_round(cpu_count, bid_count))
 }
 
 impl Speed {
@@ -101,21 +101,30 @@ impl Speed {
         })
     }
 
-    /// Warns if receipts would fall behind at the peak of a round of `bid_count` bids.
-    fn judge_round(&self, bid_count: Option<usize>) -> Check {
+    /// Warns if receipts would fall behind at the peak of a round of `bid_count` bids, on a machine or
+    /// quota of `cpu_count` CPUs.
+    fn judge_round(&self, cpu_count: f64, bid_count: Option<usize>) -> Check {
         let Self {
             backend,
             thread_count,
             bid_time,
         } = *self;
-        let verified_rate = thread_count as f64 / bid_time.as_secs_f64();
+        let cpu_count = cpu_count.min(thread_count as f64);
+        let verified_rate = cpu_count / bid_time.as_secs_f64();
         let sustained_rate =
-            (thread_count as f64 - FIXED_CORE_COUNT) / (bid_time + HOST_TIME).as_secs_f64();
+            (cpu_count - FIXED_CORE_COUNT).max(0.0) / (bid_time + HOST_TIME).as_secs_f64();
         let mut detail = format!(
             "{verified_rate:.0} bids/s (backend {backend}, threads: {thread_count}), so the node \
              sustains about {sustained_rate:.0}"
         );
         let mut severity = Severity::Ok;
+        if cpu_count < thread_count as f64 {
+            detail += &format!(" with its quota of {cpu_count} CPUs");
+        }
+        if cpu_count <= FIXED_CORE_COUNT {
+            detail += &format!("; votes and packets alone can take {FIXED_CORE_COUNT}: add cores");
+            return Check::new("verification", Severity::Warning, detail);
+        }
         if let Some(peak_rate) = bid_count.map(|count| (count as f64 * PEAK_FRACTION).ceil()) {
             detail += &format!("; this round may peak at {peak_rate}");
             if peak_rate > sustained_rate {
@@ -132,15 +141,37 @@ mod tests {
     use super::*;
 
     #[test]
+    fn estimate_follows_a_fractional_quota() {
+        let judge_quota = |cpu_count: f64| {
+            let speed = Speed {
+                backend: Backend::PORTABLE,
+                thread_count: cpu_count.ceil() as usize,
+                bid_time: Duration::from_micros(200) - HOST_TIME,
+            };
+            speed.judge_round(cpu_count, None)
+        };
+        for (cpu_count, expected_rate, severity) in [
+            (0.25, 0, Severity::Warning),
+            (0.75, 1250, Severity::Ok),
+            (1.9, 7000, Severity::Ok),
+        ] {
+            let check = judge_quota(cpu_count);
+            let expected = format!("about {expected_rate} with its quota of {cpu_count} CPUs");
+            assert!(check.detail.contains(&expected), "{}", check.detail);
+            assert_eq!(check.severity, severity);
+        }
+    }
+
+    #[test]
     fn only_a_round_above_the_sustained_rate_is_a_warning() {
         let speed = Speed {
             backend: Backend::PORTABLE,
             thread_count: 2,
             bid_time: Duration::from_micros(300) - HOST_TIME,
         };
-        assert!(speed.judge_round(None).severity == Severity::Ok);
-        assert!(speed.judge_round(Some(390_000)).severity == Severity::Ok);
-        let check = speed.judge_round(Some(800_000));
+        assert!(speed.judge_round(2.0, None).severity == Severity::Ok);
+        assert!(speed.judge_round(2.0, Some(390_000)).severity == Severity::Ok);
+        let check = speed.judge_round(2.0, Some(800_000));
         assert!(check.severity == Severity::Warning);
         assert!(
             check

@@ -138,7 +138,7 @@ fn run_node(config_path: &Path, filter: Targets, output: &Output) -> anyhow::Res
     let result = Node::start(setup)
         .map_err(classify_start_error)
         .and_then(|node| {
-            node.set_memory_pressure_handler(crate::set_purge_delay);
+            node.set_memory_handler(crate::allocator::handle_memory_state);
             let result = node.run_until_stopped().context("the node has stopped");
             result.map_err(|error| ExitStatus::Failed.attach(error))
         });

@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tally_client::Client;
 use tally_node::admin::AdminStatus;
-use tally_node::{NodeSetup, connect_to_host, get_available_bytes};
+use tally_node::{NodeSetup, get_available_bytes};
+use tally_os::connect_to_host;
 use tally_protocol::api::Phase;
 
 use super::admin_client::AdminClient;
@@ -64,6 +65,7 @@ pub async fn run(
     let identity = format!("node {} of committee {}", setup.node, committee.id());
     let mut checks = vec![
         Check::new("configuration", Severity::Ok, identity),
+        check_key_files(setup)?,
         Check::judge_space(
             "key disk",
             get_space(&config.key_directory)?,
@@ -111,6 +113,14 @@ pub async fn run(
         format_checks(&checks)
     });
     Ok(get_exit_status(&checks, arguments.strict))
+}
+
+fn check_key_files(setup: &NodeSetup) -> anyhow::Result<Check> {
+    let (severity, detail) = match &setup.list_key_file_problems()?[..] {
+        [] => (Severity::Ok, "all are private and erasable".to_owned()),
+        problems => (Severity::Warning, problems.join("; ")),
+    };
+    Ok(Check::new("key files", severity, detail))
 }
 
 /// Returns the free space where `directory` is, or will be created.

@@ -1,0 +1,52 @@
+//! The allocator of builds that can run a node, and when it returns free pages to the system.
+
+use tally_node::MemoryState;
+
+/// A node frees most buffers on another thread than the one that allocated them, which mimalloc
+/// does faster than glibc. See `journal/host-costs.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// How long an active node keeps freed pages. In a virtual machine, faulting one in again is expensive.
+const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
+
+/// Keeps free pages only while the node is [`MemoryState::Active`].
+pub fn handle_memory_state(state: MemoryState) {
+    // The allocator looks for expired pages only while it frees others, and only if there is a delay.
+    if state != MemoryState::Active {
+        mimalloc::collect(true);
+    }
+    let delay_ms = match state {
+        MemoryState::UnderPressure => 0,
+        MemoryState::Active | MemoryState::Idle => PURGE_DELAY_MS,
+    };
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
+}
+
+#[cfg(test)]
+#[cfg(target_os = "linux")]
+mod tests {
+    use super::*;
+
+    const BLOCK_COUNT: usize = 512;
+
+    fn get_resident_mib() -> usize {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let mut words = status
+            .split_whitespace()
+            .skip_while(|word| *word != "VmRSS:");
+        words.nth(1).unwrap().parse::<usize>().unwrap() >> 10
+    }
+
+    #[test]
+    fn freed_memory_is_kept_until_the_node_is_idle() {
+        handle_memory_state(MemoryState::Active);
+        let threshold_mib = get_resident_mib() + BLOCK_COUNT / 2;
+        let blocks = Vec::from_iter((0..BLOCK_COUNT).map(|_| vec![1_u8; 1 << 20]));
+        drop(std::hint::black_box(blocks));
+        handle_memory_state(MemoryState::Active);
+        assert!(get_resident_mib() > threshold_mib);
+        handle_memory_state(MemoryState::Idle);
+        assert!(get_resident_mib() < threshold_mib);
+    }
+}
