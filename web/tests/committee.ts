@@ -28,6 +28,10 @@ export const CURRENT_BUILD: Build = {
   settings: { "policy.min_period_ms": 0 },
 };
 
+/** The range of the nodes' ports, which starts at an even one. */
+const FIRST_PORT = Number(process.env.TEST_FIRST_PORT ?? 10_000);
+const PORT_COUNT = Number(process.env.TEST_PORT_COUNT ?? 6_000);
+
 const CERTIFICATE_COMMAND =
   "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -keyout api.key -out api.pem -subj /CN=node " +
   "-addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:FALSE";
@@ -54,7 +58,7 @@ function bindPort(port: number): Promise<Server | undefined> {
 export async function reservePorts(count: number): Promise<number[]> {
   const ports: number[] = [];
   while (ports.length < count) {
-    const port = 10_000 + 2 * Math.floor(Math.random() * 3_000);
+    const port = FIRST_PORT + 2 * Math.floor((Math.random() * PORT_COUNT) / 2);
     const reservation = (await bindPort(port + 1))?.unref();
     const server = reservation && (await bindPort(port));
     if (!server) continue;

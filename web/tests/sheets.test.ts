@@ -49,6 +49,33 @@ after(async () => {
   await browser.close();
 });
 
+test("a sheet of another carrier or with a capacity of 0 is refused, and a note is confirmed", async () => {
+  const page = await openPage(browser, `${committee.pageUrl}#bid`);
+  await importKey(page, committee.readFile("carrier/secret.key"));
+  const card = getCard(page, "Prices");
+  const uploadRow = (row: string) =>
+    uploadFile(
+      page,
+      "Upload a filled-in sheet",
+      "own.csv",
+      `carrier_id;lane;price;capacity;Remark\n${row}`,
+    );
+  await uploadRow("B;L4;1200;1;");
+  await waitForText(
+    card,
+    'cell A2: the row names the carrier "B", but this key bids for "carrier"',
+  );
+  await uploadRow("carrier;L4;1200;0;");
+  await waitForText(card, 'cell D2: column "capacity" has the quantity 0');
+  await uploadRow("carrier;L4;1200;3;decided against");
+  await waitForText(card, 'cell D2: column "capacity" has 3, but a bid offers exactly 1 unit');
+  await waitForText(card, 'cell E2: "decided against" is not interpreted');
+  await waitForText(card, "0 prices entered");
+  await clickButton(page, "Use its prices anyway");
+  await waitForText(card, "1 price entered");
+  await page.context().close();
+});
+
 test("the search finds routes, details and names without their accents", async () => {
   for (const [query, expected] of Object.entries({
     Montreal: ["007", "L3"],

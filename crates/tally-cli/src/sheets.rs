@@ -3,9 +3,11 @@
 use std::fmt;
 use std::path::Path;
 
+use anyhow::anyhow;
 use serde::Serialize;
 use tally_sheets::{Errors, MAX_FILE_SIZE, SheetError};
 
+use crate::exit::ExitStatus;
 use crate::files::read_file;
 use crate::output::Output;
 
@@ -13,6 +15,38 @@ use crate::output::Output;
 pub fn print_warnings(path: &Path, warnings: &[String], output: &Output) {
     for warning in warnings {
         output.print_message(&format!("Warning: {}: {warning}.", path.display()));
+    }
+}
+
+/// Shows the `warnings` of the price sheet at `path`. Unless `is_confirmed`, it fails if they are not
+/// confirmed on a terminal.
+pub fn confirm_warnings(
+    path: &Path,
+    warnings: Vec<SheetError>,
+    is_confirmed: bool,
+    output: &Output,
+) -> anyhow::Result<()> {
+    if warnings.is_empty() {
+        return Ok(());
+    }
+    let format_line = |warning| format!("Warning: {}: {warning}.", path.display());
+    let text = Vec::from_iter(warnings.iter().map(format_line)).join("\n");
+    if is_confirmed {
+        output.print_message(&text);
+        return Ok(());
+    }
+    match output.ask_confirmation(&format!(
+        "{text}\nUse the prices regardless of these cells?"
+    )) {
+        Some(true) => Ok(()),
+        Some(false) => Err(ExitStatus::Failed.attach(anyhow!("not confirmed; nothing was saved"))),
+        None => {
+            let mut errors = InputErrors::default();
+            errors.add_errors(path, Errors(warnings));
+            Err(anyhow::Error::new(errors).context(
+                "cells need confirming: check them and pass --yes, or add \"reference\" to their columns' titles",
+            ))
+        }
     }
 }
 

@@ -9,6 +9,9 @@ use serde::Serialize;
 pub struct SheetError {
     /// The cell, such as `C7`, or `None` for a fault of the whole file.
     pub cell: Option<String>,
+    /// The lane of the cell's row, if that is a known lane of a price sheet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lane_id: Option<String>,
     /// The cause, and the fix where one is known.
     pub message: String,
 }
@@ -18,6 +21,7 @@ impl SheetError {
     pub fn new(message: impl Into<String>) -> Self {
         Self {
             cell: None,
+            lane_id: None,
             message: message.into(),
         }
     }
@@ -25,7 +29,14 @@ impl SheetError {
     pub(crate) fn at_cell(row_number: u32, column_index: u32, message: impl Into<String>) -> Self {
         Self {
             cell: Some(format_cell_name(row_number, column_index)),
-            message: message.into(),
+            ..Self::new(message)
+        }
+    }
+
+    pub(crate) fn with_lane(self, lane_id: &str) -> Self {
+        Self {
+            lane_id: Some(lane_id.to_owned()),
+            ..self
         }
     }
 }
@@ -60,8 +71,10 @@ impl Errors {
 
     /// Adds `error` unless it repeats the last one, or [`Self::MAX_COUNT`] is reached.
     pub fn add(&mut self, error: SheetError) {
+        let is_repeated =
+            |last: &SheetError| last.cell == error.cell && last.message == error.message;
         match self.0.len() {
-            _ if self.0.last() == Some(&error) => {}
+            _ if self.0.last().is_some_and(is_repeated) => {}
             ..Self::MAX_COUNT => self.0.push(error),
             Self::MAX_COUNT => self.0.push(SheetError::new(format!(
                 "the file exceeds the limit of {} errors; later ones are not listed",

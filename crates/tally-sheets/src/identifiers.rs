@@ -173,18 +173,27 @@ pub struct SimilarIds {
 impl SimilarIds {
     /// Adds `id` under `index`, or returns the index of an earlier id that reads the same.
     pub fn insert(&mut self, id: &str, index: usize) -> Result<(), usize> {
-        let id: String = id.nfkc().collect();
-        // One key for both case and shape would equate `I` with `L`, by way of `l`.
-        let keys = [
-            reduce_to_shape(&id),
-            reduce_to_shape(&trim_leading_zeros(&id.to_uppercase())),
-        ];
+        let keys = derive_keys(id);
         if let Some(first) = keys.iter().find_map(|key| self.indices.get(key)) {
             return Err(*first);
         }
         self.indices.extend(keys.map(|key| (key, index)));
         Ok(())
     }
+
+    /// Returns whether an added id reads the same as `id`.
+    pub(crate) fn contains(&self, id: &str) -> bool {
+        (derive_keys(id).iter()).any(|key| self.indices.contains_key(key))
+    }
+}
+
+/// One key for both case and shape would equate `I` with `L`, by way of `l`.
+fn derive_keys(id: &str) -> [String; 2] {
+    let id: String = id.nfkc().collect();
+    [
+        reduce_to_shape(&id),
+        reduce_to_shape(&trim_leading_zeros(&id.to_uppercase())),
+    ]
 }
 
 fn trim_leading_zeros(id: &str) -> String {

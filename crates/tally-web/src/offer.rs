@@ -2,10 +2,11 @@
 
 use serde::Deserialize;
 use tally_protocol::{LaneIndex, Price};
-use tally_sheets::{DecimalSeparator, Offer, OtherRound, parse_offer, read_offers};
+use tally_sheets::{DecimalSeparator, Offer, OfferSheet, OtherRound, parse_offer, read_offers};
 use tsify::{Ts, Tsify};
 use wasm_bindgen::prelude::*;
 
+use crate::identity::Identity;
 use crate::round::Round;
 
 /// How amounts are written.
@@ -56,6 +57,8 @@ define_views! {
     pub struct SheetView {
         offers: Vec<OfferView>,
         errors: Vec<String>,
+        /// See [`tally_sheets::OfferSheet::warnings`].
+        warnings: Vec<String>,
         /// A warning that the carrier has to confirm: see [`OtherRound`].
         #[serde(skip_serializing_if = "Option::is_none")]
         other_round: Option<String>,
@@ -94,24 +97,31 @@ impl Round {
             .transpose()?)
     }
 
-    /// Reads a filled-in lane sheet, as CSV or xlsx.
+    /// Reads a filled-in lane sheet of `identity`, as CSV or xlsx.
     #[wasm_bindgen(js_name = readOffers)]
     pub fn read_offers(
         &self,
+        identity: &Identity,
         bytes: &[u8],
         notation: Ts<Notation>,
     ) -> Result<Ts<SheetView>, JsError> {
+        let entry = (self.find_entry(&identity.0.public_key()))
+            .ok_or_else(|| JsError::new("the key's roster entry is not loaded"))?;
         let mut view = SheetView {
+            warnings: Vec::new(),
             offers: Vec::new(),
             errors: Vec::new(),
             other_round: None,
         };
         match read_offers(
             self.verified.manifest(),
+            &entry.carrier,
             bytes,
             notation.to_rust()?.separator(),
         ) {
-            Ok(offers) => {
+            Ok(OfferSheet { offers, warnings }) => {
+                view.warnings
+                    .extend(warnings.iter().map(ToString::to_string));
                 let other_round = OtherRound::find(&offers, self.verified.id());
                 view.other_round = other_round.map(|other| other.to_string());
                 (view.offers).extend(offers.into_iter().map(|offer| self.describe_offer(offer)));

@@ -39,9 +39,9 @@ const NOTATIONS: [Notation, string][] = [
   ["comma", "Numbers like 1.850,00"],
 ];
 
-function createErrorList(title: Child[], errors: string[]): HTMLElement {
-  const items = errors.map((error) => createElement("li", {}, createUserText(error)));
-  return createNotice("error", ...title, createElement("ul", { tabIndex: 0 }, ...items));
+function createList(messages: string[]): HTMLElement {
+  const items = messages.map((message) => createElement("li", {}, createUserText(message)));
+  return createElement("ul", { tabIndex: 0 }, ...items);
 }
 
 /** The entries include the bids that were encrypted for later, so a review shows all that is sent. */
@@ -251,19 +251,24 @@ export class PricesCard extends Observable {
   }
 
   /** Replaces the entries with those of a sheet, unless it has any error. */
-  #readSheet(bytes: Uint8Array, name: string, isRoundConfirmed = false): void {
-    const { core, lanes } = this.session.round;
-    const { offers, errors, otherRound } = core.readOffers(bytes, this.#notation.value as Notation);
-    if (otherRound && !isRoundConfirmed) {
+  #readSheet(bytes: Uint8Array, name: string, isConfirmed = false): void {
+    const { identity, round } = this.session;
+    const { core, lanes } = round;
+    const notation = this.#notation.value as Notation;
+    const { offers, errors, warnings, otherRound } = core.readOffers(identity, bytes, notation);
+    if ((otherRound !== undefined || warnings.length > 0) && !isConfirmed) {
       const confirm = () => this.#readSheet(bytes, name, true);
+      const label = otherRound ? "Use its prices in this round" : "Use its prices anyway";
       setChildren(
         this.#sheetReport,
         createNotice(
           "warning",
           "No price was taken from ",
           createUserText(name),
-          `: ${otherRound}.`,
-          createRow(this.#fileActions.createButton("Use its prices in this round", confirm)),
+          otherRound ? `: ${otherRound}.` : " yet.",
+          warnings.length > 0 && " Check these cells, since the first bid on a lane is final.",
+          warnings.length > 0 && createList(warnings),
+          createRow(this.#fileActions.createButton(label, confirm)),
         ),
       );
       return;
@@ -281,12 +286,11 @@ export class PricesCard extends Observable {
     if (errors.length > 0) {
       setChildren(
         this.#sheetReport,
-        createErrorList(
-          [
-            createUserText(name),
-            ` has ${formatCount(errors.length, "error")}. No price was taken from it.`,
-          ],
-          errors,
+        createNotice(
+          "error",
+          createUserText(name),
+          ` has ${formatCount(errors.length, "error")}. No price was taken from it.`,
+          createList(errors),
         ),
       );
       return;

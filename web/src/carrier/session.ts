@@ -126,7 +126,7 @@ export class Session extends Observable {
 
   private constructor(
     readonly round: LoadedRound,
-    private readonly identity: Identity,
+    readonly identity: Identity,
     private readonly monitor: Monitor,
     private readonly jobs: JobRunner,
     private readonly vault: BookVault,

@@ -149,7 +149,8 @@ export class LaneTable<Row> {
   selectFilter(name: string): void {
     this.#search.value = "";
     this.#filter.value = name;
-    this.#showPage(0);
+    this.#pageIndex = 0;
+    this.setRows(this.#rows);
   }
 
   #findMatches(): Row[] {

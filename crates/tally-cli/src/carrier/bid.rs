@@ -6,7 +6,9 @@ use anyhow::{Context, ensure};
 use tally_client::BidPlan;
 use tally_protocol::api::Phase;
 use tally_protocol::{RoundId, Timestamp};
-use tally_sheets::{DecimalSeparator, Format, Offer, OtherRound, read_offers, write_lane_sheet};
+use tally_sheets::{
+    DecimalSeparator, Format, Offer, OfferSheet, OtherRound, read_offers, write_lane_sheet,
+};
 
 use super::confirmed::encrypt_offers;
 use super::preview::Preview;
@@ -17,7 +19,7 @@ use crate::exit::ExitStatus;
 use crate::files::write_private_file;
 use crate::lane_errors::{LaneError, LaneErrors};
 use crate::output::Output;
-use crate::sheets::InputErrors;
+use crate::sheets::{InputErrors, confirm_warnings};
 use crate::time::format_time;
 
 /// Download the round's lanes as a sheet with an empty price column
@@ -68,6 +70,9 @@ pub struct PreviewArguments {
 
 The sheet replaces any bids that were prepared before and not sent.")]
 pub struct PrepareArguments {
+    /// Confirm the sheet's warnings, such as notes that are not interpreted.
+    #[arg(long, short)]
+    yes: bool,
     #[command(flatten)]
     input: PreviewArguments,
 }
@@ -160,11 +165,21 @@ pub(super) fn read_sheet(
     carrier: &Carrier,
     path: &Path,
     options: &SheetOptions,
+    are_warnings_confirmed: bool,
     output: &Output,
 ) -> anyhow::Result<Vec<Offer>> {
+    let manifest = session.round.manifest();
+    let bidder = match manifest.get_carrier(carrier.index) {
+        Some(bidder) => bidder.clone(),
+        None => {
+            (session.find_roster_entry(&carrier.key.public_key())?)
+                .context("the key has no roster entry")?
+                .carrier
+        }
+    };
     let mut errors = InputErrors::default();
-    let offers = errors.read_sheet(path, |bytes| {
-        read_offers(session.round.manifest(), bytes, options.decimal_separator)
+    let OfferSheet { offers, warnings } = errors.read_sheet(path, |bytes| {
+        read_offers(manifest, &bidder, bytes, options.decimal_separator)
     });
     errors.into_result()?;
     warn_about_withdrawals(
@@ -183,6 +198,7 @@ pub(super) fn read_sheet(
     }
     check_offers(session, carrier, &offers)
         .with_context(|| format!("cannot use {}", path.display()))?;
+    confirm_warnings(path, warnings, are_warnings_confirmed, output)?;
     Ok(offers)
 }
 
@@ -218,6 +234,7 @@ pub fn run_preview(arguments: PreviewArguments, output: &Output) -> anyhow::Resu
         &carrier,
         &arguments.sheet,
         &arguments.sheet_options,
+        true,
         output,
     )?;
     let preview = Preview::new(&session, &carrier, &offers);
@@ -235,7 +252,14 @@ pub fn run_prepare(arguments: PrepareArguments, output: &Output) -> anyhow::Resu
     } = arguments.input;
     let session = Session::open(options, DefaultRound::Current, output)?;
     let mut carrier = session.read_carrier()?;
-    let offers = read_sheet(&session, &carrier, &sheet, &sheet_options, output)?;
+    let offers = read_sheet(
+        &session,
+        &carrier,
+        &sheet,
+        &sheet_options,
+        arguments.yes,
+        output,
+    )?;
     // The lock follows the question, as in `submit`.
     carrier = session.lock_carrier()?;
     check_offers(&session, &carrier, &offers)?;

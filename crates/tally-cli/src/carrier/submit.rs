@@ -41,7 +41,8 @@ Exit codes: 0 all accepted, 1 some refused, or the saved bids are of a cancelled
 pub struct Arguments {
     /// A CSV or xlsx file with the columns lane_id and price. A blank price is no bid.
     sheet: Option<PathBuf>,
-    /// Do not ask for confirmation. Only a terminal is asked.
+    /// Do not ask for confirmation. Only a terminal is asked; without one, a sheet that has
+    /// warnings needs this option.
     #[arg(long, short)]
     yes: bool,
     /// Stay until this time, and then send the prepared bids: `close-5m`, which follows extensions,
@@ -126,7 +127,14 @@ fn prepare_sheet(
     output: &Output,
 ) -> anyhow::Result<Carrier> {
     let carrier = session.read_carrier()?;
-    let offers = read_sheet(session, &carrier, path, &arguments.sheet_options, output)?;
+    let offers = read_sheet(
+        session,
+        &carrier,
+        path,
+        &arguments.sheet_options,
+        arguments.yes,
+        output,
+    )?;
     let preview = Preview::new(session, &carrier, &offers);
     if !arguments.yes && preview.has_unsent_bids() {
         let question =

@@ -187,3 +187,37 @@ fn hidden_roster_row_causes_a_warning() -> anyhow::Result<()> {
     workspace.assert_output("exchange roster list --roster roster.xlsx", 0, expected);
     Ok(())
 }
+
+#[test]
+fn other_carrier_and_zero_capacity_are_refused_and_a_note_needs_confirmation() {
+    let mut workspace = Workspace::new();
+    for id in ["carrier", "B", "C", "D", "E"] {
+        workspace.enrol_carrier(id);
+    }
+    let lanes = "lane_id,origin,destination,min_price,price_step,demand\nL1,Reno,Boise,900,5,2\n";
+    workspace.write_file("lanes.csv", lanes);
+    workspace.start_committee(|_, _| ());
+    workspace.run_command("exchange create --lanes lanes.csv --close +1h", 0);
+    let write_row = |row: &str| {
+        let header = "carrier_id;lane_id;price;capacity;notes";
+        workspace.write_file("sheet.csv", format!("{header}\n{row}\n"));
+    };
+    for (row, expected) in [
+        ("B;L1;1000;1;", "cell A2: the row names the carrier \"B\""),
+        ("carrier;L1;1000;0;", "cell D2: column \"capacity\" has"),
+    ] {
+        write_row(row);
+        workspace.assert_output("carrier submit --yes sheet.csv", 2, expected);
+    }
+    write_row("carrier;L1;1000;3;decided against");
+    for command in ["prepare", "submit"] {
+        let report = workspace.run_json(&format!("carrier {command} sheet.csv"), 2);
+        let errors = &report["error"]["input_errors"];
+        assert_eq!([&errors[0]["cell"], &errors[1]["cell"]], ["D2", "E2"]);
+    }
+    let expected = "Warning: sheet.csv: cell E2: \"decided against\" is not interpreted";
+    for command in ["preview", "prepare --yes", "submit --yes"] {
+        workspace.assert_output(&format!("carrier {command} sheet.csv"), 0, expected);
+    }
+    assert_eq!(workspace.run_json("carrier status", 0)["accepted_count"], 1);
+}

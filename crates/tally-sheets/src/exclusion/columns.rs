@@ -20,7 +20,7 @@ use crate::{Row, SheetError, Table};
 const DECISION_TITLES: &str = "status decision action response";
 
 /// Returns whether the values under `header` are about the whole row.
-fn is_about_row(header: &Header) -> bool {
+pub(crate) fn is_about_row(header: &Header) -> bool {
     header.is_remark() || header.has_word(DECISION_TITLES)
 }
 
@@ -258,6 +258,12 @@ impl<'a> ExclusionChecker<'a> {
     /// Returns whether the title of a column says what its answers do to a row.
     pub fn has_flag_column(&self, column_index: u32) -> bool {
         self.flag_columns.contains_key(&column_index)
+    }
+
+    /// Returns whether `cell` is a yes or a no in such a column.
+    pub fn has_answer(&self, cell: &Cell) -> bool {
+        let column = self.flag_columns.get(&cell.column_index);
+        column.is_some_and(|column| !column.can_be_numeric && column.parse_answer(cell).is_some())
     }
 
     /// In a column of answers, a row counts only if its own clearly lets it.

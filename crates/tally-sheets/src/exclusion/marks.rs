@@ -30,7 +30,7 @@ const DECISION_WORDS: &str = "approve approved approval ok okay accept accepted 
 const COUNT_WORDS: &str = "trucks tractors trailers loads count qty quantity number no capacity volume units days hours stops rank tier";
 
 /// Returns whether the reader knows that `title` is about something other than a selection of rows.
-pub(super) fn has_known_subject(title: &str) -> bool {
+pub(crate) fn has_known_subject(title: &str) -> bool {
     let is_about_party = has_word(title, "approved")
         && split_words(title)
             .nth(1)

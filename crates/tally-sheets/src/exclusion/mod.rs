@@ -11,8 +11,8 @@ mod titles;
 
 use std::sync::{LazyLock, OnceLock};
 
-pub(crate) use self::columns::ExclusionChecker;
-pub(crate) use self::marks::MarkFinder;
+pub(crate) use self::columns::{ExclusionChecker, is_about_row};
+pub(crate) use self::marks::{MarkFinder, has_known_subject};
 use crate::currency::OTHER_CHARGE_WORDS;
 use crate::words::{WordMap, has_digit, has_word, is_listed, normalize_name, split_words};
 

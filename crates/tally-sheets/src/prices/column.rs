@@ -72,7 +72,7 @@ fn select_price_headers(column: &Column, headers: &[Header]) -> Vec<usize> {
 }
 
 /// Returns whether `row` repeats the title of the price column.
-fn has_price_title(table: &Table, row: Row) -> bool {
+pub(super) fn has_price_title(table: &Table, row: Row) -> bool {
     let title = row.find_cell(PRICE).and_then(Cell::as_text);
     title
         .zip(table.get_header(PRICE))

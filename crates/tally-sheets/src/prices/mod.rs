@@ -1,5 +1,6 @@
 //! The carrier's lane sheet: written from the manifest, and read back with one price per lane.
 
+mod bidder;
 mod column;
 mod comparison;
 mod download;
@@ -7,12 +8,15 @@ mod echo;
 mod finder;
 mod notation;
 mod notes;
+mod quantity;
 mod route;
+mod unread;
 
 use std::collections::{HashMap, HashSet};
 
-use tally_protocol::{Lane, LaneIndex, Manifest, Price, RoundId};
+use tally_protocol::{Carrier, Lane, LaneIndex, Manifest, Price, RoundId};
 
+use self::bidder::BidderChecker;
 use self::column::AlternativeFinder;
 pub(crate) use self::column::PRICE;
 pub use self::download::{write_lane_sheet, write_lanes};
@@ -21,6 +25,8 @@ use self::finder::LaneFinder;
 pub use self::finder::is_lane_id;
 use self::notation::{CentsFinder, choose_separator, states_rate_per_distance};
 use self::notes::{NoteReader, Notes};
+use self::quantity::QuantityChecker;
+use self::unread::UnreadTextFinder;
 use crate::comments::CommentChecker;
 use crate::currency::Relevance;
 use crate::exclusion::{DECOY_EXCLUSION, ExclusionChecker, MarkFinder, PRICE_EXCLUSION};
@@ -52,6 +58,16 @@ pub struct Offer {
     pub is_hidden: bool,
     /// The round for which the price's row was downloaded, if the sheet says so.
     pub sheet_round: Option<RoundId>,
+}
+
+/// The content of a price sheet.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OfferSheet {
+    /// The offers, in the order of the rows.
+    pub offers: Vec<Offer>,
+    /// The cells that can change the meaning of a price and that `offers` do not reflect: notes, quantities
+    /// and possible cents. The carrier has to confirm them before a bid is sent.
+    pub warnings: Vec<SheetError>,
 }
 
 /// The prices of a sheet that was downloaded for another round. They need the carrier's confirmation.
@@ -185,15 +201,17 @@ pub fn parse_offer(
 }
 
 /// Reads the offers of a sheet with the columns `lane_id` and `price`, in the order of its rows.
-/// A blank price means no bid. The terms that a row with a price repeats must be its lane's.
+/// A blank price means no bid. The terms that a row with a price repeats must be its lane's,
+/// and a carrier that it names must be `carrier`.
 ///
 /// Without a `separator`, `1,850` is read as the other prices are written, or else as the only
 /// reading that lies on the lane's grid.
 pub fn read_offers(
     manifest: &Manifest,
+    carrier: &Carrier,
     bytes: &[u8],
     separator: Option<DecimalSeparator>,
-) -> Result<Vec<Offer>, Errors> {
+) -> Result<OfferSheet, Errors> {
     let table = Table::read(
         bytes,
         &[&[LANE, PRICE, CURRENCY, ROUND][..], &ECHOED_COLUMNS].concat(),
@@ -225,17 +243,30 @@ pub fn read_offers(
         echo_checker: &echo_checker,
     };
     let (mut priced_lanes, mut marks) = (HashSet::new(), MarkFinder::default());
-    let cents_finder = match separator {
+    let mut cents_finder = match separator {
         Some(DecimalSeparator::Point) => CentsFinder::default(),
         _ => CentsFinder::new(&table),
     };
     let comments = CommentChecker::new(&table);
     let mut alternatives = AlternativeFinder::new(manifest, &table);
+    let mut bidders = BidderChecker::new(carrier, &table, &finder);
+    bidders.check_notes(&table, &notes.rows, &mut errors);
+    let mut quantities = QuantityChecker::new(table.rows().filter(|row| !notes.has_row(*row)));
+    let mut unread_texts = UnreadTextFinder::default();
     for row in table.rows() {
         if errors.is_full() {
             break;
         }
-        if notes.has_row(row) || errors.record(row.check_width()).is_none() {
+        if notes.has_row(row) {
+            continue;
+        }
+        if let Err(error) = row.check_width() {
+            let lane =
+                (row.find_cell(LANE).and_then(Cell::as_text)).and_then(|id| finder.find_id(id));
+            errors.add(match lane.and_then(|lane| manifest.get_lane(lane)) {
+                Some(lane) => error.with_lane(&lane.id),
+                None => error,
+            });
             continue;
         }
         let has_price = has_price(row);
@@ -254,13 +285,11 @@ pub fn read_offers(
         let terms = &manifest.lanes[lane.0 as usize];
         let first_number = *row_numbers.entry(lane).or_insert(row.number());
         if first_number != row.number() {
-            errors.add(row.create_error(
-                LANE,
-                format!(
-                    "lane {:?} is already in row {first_number}; keep one row",
-                    terms.id
-                ),
-            ));
+            let message = format!(
+                "lane {:?} is already in row {first_number}; keep one row",
+                terms.id
+            );
+            errors.add(row.create_error(LANE, message).with_lane(&terms.id));
         }
         for (header, cell) in echo_checker.list_own_cells(row) {
             alternatives.add_cell(lane, header, cell);
@@ -270,17 +299,32 @@ pub fn read_offers(
             if !is_decoy(row) {
                 let is_understood = |index| exclusions.has_flag_column(index);
                 marks.add_row(row, echo_checker.list_own_cells(row), is_understood);
+                let is_unread = |(_, cell): &(_, &Cell)| {
+                    !(bidders.has_column(cell.column_index)
+                        || quantities.is_quantity(cell)
+                        || exclusions.has_answer(cell))
+                };
+                let cells = echo_checker.list_own_cells(row).filter(is_unread);
+                unread_texts.add_row(row, terms, cells);
             }
             let mut read_offer = || {
                 comments.check_row(row, None, "clear its price")?;
+                bidders.check_row(row, echo_checker.list_own_cells(row))?;
                 echo_checker.check_row(row, terms)?;
                 cents_finder.check_row(manifest, row, lane)?;
                 let own_exclusions = decoy_exclusions.as_ref().filter(|_| is_decoy(row));
                 (own_exclusions.unwrap_or(&exclusions))
                     .check_cells(row, echo_checker.list_own_cells(row))?;
+                if !is_decoy(row) {
+                    // A column of answers can have 0 and 1, and a column of carriers any number.
+                    let cells = echo_checker.list_own_cells(row).filter(|(_, cell)| {
+                        !exclusions.has_answer(cell) && !bidders.has_column(cell.column_index)
+                    });
+                    quantities.check_row(row, cells)?;
+                }
                 reader.read_offer(row, lane)
             };
-            offers.extend(errors.record(read_offer()));
+            offers.extend(errors.record(read_offer().map_err(|error| error.with_lane(&terms.id))));
         }
     }
     // If the wrong column was read, the errors in its cells would mislead.
@@ -289,7 +333,16 @@ pub fn read_offers(
     note_reader.check_ignored_cells(&notes, &offers, &mut errors);
     note_reader.check_shifted_prices(&echo_checker, &mut errors);
     errors.record(note_reader.check_other_worksheets(|lane| priced_lanes.contains(&lane)));
-    errors.into_result(offers)
+    errors.into_result(())?;
+    let is_priced_lane = |token: &str| {
+        (note_reader.find_in_prose(token)).is_some_and(|lane| priced_lanes.contains(&lane))
+    };
+    let subtitles = (notes.rows.iter().copied()).filter(|row| note_reader.is_prose(*row));
+    let mut warnings = Vec::from_iter(cents_finder.create_warning());
+    warnings.extend(quantities.list_warnings(&table));
+    warnings.extend(unread_texts.list_note_warnings(&table, subtitles, is_priced_lane));
+    warnings.extend(unread_texts.list_cell_warnings());
+    Ok(OfferSheet { offers, warnings })
 }
 
 /// Returns whether the price column has something other than no bid.

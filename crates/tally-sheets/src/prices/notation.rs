@@ -20,6 +20,7 @@ const CODE_WORDS: &str = "week wk month zone dock door code";
 const MAX_RATE: u64 = 100;
 /// The cents that prices usually have.
 const USUAL_CENTS: &str = "25 50 75 90 95 99";
+const CENTS_ADVICE: &str = "write the price with a decimal point, also if its cents are .00, or choose the point with --decimal-separator or the page's number format menu";
 
 /// Returns the only separator with which `text` is a price on the grid of `lane`. The point of `$1.850`
 /// is never taken for that of thousands, since rates per mile are written like that.
@@ -78,6 +79,8 @@ pub(super) struct CentsFinder {
     has_code_title: bool,
     /// Whether a price has a decimal point.
     has_point: bool,
+    /// The row number and column index of the first number that can be cents without further evidence.
+    first_doubt: Option<(u32, u32)>,
 }
 
 fn get_digits(cell: &Cell) -> Option<&str> {
@@ -115,7 +118,7 @@ impl CentsFinder {
 
     /// Refuses `row` if the field after its price can be cents with which it bids another step.
     pub fn check_row(
-        &self,
+        &mut self,
         manifest: &Manifest,
         row: Row,
         lane: LaneIndex,
@@ -146,12 +149,30 @@ impl CentsFinder {
             // The column's own number would follow the cents.
             let is_shifted =
                 (row.find_cell_at(index + 1)).is_none_or(|cell| get_digits(cell).is_some());
-            (is_suspect && is_shifted && get_step(&format!("{whole}.{cents}"))? != get_step(whole)?)
-                .then_some(index)
+            (is_shifted && get_step(&format!("{whole}.{cents}"))? != get_step(whole)?)
+                .then_some((index, is_suspect))
         };
-        find_index().map_or(Ok(()), |index| {
-            let message = "this number may be the price's cents, split off by an unquoted comma; write the price with a decimal point, also if its cents are .00, or choose the point with --decimal-separator or the page's number format menu";
-            Err(SheetError::at_cell(row.number(), index, message))
-        })
+        match find_index() {
+            Some((index, true)) => {
+                let message = format!(
+                    "this number may be the price's cents, split off by an unquoted comma; {CENTS_ADVICE}"
+                );
+                return Err(SheetError::at_cell(row.number(), index, message));
+            }
+            Some((index, false)) if !self.has_point => {
+                self.first_doubt.get_or_insert((row.number(), index));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns a warning if a checked row can have a decimal comma, and no price shows the file's notation.
+    pub fn create_warning(&self) -> Option<SheetError> {
+        let (row_number, column_index) = self.first_doubt?;
+        let message = format!(
+            "this number and those below it are read as a column of their own, and not as the cents of the prices before them; {CENTS_ADVICE}"
+        );
+        Some(SheetError::at_cell(row_number, column_index, message))
     }
 }

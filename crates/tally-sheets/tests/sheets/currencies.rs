@@ -1,6 +1,6 @@
 //! Every statement of a currency counts, and two that differ are an error.
 
-use tally_sheets::{LaneOptions, read_lanes, read_offers};
+use tally_sheets::{LaneOptions, read_lanes};
 
 use crate::fixture::*;
 

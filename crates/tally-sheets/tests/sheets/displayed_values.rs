@@ -2,7 +2,7 @@
 
 use rust_xlsxwriter::{ConditionalFormatFormula, Format, Formula, Worksheet, XlsxError};
 use tally_protocol::Price;
-use tally_sheets::{LaneOptions, LaneSheet, read_lanes, read_offers};
+use tally_sheets::{LaneOptions, LaneSheet, read_lanes};
 
 use crate::fixture::*;
 

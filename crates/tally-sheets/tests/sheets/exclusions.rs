@@ -323,8 +323,8 @@ fn column_or_note_about_another_subject_excludes_nothing() {
         ("Exclusions", ["hazmat", ""]),
         ("Backup carrier", ["Acme", ""]),
         ("Rate hold (days)", ["30", "1"]),
-        ("Active drivers", ["0", "0"]),
-        ("Active tractors", ["3", "0"]),
+        ("Active drivers", ["2", "1"]),
+        ("Active tractors", ["3", "1"]),
         ("Bid trucks", ["1", ""]),
         ("Include VAT", ["N", "N"]),
         ("Submitted", ["Y", "N"]),
@@ -437,11 +437,10 @@ fn marks_or_answers_on_some_priced_rows_need_a_known_subject() {
 
 #[test]
 #[should_panic(expected = "known issue: an exclusion in unknown words is not recognized")]
-fn known_issue_exclusion_in_unknown_words_is_refused() {
-    assert_eq!(read_column("Notes", ["", "over the pass"]), Ok(2));
+fn known_issue_exclusion_of_a_lane_or_carrier_in_unknown_words_is_refused() {
     assert!(
-        read_note_rows("Wishful thinking").is_err()
-            && read_column("Notes", ["", "over my dead body"]).is_err(),
+        count_lanes("HEADER,Notes\nL1,x,y,900,5,1,over my dead body").is_err()
+            && count_carriers("id,key,Notes\nMC-1,KEY,over my dead body").is_err(),
         "known issue: an exclusion in unknown words is not recognized"
     );
 }
@@ -666,7 +665,7 @@ fn generic_word_or_undecided_answer_does_not_hide_a_selection() {
     }
     for (title, values) in [
         ("Live load OK", ["Y", "N"]),
-        ("Trucks", ["1", "0"]),
+        ("Stops", ["1", "0"]),
         ("Dock", ["1", ""]),
         ("Start", ["TBD", ""]),
     ] {

@@ -4,8 +4,8 @@ use std::fmt::{Debug, Display};
 use std::io::{Cursor, Write};
 
 use rust_xlsxwriter::{Workbook, Worksheet, XlsxError};
-use tally_protocol::{Lane, Manifest, Price, SigningKey};
-use tally_sheets::{Errors, LaneOptions, read_lanes, read_offers, read_roster_sheet};
+use tally_protocol::{Carrier, Lane, Manifest, Price, SigningKey};
+use tally_sheets::{DecimalSeparator, Errors, LaneOptions, Offer, read_lanes, read_roster_sheet};
 
 pub type TestResult<T = ()> = Result<T, Box<dyn std::error::Error>>;
 
@@ -24,6 +24,23 @@ pub fn create_manifest(lane_ids: &[&str]) -> Manifest {
         lanes: lane_ids.iter().map(create_lane).collect(),
         ..Manifest::default()
     }
+}
+
+pub fn create_carrier(id: &str) -> Carrier {
+    Carrier {
+        id: id.to_owned(),
+        public_key: SigningKey::from_seed(&[1; 32]).public_key(),
+    }
+}
+
+/// Returns the offers of carrier `MC-1`, without the warnings.
+pub fn read_offers(
+    manifest: &Manifest,
+    bytes: &[u8],
+    separator: Option<DecimalSeparator>,
+) -> Result<Vec<Offer>, Errors> {
+    let sheet = tally_sheets::read_offers(manifest, &create_carrier("MC-1"), bytes, separator)?;
+    Ok(sheet.offers)
 }
 
 /// Returns (lane index, step) pairs, or the errors as text.
@@ -80,6 +97,16 @@ pub fn count_bids(bytes: impl AsRef<[u8]>) -> Result<usize, Errors> {
         lane.currency = "USD".to_owned();
     }
     read_offers(&manifest, bytes.as_ref(), None).map(|offers| offers.len())
+}
+
+/// Returns the warnings of a valid price sheet for the lanes `CHI-DAL`, `ATL-MIA` and `DEN-SEA`.
+#[track_caller]
+pub fn list_warnings(text: &str) -> Vec<String> {
+    let manifest = create_manifest(&["CHI-DAL", "ATL-MIA", "DEN-SEA"]);
+    let sheet =
+        tally_sheets::read_offers(&manifest, &create_carrier("MC-1"), text.as_bytes(), None);
+    let warnings = sheet.expect(text).warnings;
+    warnings.iter().map(ToString::to_string).collect()
 }
 
 /// Returns the number of lanes in `template`, where `HEADER` stands for the required titles.

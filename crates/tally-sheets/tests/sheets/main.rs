@@ -1,5 +1,6 @@
 //! Sheets as people save them, and exports.
 
+mod bidders;
 mod currencies;
 mod displayed_values;
 mod exchange;
@@ -7,6 +8,8 @@ mod exclusions;
 mod fixture;
 mod limits;
 mod prices;
+mod quantities;
 mod structure;
 mod terms;
+mod unread;
 mod workbooks;

@@ -2,7 +2,7 @@
 
 use rust_xlsxwriter::{Formula, Workbook, XlsxError};
 use tally_protocol::Price;
-use tally_sheets::{Column, DecimalSeparator, Format, Table, read_offers, write_lane_sheet};
+use tally_sheets::{Column, DecimalSeparator, Format, Table, write_lane_sheet};
 
 use crate::fixture::*;
 
@@ -367,4 +367,14 @@ fn column_that_may_replace_the_price_is_ambiguous() {
         assert_eq!(read_title(title, "25"), Ok(2), "{title}");
     }
     assert_eq!(read_title("Adjusted miles", "2000"), Ok(2));
+}
+
+#[test]
+fn error_in_the_row_of_a_known_lane_names_that_lane() {
+    let text = "lane,price\nchi-dal,9\nATL-MIA,1900,50\nCHI-DAL,\nPDX-BOI,1700\nDEN-SEA,1800";
+    let errors = crate::fixture::count_bids(text).unwrap_err().0;
+    assert_eq!(
+        Vec::from_iter(errors.iter().map(|error| error.lane_id.as_deref())),
+        [Some("CHI-DAL"), Some("ATL-MIA"), Some("CHI-DAL"), None]
+    );
 }

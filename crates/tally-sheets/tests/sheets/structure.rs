@@ -88,7 +88,7 @@ fn ordinary_titles_and_footnotes_are_ignored() {
     for row in [
         "Rates for week 12, 2027",
         "Week,12,2027",
-        "MC number,123456",
+        "DOT number,123456",
         "Quote no,1850",
         "Round,12,Week,3,Lanes,40",
         "E-mail,dispatch@example.com",
@@ -231,7 +231,7 @@ fn decimal_comma_is_not_excused_as_a_trailing_delimiter() {
         .for_each(|lane| lane.min_price = Price(0));
     let read_prices = |price| {
         let text = format!("lane,price,trucks,contact\nA,{price},3,\nB,{price},1,");
-        tally_sheets::read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
+        read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
     };
     for price in ["2,45", "42,5 €", "0,125"] {
         assert_error_contains(read_prices(price), "extra field");
@@ -451,7 +451,7 @@ fn decimal_comma_before_a_further_note_is_refused() {
     manifest.lanes[0].min_price = Price(0);
     let read_price = |price| {
         let text = format!("lane,price,notes,owner\nA,{price},rush");
-        tally_sheets::read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
+        read_offers(&manifest, text.as_bytes(), None).map(|offers| offers.len())
     };
     for fields in ["2.45", "2.45,45", "2,45 ft"] {
         assert_eq!(read_price(fields), Ok(1), "{fields}");
@@ -536,7 +536,7 @@ fn number_after_a_price_is_refused_in_a_column_of_text_or_on_a_fine_grid() {
     let mut manifest = create_manifest(&["A"]);
     let lane = &mut manifest.lanes[0];
     (lane.min_price, lane.price_step) = ("1".parse().unwrap(), "0.01".parse().unwrap());
-    let result = tally_sheets::read_offers(&manifest, b"lane,price,trucks\nA,2,45", None);
+    let result = read_offers(&manifest, b"lane,price,trucks\nA,2,45", None);
     assert_error_contains(result, "cell C2");
 }
 
@@ -560,16 +560,6 @@ fn record_is_not_ignored_for_its_separator_or_a_missing_value() {
             "the values of a lane",
         );
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: an unquoted decimal comma is taken for a delimiter")]
-fn known_issue_decimal_comma_without_other_evidence_is_refused() {
-    assert!(
-        count_bids("lane,price,trucks\nCHI-DAL,1850,5\nATL-MIA,1900,2").is_err()
-            && count_bids("lane,price,trucks\nCHI-DAL,1850,50").is_err(),
-        "known issue: an unquoted decimal comma is taken for a delimiter"
-    );
 }
 
 #[test]
@@ -599,7 +589,7 @@ fn strong_evidence_of_cents_overrules_the_title_of_the_next_column() {
     }
     let read_row = |row| {
         let text = format!("lane,price,tolls\n{row}");
-        tally_sheets::read_offers(&manifest, text.as_bytes(), None)
+        read_offers(&manifest, text.as_bytes(), None)
     };
     assert_error_contains(read_row("A,2,15"), "cell C2");
     assert!(read_row("B,1850,15").is_ok());

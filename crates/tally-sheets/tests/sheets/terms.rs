@@ -1,7 +1,7 @@
 //! A price sheet must agree with the round on routes, details, grids and currency.
 
 use tally_protocol::Manifest;
-use tally_sheets::{Format, parse_offer, read_offers, write_lane_sheet};
+use tally_sheets::{Format, parse_offer, write_lane_sheet};
 
 use crate::fixture::*;
 

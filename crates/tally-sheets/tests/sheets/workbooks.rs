@@ -1,7 +1,6 @@
 //! Price sheets in which the stored value is not what a person sees.
 
 use rust_xlsxwriter::{Format, Formula};
-use tally_sheets::read_offers;
 
 use crate::fixture::*;
 

@@ -4,7 +4,7 @@ mod stray_prices;
 
 use tally_protocol::{LaneIndex, Manifest};
 
-use super::column::{check_repeated_header, is_other_header};
+use super::column::{check_repeated_header, has_price_title, is_other_header};
 use super::finder::LaneFinder;
 use super::{LANE, PRICE, has_price, is_decoy};
 use crate::exclusion::{DECOY_EXCLUSION, PRICE_EXCLUSION};
@@ -82,6 +82,11 @@ impl<'a> NoteReader<'a> {
             && self.finder.find_lane(row).is_err()
     }
 
+    /// Returns whether a note is neither a total, a repeated header nor the row of an unknown lane.
+    pub fn is_prose(&self, row: Row) -> bool {
+        !self.is_total(row) && !self.has_lane_shape(row) && !has_price_title(self.table, row)
+    }
+
     /// Returns the cells of a note that can state the currency of the prices. Among the values of
     /// other columns, only the one in the price column can.
     fn list_currency_cells(row: Row<'a>) -> Vec<&'a Cell> {
@@ -157,7 +162,7 @@ impl<'a> NoteReader<'a> {
     }
 
     /// Returns the lane of a `token` that cannot be a plain word or number.
-    fn find_in_prose(&self, token: &str) -> Option<LaneIndex> {
+    pub fn find_in_prose(&self, token: &str) -> Option<LaneIndex> {
         IdShapes::is_distinctive(token).then(|| self.finder.find_id(token))?
     }
 }
