@@ -1,5 +1,11 @@
-//! Closes a set without leaving out an item that an honest node admitted in time. This module owns
-//! every rule of replication.md, section 5, for bids and for claims.
+//! A shard's part of the close (replication.md, section 5): no item that an honest node admitted in time
+//! is left out. It serves bids and claims.
+//!
+//! | Module | What it decides |
+//! |---|---|
+//! | `deadline` | Until when items are admitted, and batches are timely |
+//! | `outage` | Whether the shard had an outage. The coordinator then holds the round. |
+//! | `drain` | When every timely batch is ordered, so that this node can seal |
 //!
 //! ```text
 //!      deadline    + grace     all is ordered,   quorum's clocks,     frozen batches
@@ -10,7 +16,10 @@
 //! The ledger closes the set at the 14th seal, so any 8 nodes can keep it open until their batches
 //! are in. Other parts learn what is admitted and what is timely from a [`CloseView`].
 
+mod deadline;
+mod drain;
 mod drain_clock;
+mod meter;
 mod opening;
 mod outage;
 mod state;
@@ -21,23 +30,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tally_protocol::encoding::decode_versioned;
-use tally_protocol::{ItemKind, NodeSet, RecordBody, Timestamp, VerifiedRound};
+use tally_protocol::{ItemKind, NodeId, Timestamp, VerifiedRound};
 
-use self::drain_clock::DrainClock;
+use self::deadline::{Schedule, create_collecting_view, find_deadline, find_reported_expiry};
+use self::drain::Drain;
+use self::meter::UptimeMeter;
 use self::opening::Opening;
 use self::outage::OutageMonitor;
-use self::state::{Observation, State};
-use self::timing::CloseTiming;
 use self::uptime::Uptime;
 use crate::clock::{get_interval, subtract_duration};
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::log::Log;
-use crate::mempool::Relay;
 use crate::seam::{CloseReport, ControlReport, FinalDeadline, Outage, Stage};
 use crate::shard::ShardLedger;
-use crate::timer::Timer;
-use crate::{BatchId, Deadline, DowntimeReport, UptimeReport};
+use crate::{Deadline, DowntimeReport, UptimeReport};
 
 /// An extension makes up for an earlier outage if at least this much of it is left when it is adopted.
 const MIN_EXTENSION_PERIOD: Duration = Duration::from_secs(5);
@@ -51,28 +58,11 @@ pub(crate) struct Environment<'a> {
 
 /// The set that the ledger has open.
 struct OpenSet {
-    timing: CloseTiming,
-    state: State,
-    monitor: OutageMonitor,
-    drain_clock: DrainClock,
-    has_quorum: bool,
-    /// Whether the node awaits a batch without a quorum that answers its requests, which stops `drain_clock`.
-    is_drain_suspended: bool,
-    /// See [`Observation::connected_since`].
-    connected_since: Option<Duration>,
-    /// The peers that have been live since before the expiry, and so have heard what was announced.
-    steady_peers: NodeSet,
-    /// The peers that have been live since a grace period before the deadline, if only for a moment.
-    /// Their clients had no time to use another node, so the drain waits for them to return.
-    recent_peers: NodeSet,
-    /// Whether an outage has held this set.
-    was_held: bool,
-    /// The batches that must be ordered before this node's seal.
-    frozen_batches: Vec<BatchId>,
-    /// Whether they are listed again once they are ordered. Without a limit, malicious nodes could
-    /// keep the set open by releasing announced batches one at a time.
-    may_list_again: bool,
-    relay: Relay,
+    schedule: Schedule,
+    meter: UptimeMeter,
+    /// Present for bids.
+    monitor: Option<OutageMonitor>,
+    drain: Drain,
 }
 
 #[derive(Default)]
@@ -101,8 +91,8 @@ impl Close {
 
     pub fn get_view(&self, context: &Context) -> CloseView {
         match (&self.set, self.reported_expiry) {
-            (Some(set), _) => set.get_view(context),
-            (None, Some(expiry)) => create_view(context, ItemKind::Bid, expiry),
+            (Some(set), _) => set.drain.get_view(context, &set.schedule),
+            (None, Some(expiry)) => create_collecting_view(context, ItemKind::Bid, expiry),
             (None, None) => CloseView::default(),
         }
     }
@@ -111,21 +101,23 @@ impl Close {
     pub fn get_past_view(&self, context: &Context, age: Duration) -> CloseView {
         let time = subtract_duration(context.get_time(), age);
         CloseView {
-            admission: self.set.as_ref().and_then(|set| set.get_admission(time)),
+            admission: self
+                .set
+                .as_ref()
+                .and_then(|set| set.schedule.get_admission(time)),
             ..self.get_view(context)
         }
     }
 
-    pub fn deadline(&self) -> Option<Deadline> {
-        self.set.as_ref().map(OpenSet::deadline)
-    }
-
     pub fn get_close_report(&self) -> Option<CloseReport> {
         self.set.as_ref().map(|set| CloseReport {
-            deadline: set.deadline(),
-            admission_end: set.monitor.effective_deadline(),
-            outage: set.monitor.outage(),
-            quorum_uptime: set.monitor.uptime.quorum_uptime(),
+            deadline: set.schedule.deadline,
+            admission_end: set.schedule.admission_end,
+            outage: set
+                .monitor
+                .as_ref()
+                .map_or(Outage::RuledOut, OutageMonitor::outage),
+            quorum_uptime: set.meter.uptime.quorum_uptime(),
         })
     }
 
@@ -136,24 +128,22 @@ impl Close {
     }
 
     pub fn get_uptime_report(&self) -> Option<UptimeReport> {
-        self.set.as_ref().map(|set| set.monitor.uptime.get_report())
+        self.set.as_ref().map(|set| set.meter.uptime.get_report())
     }
 
-    pub fn add_downtime_report(
-        &mut self,
-        context: &Context,
-        peer: tally_protocol::NodeId,
-        report: DowntimeReport,
-    ) {
-        if let Some(set) = &mut self.set {
-            set.monitor.add_downtime_report(context, peer, report);
+    pub fn add_downtime_report(&mut self, context: &Context, peer: NodeId, report: DowntimeReport) {
+        if let Some(set) = &mut self.set
+            && let Some(monitor) = &mut set.monitor
+        {
+            monitor.add_downtime_report(context, &mut set.meter.uptime, peer, report);
         }
     }
 
     /// Opens the set of the current deadline, unless it is open.
     pub fn update_set(&mut self, environment: &Environment) {
-        let deadline = self.find_deadline(environment);
-        if self.deadline() != deadline {
+        let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
+        let deadline = find_deadline(environment, stored);
+        if self.set.as_ref().map(|set| set.schedule.deadline) != deadline {
             self.set = deadline
                 .map(|deadline| self.open_set(environment.control.round.as_deref(), deadline));
         }
@@ -168,56 +158,43 @@ impl Close {
     ) {
         let Environment { ledger, log, .. } = environment;
         self.update_set(environment);
-        let (peers, committee) = (&log.peers, context.committee());
-        // A node that still verifies the dealings can admit no bid, but can store its peers' batches.
-        let is_preparing = ledger.stage() == Stage::Preparing;
-        self.reported_expiry = ledger
-            .manifest()
-            .filter(|_| is_preparing)
-            .and_then(|manifest| {
-                let deadline = peers.find_reported_deadline(committee.weak_quorum())?;
-                (deadline.kind == ItemKind::Bid).then(|| deadline.time + manifest.grace())
-            });
-        let (has_quorum, is_synchronized) = (
-            log.connectivity.has_quorum,
-            log.connectivity.is_synchronized,
-        );
-        if is_synchronized {
+        self.reported_expiry = find_reported_expiry(context, environment);
+        if log.connectivity.is_synchronized {
             self.synchronized_at = context.get_time();
             if ledger.manifest().is_none() {
                 self.opening = Opening::new(self.synchronized_at);
             }
         }
-
         let Some(set) = &mut self.set else {
-            self.opening.update_allowance(context, has_quorum);
-            if let Some(time) = ledger.close_time()
-                && is_preparing
-                && self.stored_uptimes.is_empty()
-            {
-                let kind = ItemKind::Bid;
-                let start = self.get_measurement_start(time);
-                (self.opening).write_start(context, Deadline { kind, time }, start);
-            }
-            return;
+            return self.measure_opening(context, environment);
         };
-        let silent_peers = context.peers().difference(peers.live());
-        let is_connected = has_quorum && silent_peers.len() < committee.weak_quorum();
-        let is_serving = is_serving && set.get_view(context).is_clock_confirmed;
-        let elapsed = (set.monitor).update(context, environment, is_serving, set.state.is_sealed());
-        set.has_quorum = has_quorum;
-        let elapsed = if set.is_drain_suspended {
-            Duration::ZERO
+        if let Some(monitor) = &mut set.monitor {
+            let is_serving = is_serving && set.schedule.get_view(context).is_clock_confirmed;
+            let has_sealed = set.drain.has_sealed();
+            monitor.update_outage(context, environment, &mut set.meter, is_serving, has_sealed);
+            set.drain.was_held |= monitor.outage() == Outage::Confirmed && !ledger.is_released();
         } else {
-            elapsed
-        };
-        (set.drain_clock).advance_time(context, &log.mempool, elapsed);
-        set.connected_since =
-            is_connected.then(|| set.connected_since.unwrap_or(set.drain_clock.now));
-        if is_synchronized && set.deadline().kind == ItemKind::Claim {
-            self.claim_deadline = Some(set.monitor.effective_deadline());
+            set.schedule
+                .update_claim_period(context, log, &mut set.meter);
+            if log.connectivity.is_synchronized {
+                self.claim_deadline = Some(set.schedule.admission_end);
+            }
         }
-        set.was_held |= set.monitor.outage() == Outage::Confirmed && !ledger.is_released();
+        set.drain
+            .advance_time(context, log, set.meter.get_running_time(context));
+    }
+
+    fn measure_opening(&mut self, context: &mut Context, environment: &Environment) {
+        let Environment { ledger, log, .. } = environment;
+        self.opening
+            .update_allowance(context, log.connectivity.has_quorum);
+        if let Some(time) = ledger.close_time()
+            && ledger.stage() == Stage::Preparing
+            && self.stored_uptimes.is_empty()
+        {
+            let (kind, start) = (ItemKind::Bid, self.get_measurement_start(time));
+            (self.opening).write_start(context, Deadline { kind, time }, start);
+        }
     }
 
     /// Votes on an outage, drains the open set, and seals it if its deadline is `final_deadline`.
@@ -228,39 +205,13 @@ impl Close {
         final_deadline: Option<FinalDeadline>,
     ) {
         if let Some(set) = &mut self.set {
-            set.monitor.publish_vote(context);
-            let is_final = final_deadline == Some(FinalDeadline(set.deadline()));
-            set.apply_transitions(context, environment, is_final);
+            let deadline = set.schedule.deadline;
+            if let Some(monitor) = &mut set.monitor {
+                monitor.publish_vote(context, deadline.time);
+            }
+            let is_final = final_deadline == Some(FinalDeadline(deadline));
+            (set.drain).apply_transitions(context, environment, &set.schedule, is_final);
         }
-    }
-
-    /// Returns the ledger's deadline or, while the ledger is on its way there, the latest one that an
-    /// earlier run stored, a weak quorum reports or the log has further on. So a restarted node
-    /// admits items without waiting for its log to be replayed.
-    fn find_deadline(&self, environment: &Environment) -> Option<Deadline> {
-        let Environment {
-            ledger,
-            control,
-            log,
-        } = environment;
-        let stored = self.stored_uptimes.last().map(|uptime| uptime.deadline);
-        // A crash can keep the round and lose its first deadline. Extensions only move that later.
-        let earlier = control
-            .round
-            .as_ref()
-            .filter(|_| !log.is_ready())
-            .map(|round| {
-                let weak_quorum = round.committee().weak_quorum();
-                let reported = log.peers.find_reported_deadline(weak_quorum);
-                let kind = ItemKind::Bid;
-                let extended = (control.ordered_close_time).map(|time| Deadline { kind, time });
-                stored.max(reported).max(extended).unwrap_or(Deadline {
-                    kind,
-                    time: round.manifest().close_time,
-                })
-            });
-        let is_usable = |earlier: &Deadline| !ledger.is_closed(earlier.kind);
-        ledger.deadline().max(earlier.filter(is_usable))
     }
 
     /// Returns from when the time without a set for `deadline` is downtime.
@@ -277,7 +228,7 @@ impl Close {
         let had_outage = self
             .set
             .as_ref()
-            .is_some_and(|set| set.monitor.uptime.has_outage());
+            .is_some_and(|set| set.meter.uptime.has_outage());
         if had_outage && get_interval(self.synchronized_at, deadline.time) < MIN_EXTENSION_PERIOD {
             uptime.mark_outage();
         }
@@ -290,183 +241,19 @@ impl Close {
             ItemKind::Bid => manifest.outage_hold_ms,
             ItemKind::Claim => manifest.claim_period_ms,
         });
+        let grace = manifest.map_or(Duration::ZERO, |manifest| manifest.grace());
         OpenSet {
-            timing: CloseTiming::new(manifest.map_or(Duration::ZERO, |manifest| manifest.grace())),
-            state: State::Open,
-            monitor: OutageMonitor::new(
+            schedule: Schedule {
+                deadline,
+                admission_end: deadline.time,
+                grace,
+            },
+            meter: UptimeMeter::new(
                 stored.copied().unwrap_or(uptime),
                 Duration::from_millis(period_ms),
             ),
-            drain_clock: DrainClock::default(),
-            has_quorum: false,
-            is_drain_suspended: false,
-            connected_since: None,
-            steady_peers: NodeSet::default(),
-            recent_peers: NodeSet::default(),
-            was_held: false,
-            frozen_batches: Vec::new(),
-            may_list_again: false,
-            relay: Relay::default(),
-        }
-    }
-}
-
-/// Returns the view of a set of `kind` that admits no items, and collects batches until `expiry`.
-fn create_view(context: &Context, kind: ItemKind, expiry: Timestamp) -> CloseView {
-    let (now, time) = (context.now.monotonic, context.get_time());
-    CloseView {
-        kind: Some(kind),
-        expiry: (now.saturating_add(get_interval(time, expiry)))
-            .saturating_sub(get_interval(expiry, time)),
-        now,
-        ..CloseView::default()
-    }
-}
-
-impl OpenSet {
-    fn deadline(&self) -> Deadline {
-        self.monitor.uptime.deadline
-    }
-
-    fn get_admission(&self, time: Timestamp) -> Option<(ItemKind, Duration)> {
-        let deadline = self.monitor.effective_deadline();
-        (time < deadline).then(|| (self.deadline().kind, get_interval(time, deadline)))
-    }
-
-    fn get_view(&self, context: &Context) -> CloseView {
-        let expiry = self.monitor.effective_deadline() + self.timing.grace;
-        // A hold delays the seal. It gives an origin no more time to deliver what it has announced.
-        let is_cut_off = self.was_held
-            && matches!(
-                self.state,
-                State::Drained | State::Frozen | State::Sealed { .. }
-            );
-        let time = context.get_time();
-        // A clock that is slow by more than `grace` is of no harm until the true deadline.
-        let deadline = self.monitor.effective_deadline();
-        let limit = deadline.max(time + self.timing.grace);
-        let ceiling = context.clock.get_ceiling(context.committee(), context.now);
-        CloseView {
-            admission: self.get_admission(time),
-            is_clock_confirmed: ceiling.is_some_and(|ceiling| ceiling <= limit),
-            may_be_past_deadline: time < deadline && ceiling > Some(deadline),
-            is_cut_off,
-            ..create_view(context, self.deadline().kind, expiry)
-        }
-    }
-
-    fn observe(&self, context: &Context, environment: &Environment, is_final: bool) -> Observation {
-        let clock = &self.drain_clock;
-        // The search takes time in proportion to the backlog, so it waits until it can matter.
-        let is_quiet = clock.now >= clock.last_timely_sync.reading + self.timing.quiet_period;
-        Observation {
-            now: clock.now,
-            deadline: self.monitor.effective_deadline(),
-            time: context.get_time(),
-            quorum_time: context.get_quorum_time(),
-            is_current: environment.log.is_current(),
-            last_timely_sync: clock.last_timely_sync.reading,
-            last_certification: clock.last_certification.reading,
-            last_quorum_delivery: Some(clock.last_quorum_delivery.reading),
-            connected_since: self.connected_since,
-            may_have_unordered_batch: environment.log.mempool.has_unordered(self.deadline().kind),
-            is_awaiting_batch: matches!(self.state, State::Draining { .. })
-                && (is_quiet || !self.has_quorum)
-                && (environment.log.mempool).is_awaiting_batch(
-                    context,
-                    &self.get_view(context),
-                    self.recent_peers,
-                    self.steady_peers,
-                ),
-            was_held: environment.ledger.outage() == Outage::Confirmed,
-            is_released: is_final,
-            are_frozen_batches_ordered: self.frozen_batches.is_empty(),
-        }
-    }
-
-    /// Takes every transition that applies, and arms the timer of the next one.
-    fn apply_transitions(
-        &mut self,
-        context: &mut Context,
-        environment: &Environment,
-        is_final: bool,
-    ) {
-        let Environment { ledger, log, .. } = environment;
-        let Log { mempool, peers, .. } = log;
-        let Deadline {
-            kind,
-            time: deadline,
-        } = self.deadline();
-        self.steady_peers = match self.state {
-            State::Grace => peers.live(),
-            _ => self.steady_peers.intersection(peers.live()),
-        };
-        let is_early = context.get_time() + self.timing.grace < self.monitor.effective_deadline();
-        self.recent_peers = match is_early {
-            true => peers.live(),
-            // Without a quorum, the clients of a silent peer may have found no better node.
-            false if !self.has_quorum && log.is_ready() => context.peers(),
-            false => self.recent_peers.union(peers.live()),
-        };
-        let observation = loop {
-            // A batch that the disk has lost may have had no other copy.
-            while self
-                .frozen_batches
-                .pop_if(|id| mempool.availability.is_settled(id) || !mempool.contains(id))
-                .is_some()
-            {}
-            // Further batches may have got their weak certificates meanwhile.
-            if self.frozen_batches.is_empty() && std::mem::take(&mut self.may_list_again) {
-                self.frozen_batches = mempool.find_weakly_certified(context, kind);
-            }
-            let observation = self.observe(context, environment, is_final);
-            let state = self.state.get_next(&self.timing, &observation);
-            if std::mem::replace(&mut self.state, state) == state {
-                break observation;
-            }
-            tracing::debug!(node = %context.node, ?kind, ?state, "the close has advanced");
-            match (state, observation.quorum_time) {
-                (State::Frozen, _) => {
-                    self.frozen_batches = mempool.find_weakly_certified(context, kind);
-                    self.may_list_again = true;
-                }
-                (State::Sealed { .. }, Some(time)) if !ledger.has_seal_of(context.node) => {
-                    context.publish_record(RecordBody::DatedSeal {
-                        kind,
-                        deadline,
-                        time,
-                    });
-                }
-                _ => {}
-            }
-        };
-        self.is_drain_suspended = observation.is_awaiting_batch
-            && (!self.has_quorum || mempool.is_fetching_blocked(context, &self.get_view(context)));
-        // Heartbeats and blocks cause the polls that the other transitions need.
-        let get_delay = |time| get_interval(observation.time, time);
-        match self.state {
-            State::Open => {
-                _ = context.schedule(Timer::CloseDeadline, get_delay(observation.deadline))
-            }
-            State::Grace => {
-                _ = context.schedule(
-                    Timer::GraceEnd,
-                    get_delay(observation.deadline + self.timing.grace),
-                )
-            }
-            State::Frozen => (self.relay).relay_acknowledgements(
-                context,
-                &mempool.availability,
-                peers.live(),
-                &self.frozen_batches,
-            ),
-            state => {
-                if let Some(end) = state.get_drain_end(&self.timing, &observation)
-                    && !self.is_drain_suspended
-                {
-                    context.schedule(Timer::Drain, end.saturating_sub(observation.now));
-                }
-            }
+            monitor: (deadline.kind == ItemKind::Bid).then(OutageMonitor::default),
+            drain: Drain::new(grace),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! The state machine of one deadline, as a pure function (replication.md, section 5.2).
+//! The state machine of one deadline, as a pure function (replication.md, section 5.3).
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub(super) enum State {
     Sealed { is_after_hold: bool },
 }
 
-/// What a transition depends on. Durations are readings of the [`DrainClock`](super::DrainClock).
+/// What a transition depends on. Durations are readings of the [`DrainClock`](super::drain_clock::DrainClock).
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Observation {
     pub now: Duration,

@@ -367,7 +367,7 @@ fn receive_heartbeat(node: &mut Harness, peer: u8, is_fresh: bool, is_receiver_l
 
 fn get_uptime(node: &Harness) -> Uptime {
     let set = node.replica.shard.close().set.as_ref();
-    set.expect("bidding is open").monitor.uptime
+    set.expect("bidding is open").meter.uptime
 }
 
 #[test]
@@ -422,7 +422,7 @@ fn node_that_declines_bids_for_an_unconfirmed_clock_has_an_outage() {
             .set
             .as_mut()
             .unwrap()
-            .monitor
+            .meter
             .uptime = uptime;
         for _ in 0..50 {
             advance_clocks(&mut node, 100);
@@ -458,8 +458,8 @@ fn claim_deadline_that_has_passed_stays_after_a_restart() {
             ..DEADLINE
         });
         node.poll();
-        node.replica.shard.close_mut().set.as_mut().unwrap().monitor =
-            super::OutageMonitor::new(uptime, period);
+        node.replica.shard.close_mut().set.as_mut().unwrap().meter =
+            super::UptimeMeter::new(uptime, period);
         (2..=14).for_each(|peer| receive_heartbeat(node, peer, true, true));
         advance_clocks(node, 200);
         node.poll();
@@ -469,8 +469,8 @@ fn claim_deadline_that_has_passed_stays_after_a_restart() {
             .set
             .as_ref()
             .unwrap()
-            .monitor
-            .effective_deadline()
+            .schedule
+            .admission_end
     };
     let mut node = start_ready_node(0);
     advance_clocks(&mut node, 5_000);

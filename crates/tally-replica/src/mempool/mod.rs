@@ -14,6 +14,7 @@
 //! | Module | What it knows or decides |
 //! |---|---|
 //! | `store` | Which batches are on this node's disk |
+//! | `storing` | Whether a peer's batch is stored |
 //! | `push` | Which peers get a new batch of this node at once |
 //! | `acknowledger` | When this node's acknowledgements are sent and repeated |
 //! | `availability`, `certificate` | Who has acknowledged a batch, and whether it can be ordered |
@@ -39,6 +40,7 @@ mod queue_detector;
 mod quota;
 mod relay;
 mod store;
+mod storing;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -61,6 +63,7 @@ use self::push::Pusher;
 use self::quota::{Account, Owner, Quotas, has_carrier_signature};
 pub(crate) use self::relay::Relay;
 use self::store::Store;
+use self::storing::{StoreReason, StoreRule};
 use crate::clock::find_nth_highest;
 use crate::close_view::CloseView;
 use crate::context::Context;
@@ -143,10 +146,6 @@ impl Mempool {
             self.quotas.release(&id);
         }
         self.acknowledger.close(kind);
-    }
-
-    fn is_required_or_certified(&self, context: &Context, id: &BatchId) -> bool {
-        self.required.contains(id) || self.availability.has_weak_certificate(context, id)
     }
 
     /// When this node last synced an unordered batch of submissions that was in time.
@@ -287,31 +286,26 @@ impl Mempool {
         }
         let is_relayed = self.fetcher.handle_arrival(context, peers, sender, &batch);
         let account = Account::select(&batch, sender, is_relayed);
-        let limits = context.limits();
         if self.store.contains(&id) {
             return;
         }
-        let is_timely = self.availability.is_timely(view, &id);
         let owner = Owner::select(&batch);
-        let is_within_quotas = || {
-            self.quotas.has_capacity(limits, view, account)
-                && self.quotas.has_owner_capacity(context, &id, owner)
-                && has_carrier_signature(context, &batch)
-        };
         let is_admissible = has_write_capacity
-            && (self.is_required_or_certified(context, &id)
-                || self.availability.is_ordered(&id)
-                || is_timely && is_within_quotas());
-        if is_timely && !is_admissible {
+            && match self
+                .store_rule()
+                .find_reason(context, view, &id, Some(owner), Some(account))
+            {
+                Some(StoreReason::Timely) => has_carrier_signature(context, &batch),
+                reason => reason.is_some(),
+            };
+        if !is_admissible && self.availability.is_timely(view, &id) {
             self.dropped_kind = id.kind.or(self.dropped_kind);
         }
-        // An honest node has then checked the origin. Its signature is outside the id, so a disk can
+        // An honest holder has checked the origin. Its signature is outside the id, so a disk can
         // damage it unnoticed, and this may be the last copy.
-        let is_origin_checked = id.kind.is_some()
-            && (self.availability.is_ordered(&id)
-                || self.availability.has_weak_certificate(context, &id));
         if is_admissible
-            && (is_origin_checked || batch.is_authentic(context.committee(), context.round))
+            && (self.has_honest_holder(context, &id)
+                || batch.is_authentic(context.committee(), context.round))
         {
             self.store_batch(context, account, batch);
         } else {
@@ -335,7 +329,9 @@ impl Mempool {
 
     fn store_batch(&mut self, context: &mut Context, account: Account, batch: Arc<Batch>) {
         let id = batch.id();
-        if !self.availability.is_settled(&id) && !self.is_required_or_certified(context, &id) {
+        if !self.availability.is_settled(&id)
+            && !self.store_rule().is_required_or_certified(context, &id)
+        {
             self.quotas.charge_batch(account, &batch);
             self.availability.insert(id);
         }
@@ -356,10 +352,7 @@ impl Mempool {
             }
         }
         // Certified batches can fill the link while a timely one waits behind them.
-        if id.kind.is_some()
-            && (self.availability.is_ordered(&id)
-                || self.availability.has_weak_certificate(context, &id))
-        {
+        if self.has_honest_holder(context, &id) {
             self.last_certification = context.now.monotonic;
         }
         if !self.availability.is_settled(&id) {
@@ -431,7 +424,7 @@ impl Mempool {
         id: &BatchId,
     ) {
         if !self.store.contains(id)
-            && !self.is_required_or_certified(context, id)
+            && !self.store_rule().is_required_or_certified(context, id)
             && self.availability.forget_acknowledgement(view, node, id)
         {
             self.quotas.release(id);
@@ -655,6 +648,11 @@ impl Mempool {
         if !self.has_disk_capacity(context) {
             return;
         }
+        let rule = StoreRule {
+            availability: &self.availability,
+            required: &self.required,
+            quotas: &self.quotas,
+        };
         let would_store = |context: &Context, id: &BatchId, peer, is_offered: bool| {
             let owner = self.availability.get_owner(id);
             let account = match id.kind {
@@ -664,13 +662,8 @@ impl Mempool {
                     _ => None,
                 },
             };
-            self.required.contains(id)
-                || self.availability.has_weak_certificate(context, id)
-                || self.availability.is_timely(view, id)
-                    && owner.is_none_or(|owner| self.quotas.has_owner_capacity(context, id, owner))
-                    && account.is_none_or(|account| {
-                        self.quotas.has_capacity(context.limits(), view, account)
-                    })
+            let reason = rule.find_reason(context, view, id, owner, account);
+            matches!(reason, Some(StoreReason::Needed | StoreReason::Timely))
         };
         let environment = fetch::Environment {
             peers,
