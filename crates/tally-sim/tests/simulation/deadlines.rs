@@ -3,6 +3,7 @@
 use tally_sim::Milestone::{Close, Open, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Scenario, select_nodes};
 
+use crate::parallel::run_cases;
 use crate::{end_at, run_scenario, run_to_result};
 
 /// From seed 1037990. Node 6 returns between the first close and the extended one, with a backup from
@@ -85,15 +86,8 @@ fn restored_nodes_find_an_extension_in_the_log_of_one_peer() {
     for seed in 0..8 {
         run_scenario(&create_scenario(seed, Damage::Intact));
     }
-    const THREAD_COUNT: usize = 8;
-    std::thread::scope(|scope| {
-        for first_seed in 0..THREAD_COUNT as u64 {
-            scope.spawn(move || {
-                for seed in (first_seed..1_024).step_by(THREAD_COUNT) {
-                    let backup = Damage::Backup(Close.offset_by(-5_000));
-                    run_scenario(&create_scenario(seed, backup));
-                }
-            });
-        }
+    run_cases(0..1_024, |seed| {
+        let backup = Damage::Backup(Close.offset_by(-5_000));
+        run_scenario(&create_scenario(seed, backup));
     });
 }

@@ -14,6 +14,7 @@ mod known_issues;
 mod malicious;
 mod outages;
 mod overload;
+mod parallel;
 mod quorum;
 mod rare_schedules;
 mod regressions;

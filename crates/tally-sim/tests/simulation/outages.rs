@@ -3,6 +3,7 @@
 use tally_sim::Milestone::{Checkpoint, Close, ExtendedClose, Result, Seal, Shares};
 use tally_sim::{Damage, Fault, FaultEnd, Milestone, Report, Scenario, select_nodes};
 
+use crate::parallel::run_cases;
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_end, run_to_result};
 
 const HOLD_MS: u64 = 30_000;
@@ -145,7 +146,7 @@ fn report_that_races_the_hold_leaves_a_whole_hold_or_none() {
         let report = run_to_result(&create_round_with_late_report(restart_ms));
         get_interval_ms(&report, Close, Shares) > HOLD_MS
     };
-    let outcomes: Vec<_> = (7_600..9_600).step_by(200).map(is_held).collect();
+    let outcomes = run_cases((7_600..9_600).step_by(200), is_held);
     assert!(
         outcomes.contains(&true) && outcomes.contains(&false),
         "{outcomes:?}"

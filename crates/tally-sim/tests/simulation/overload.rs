@@ -6,6 +6,7 @@ use tally_protocol::{NodeId, Reason, RoundStatus};
 use tally_sim::Milestone::{Checkpoint, Close, Open};
 use tally_sim::{Fault, FaultEnd, Milestone, Report, RoundPlan, Scenario, select_nodes};
 
+use crate::parallel::run_cases;
 use crate::{end_at, get_interval_ms, run_to_end, run_to_result};
 
 /// A link with this buffer is one FIFO queue: no upload or acknowledgement overtakes a batch.
@@ -179,9 +180,7 @@ fn batch_that_leaves_after_the_expiry_keeps_the_set_open_during_a_split() {
 #[test]
 fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
     let (mut bid_count, mut delayed_round_count) = (0, 0);
-    for seed in 0..50 {
-        let scenario = create_split_at_expiry(seed);
-        let report = run_to_result(&scenario);
+    for report in run_cases(0..50, |seed| run_to_result(&create_split_at_expiry(seed))) {
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
         bid_count += report.admitted_bid_count;
         delayed_round_count += usize::from(get_drain_time(&report) > Duration::from_secs(1));
@@ -196,8 +195,8 @@ fn entry_node_waits_for_the_acknowledgements_of_a_delayed_batch() {
 /// later ones. That ends before the proviso of P7 starts, so the peers must be able to fetch it.
 #[test]
 fn delayed_batch_that_a_partition_dropped_is_fetched() {
-    let (mut bid_count, mut delayed_round_count) = (0, 0);
-    for (seed, grace_ms) in (0..60).flat_map(|seed| [(seed, 1_000), (seed, 2_000)]) {
+    let cases = (0..60).flat_map(|seed| [(seed, 1_000), (seed, 2_000)]);
+    let reports = run_cases(cases, |(seed, grace_ms)| {
         let mut scenario = Scenario::new(seed, 4, 3);
         scenario.grace_ms = grace_ms;
         scenario.rounds[0] = RoundPlan {
@@ -212,7 +211,10 @@ fn delayed_batch_that_a_partition_dropped_is_fetched() {
             FaultEnd::After(7_990 - u64::from(grace_ms)),
             Fault::BulkPartition(select_nodes(1..=1)),
         );
-        let report = run_to_result(&scenario);
+        run_to_result(&scenario)
+    });
+    let (mut bid_count, mut delayed_round_count) = (0, 0);
+    for report in reports {
         assert_eq!(report.guaranteed_bid_count, report.admitted_bid_count);
         bid_count += report.admitted_bid_count;
         delayed_round_count += usize::from(report.max_replication_delay > Duration::from_secs(2));
@@ -484,8 +486,6 @@ fn set_closes_after_a_split_on_slow_links() {
             Fault::Partition(select_nodes([1, 3, 4])),
         )
     };
-    for seed in 0..16 {
-        run_to_result(&create_scenario(seed, 60_000));
-    }
+    run_cases(0..16, |seed| run_to_result(&create_scenario(seed, 60_000)));
     run_to_result(&create_scenario(0, 200_000));
 }

@@ -2,17 +2,13 @@
 
 use tally_sim::run_seed;
 
-fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
-    let failures: Vec<_> = seeds
-        .into_iter()
-        .filter_map(|seed| run_seed(seed).err())
-        .collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
-}
+use crate::parallel::run_cases;
 
 #[test]
 fn first_seeds_keep_every_promise() {
-    run_seeds(0..60);
+    let results = run_cases(0..60, run_seed);
+    let failures: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 #[test]

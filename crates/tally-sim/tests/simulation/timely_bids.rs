@@ -6,6 +6,7 @@ use tally_replica::Directory;
 use tally_sim::Milestone::{Checkpoint, Close, Open, Result, Shares};
 use tally_sim::{Fault, FaultEnd, Promise, RoundPlan, Scenario, select_nodes};
 
+use crate::parallel::run_cases;
 use crate::{create_full_committee, end_at, get_interval_ms, run_to_result};
 
 /// Gives `scenario` 150 carriers without faults of their own. Over half bid in the last `burst_period_ms`.
@@ -247,7 +248,7 @@ fn announced_batches_of_a_stalled_disk_are_counted() {
         report.admitted_bid_count - report.counted_bid_count
     };
     assert_eq!(count_lost_bids(0, 0), 0);
-    assert!((0..32).all(|seed| count_lost_bids(seed, 80_000) == 0));
+    run_cases(0..32, |seed| assert_eq!(count_lost_bids(seed, 80_000), 0));
 }
 
 /// All nodes are isolated for 7 s, and then only the first three.
