@@ -21,6 +21,8 @@ mod page;
 mod random;
 mod round;
 mod sheets;
+#[cfg(all(target_os = "linux", target_env = "gnu", target_feature = "crt-static"))]
+mod static_resolver;
 #[cfg(feature = "testnet")]
 mod testnet;
 mod time;
@@ -114,6 +116,8 @@ fn use_fractional_cpu_quota() {
 }
 
 fn main() -> ExitCode {
+    #[cfg(all(target_os = "linux", target_env = "gnu", target_feature = "crt-static"))]
+    static_resolver::select_built_in_sources();
     use_fractional_cpu_quota();
     let matches = Cli::command().try_get_matches().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {

@@ -16,18 +16,22 @@ use crate::files::{CommitteeArgument, read_file, write_file};
 use crate::output::Output;
 
 const MAX_TEMPLATE_SIZE: u64 = 64 << 20;
+/// The template of a release build, or an empty string. See `build.rs`.
+const EMBEDDED_TEMPLATE: &str = include_str!(concat!(env!("OUT_DIR"), "/template.html"));
 
 /// Write the browser page for a committee, and print its SHA-256.
 ///
 /// The page is one file, with which carriers bid and anyone follows a round. The same template and
 /// committee always give the same bytes, so each firm can confirm the published hash.
 #[derive(clap::Args)]
-#[command(after_help = "Example:
+#[command(after_help = "Examples:
+  tally page --committee committee.toml --output tally.html
   tally page --template web/dist/template.html --committee committee.toml --output tally.html")]
 pub struct Arguments {
-    /// The page without a committee, which `npm run build` in web/ writes.
-    #[arg(long, value_name = "FILE")]
-    template: PathBuf,
+    /// The page without a committee, which `npm run build` in web/ writes. A release binary
+    /// contains it, and other builds require this option.
+    #[arg(long, value_name = "FILE", required = EMBEDDED_TEMPLATE.is_empty())]
+    template: Option<PathBuf>,
     #[command(flatten)]
     committee: CommitteeArgument,
     /// The HTML file to write.
@@ -46,9 +50,12 @@ struct Report {
 /// Runs the command.
 pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
     let committee = arguments.committee.load()?;
-    let template = read_file(&arguments.template, MAX_TEMPLATE_SIZE)
-        .and_then(|bytes| Ok(String::from_utf8(bytes)?))
-        .with_context(|| format!("cannot read --template {}", arguments.template.display()))?;
+    let template = match &arguments.template {
+        Some(path) => read_file(path, MAX_TEMPLATE_SIZE)
+            .and_then(|bytes| Ok(String::from_utf8(bytes)?))
+            .with_context(|| format!("cannot read --template {}", path.display()))?,
+        None => EMBEDDED_TEMPLATE.to_owned(),
+    };
     let page = pin_committee(&template, &committee)?;
     write_file(&arguments.output, |file| file.write_all(page.as_bytes()))?;
     for (member, node) in committee.file().members.iter().zip(1..) {
