@@ -5,7 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 /// What is wrong with one lane of a request.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, utoipa::ToSchema)]
 pub struct LaneError {
     /// The lane, as the request names it.
     lane_id: String,

@@ -17,12 +17,25 @@ use crate::sheets::InputErrors;
 #[derive(Clone, Copy, Debug)]
 pub struct Output {
     is_json: bool,
+    /// The prefix of the messages of a background task, which shows no progress and asks nothing.
+    task_name: Option<&'static str>,
 }
 
 impl Output {
     /// Returns an output that prints JSON if `is_json` is set, and text otherwise.
     pub fn new(is_json: bool) -> Self {
-        Self { is_json }
+        Self {
+            is_json,
+            task_name: None,
+        }
+    }
+
+    /// Returns the output of a background task. `name` is never freed, so call this once for each.
+    pub fn for_task(self, name: &str) -> Self {
+        Self {
+            task_name: Some(name.to_owned().leak()),
+            ..self
+        }
     }
 
     /// Whether `--json` was given.
@@ -42,12 +55,13 @@ impl Output {
 
     /// Prints a message on standard error, in both formats.
     pub fn print_message(&self, message: &str) {
-        let _ = writeln!(std::io::stderr(), "{}", escape_lines(message));
+        let prefix = (self.task_name).map_or(String::new(), |name| escape_text(name) + ": ");
+        let _ = writeln!(std::io::stderr(), "{prefix}{}", escape_lines(message));
     }
 
     /// Asks `question` and returns the answer, or `None` if standard input is not a terminal.
     pub fn ask_confirmation(&self, question: &str) -> Option<bool> {
-        std::io::stdin().is_terminal().then(|| {
+        (self.task_name.is_none() && std::io::stdin().is_terminal()).then(|| {
             self.print_message(&format!("{question} [y/N]"));
             let mut answer = String::new();
             _ = std::io::stdin().read_line(&mut answer);
@@ -77,7 +91,8 @@ impl Output {
     pub fn start_progress(&self, label: &str) -> Progress {
         Progress {
             label: label.to_owned(),
-            is_terminal: std::io::stderr().is_terminal(),
+            is_hidden: self.task_name.is_some(),
+            is_terminal: self.task_name.is_none() && std::io::stderr().is_terminal(),
             start_time: Instant::now(),
             last_report_time: Mutex::new(Instant::now()),
         }
@@ -88,6 +103,7 @@ impl Output {
 #[derive(Debug)]
 pub struct Progress {
     label: String,
+    is_hidden: bool,
     is_terminal: bool,
     start_time: Instant,
     last_report_time: Mutex<Instant>,
@@ -115,7 +131,7 @@ impl Progress {
             .last_report_time
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
-        if last_time.elapsed() < interval {
+        if self.is_hidden || last_time.elapsed() < interval {
             return;
         }
         *last_time = Instant::now();

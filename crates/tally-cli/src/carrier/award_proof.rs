@@ -13,7 +13,7 @@ use crate::files::{read_file, write_private_file};
 use crate::lane_errors::LaneError;
 use crate::output::{Output, format_table};
 
-#[derive(clap::Args)]
+#[derive(Default, clap::Args)]
 pub struct ExportArguments {
     /// Write a proof of the awarded lanes, for `tally carrier verify --award`. It shows which lanes
     /// you claimed and won. With the public curve, that can reveal your price, as at a demand of 1.

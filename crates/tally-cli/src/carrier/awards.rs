@@ -10,6 +10,7 @@ use tally_protocol::{
     Checkpoint, ExchangeSigned, LaneOpenings, LaneStatus, LaneSummary, Price, RoundId,
 };
 use tally_sheets::{DECOY, Format, Value, WriteError, write_table};
+use utoipa::ToSchema;
 
 use super::award_proof::ExportArguments;
 use super::recover::read_or_recover_carrier;
@@ -17,7 +18,6 @@ use super::session::{Carrier, DefaultRound, Options, Session};
 use super::status::format_bid_price;
 use crate::exit::ExitStatus;
 use crate::files::write_private_file;
-use crate::network::attach_status;
 use crate::output::{Output, format_table};
 
 /// Show the clearing price and the carrier's outcome on each lane that it bid on
@@ -40,14 +40,17 @@ pub struct Arguments {
     options: Options,
 }
 
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 struct OutcomeRow<'a> {
     lane_id: &'a str,
     origin: &'a str,
     destination: &'a str,
     currency: &'a str,
+    #[schema(value_type = Option<String>)]
     bid_price: Option<Price>,
+    #[schema(value_type = String)]
     lane_status: LaneStatus,
+    #[schema(value_type = Option<String>)]
     clearing_price: Option<Price>,
     outcome: &'static str,
     explanation: String,
@@ -118,8 +121,7 @@ fn load_documents(session: &Session, carrier: &Carrier) -> anyhow::Result<Docume
     }
     let mut record = None;
     if awards.notice.is_some() {
-        let overview = (session.runtime).block_on(session.client.get_result_overview(round));
-        record = AwardRecord::new(overview.map_err(attach_status)?, &awards);
+        record = AwardRecord::new(session.get_overview()?, &awards);
         (record.iter()).try_for_each(|record| directory.save_award_record(round, record))?;
     }
     Ok(Documents {
@@ -149,7 +151,7 @@ fn load_openings(
 }
 
 /// A carrier's outcome on each of its lanes.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct AwardReport<'a> {
     round: RoundId,
     /// Whether no outcome will change.

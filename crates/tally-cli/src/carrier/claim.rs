@@ -102,7 +102,7 @@ impl ClaimOptions {
 #[derive(Serialize)]
 pub struct ClaimReport<'a> {
     claim_deadline: Option<Timestamp>,
-    claims: VerdictSummary<'a>,
+    pub claims: VerdictSummary<'a>,
     /// The bids of another device, which are not declared until the carrier confirms them.
     unconfirmed: Vec<PreviewRow<'a>>,
     /// Always empty.
@@ -146,6 +146,13 @@ fn describe_omitted_bids(unconfirmed: &[PreviewRow]) -> String {
     }
 }
 
+impl ClaimReport<'_> {
+    /// Returns the lanes whose bid is from another device, and is not declared.
+    pub fn list_unconfirmed_ids(&self) -> impl Iterator<Item = &str> {
+        self.unconfirmed.iter().map(|row| row.lane_id)
+    }
+}
+
 /// The lanes of `--lane`, or all.
 struct LaneFilter<'a>(&'a [String]);
 
@@ -158,7 +165,7 @@ impl LaneFilter<'_> {
 /// The declarations of one carrier in a round that has a result.
 pub struct Claimant<'a> {
     session: &'a Session,
-    carrier: Carrier,
+    pub carrier: Carrier,
     summaries: Vec<LaneSummary>,
     filter: LaneFilter<'a>,
     deadline: Option<Timestamp>,
@@ -429,6 +436,17 @@ fn load_claimant<'a>(
             session.describe_round()
         )));
     }
+    Ok(claimant)
+}
+
+/// Makes one attempt to declare the bids of a round that has a result, without asking anything.
+pub fn declare_saved_bids<'a>(
+    session: &'a Session,
+    options: &'a ClaimOptions,
+    output: &Output,
+) -> anyhow::Result<Claimant<'a>> {
+    let mut claimant = load_claimant(session, &session.get_summaries()?, options, output)?;
+    claimant.declare_bids(&options.send_options, output)?;
     Ok(claimant)
 }
 

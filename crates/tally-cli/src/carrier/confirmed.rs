@@ -37,6 +37,9 @@ pub fn encrypt_offers(
     let (directory, key) = (&session.directory, carrier.key.public_key());
     // A new sheet is also the remedy for a damaged file.
     let interrupted = directory.read_offers(&session.round, key).ok().flatten();
+    if directory.remove_schedule(&session.round)? {
+        output.print_message("Warning: this sheet replaces the bids that `tally carrier serve` was to send, so it will send none.");
+    }
     directory.save_offers(&session.round, key, saved)?;
     let lanes = BTreeSet::from_iter(offers.iter().map(|(lane, _)| lane));
     let discarded_count = (interrupted.iter().flatten())
@@ -108,9 +111,33 @@ pub fn describe_interrupted_sheet(
 fn replace_unsent_bids(
     session: &Session,
     carrier: &mut Carrier,
-    mut offers: Vec<LaneStep>,
+    offers: Vec<LaneStep>,
     output: &Output,
 ) -> anyhow::Result<()> {
+    let discarded_count = encrypt_unsent_bids(session, carrier, offers, output)?.discarded_count;
+    if discarded_count > 0 {
+        output.print_message(&format!(
+            "Unsent bids discarded because the sheet has no price for them: {discarded_count}."
+        ));
+    }
+    session.save_book(carrier)?;
+    session.directory.remove_offers(&session.round)
+}
+
+/// How [`encrypt_unsent_bids`] has changed a book.
+#[derive(Default, PartialEq, Eq)]
+pub struct BookChanges {
+    encrypted_count: usize,
+    discarded_count: usize,
+}
+
+/// Makes `offers` the unsent bids of the carrier's book, without saving it.
+pub fn encrypt_unsent_bids(
+    session: &Session,
+    carrier: &mut Carrier,
+    mut offers: Vec<LaneStep>,
+    output: &Output,
+) -> anyhow::Result<BookChanges> {
     let (round, key) = (&session.round, &carrier.key);
     let conflicts = offers.extract_if(.., |(lane, step)| {
         matches!(carrier.book.plan_bid(*lane, *step), BidPlan::Conflict(_))
@@ -118,7 +145,7 @@ fn replace_unsent_bids(
     let conflicts = Vec::from_iter(conflicts.map(|(lane, _)| lane));
     if !conflicts.is_empty() {
         output.print_message(&format!(
-            "Warning: the interrupted sheet's prices do not count where another device has bid: {}.",
+            "Warning: the saved prices do not count where another device has bid: {}.",
             format_lanes(round.manifest(), &conflicts)
         ));
     }
@@ -127,12 +154,8 @@ fn replace_unsent_bids(
         output.start_progress("Encrypting"),
         |&(lane, step)| Ok(prepare_bid(round, key, lane, step, &mut create_rng())?),
     )?;
-    let discarded_count = carrier.book.replace_unsent_bids(&offers, bids)?;
-    if discarded_count > 0 {
-        output.print_message(&format!(
-            "Unsent bids discarded because the sheet has no price for them: {discarded_count}."
-        ));
-    }
-    session.save_book(carrier)?;
-    session.directory.remove_offers(round)
+    Ok(BookChanges {
+        encrypted_count: bids.len(),
+        discarded_count: carrier.book.replace_unsent_bids(&offers, bids)?,
+    })
 }

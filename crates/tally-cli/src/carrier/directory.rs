@@ -9,6 +9,7 @@
 //! | `rounds/COMMITTEE-ROUND.ending` | The certified ending |
 //! | `rounds/COMMITTEE-ROUND.bids` | The [`BidBook`] |
 //! | `rounds/COMMITTEE-ROUND.offers` | The lanes and steps of a confirmed sheet, until the book has them |
+//! | `rounds/COMMITTEE-ROUND.schedule` | The [`Schedule`] of the service, until its bids are sent |
 //! | `rounds/COMMITTEE-ROUND.notice` | The [`AwardRecord`], verified on every read |
 //! | `rounds/COMMITTEE-ROUND.openings` | The exchange's public statement, if an outcome needs it |
 //! | `rounds/COMMITTEE-ROUND.dispute` | A [`Dispute`], if the exchange sent a wrong notice |
@@ -27,6 +28,7 @@ use tally_protocol::{
 use zeroize::Zeroizing;
 
 use super::confirmed::LaneStep;
+use super::send_time::Schedule;
 use crate::exit::ExitStatus;
 
 /// The `--directory` option.
@@ -58,7 +60,15 @@ fn hash_offers(round: &VerifiedRound, carrier: PublicKey, offers: &[LaneStep]) -
     )
 }
 
+fn hash_schedule(round: &VerifiedRound, carrier: PublicKey, schedule: &Schedule) -> Digest {
+    hash("tally v5 schedule", &(round.digest(), carrier, schedule))
+}
+
 impl Directory {
+    pub fn new(path: PathBuf) -> Self {
+        Self { path }
+    }
+
     pub fn get_key_path(&self) -> PathBuf {
         self.path.join("secret.key")
     }
@@ -68,7 +78,12 @@ impl Directory {
     }
 
     /// The file name has the committee's fingerprint, since committees can reuse round numbers.
-    fn get_round_path(&self, committee: &Committee, round: RoundId, extension: &str) -> PathBuf {
+    pub fn get_round_path(
+        &self,
+        committee: &Committee,
+        round: RoundId,
+        extension: &str,
+    ) -> PathBuf {
         let committee = committee.get_round_committee(round);
         self.path
             .join("rounds")
@@ -102,19 +117,27 @@ impl Directory {
         }
     }
 
-    /// Returns the highest round in the chain of `committee` with saved bids.
-    pub fn find_latest_round(&self, committee: &Committee) -> Option<RoundId> {
+    /// Returns the rounds in the chain of `committee` that have a file with this `extension`.
+    pub fn list_rounds(&self, committee: &Committee, extension: &str) -> Vec<RoundId> {
         let parse_name = |entry: io::Result<fs::DirEntry>| {
             let path = entry.ok()?.path();
             let (_, number) = path.file_stem()?.to_str()?.split_once('-')?;
             let round = RoundId(number.parse().ok()?);
-            let paths = ["bids", "offers"].map(|name| self.get_round_path(committee, round, name));
-            paths.contains(&path).then_some(round)
+            (path == self.get_round_path(committee, round, extension)).then_some(round)
         };
-        fs::read_dir(self.path.join("rounds"))
-            .ok()?
-            .filter_map(parse_name)
-            .max()
+        let entries = fs::read_dir(self.path.join("rounds")).into_iter().flatten();
+        entries.filter_map(parse_name).collect()
+    }
+
+    /// Returns the highest round in the chain of `committee` with saved bids.
+    pub fn find_latest_round(&self, committee: &Committee) -> Option<RoundId> {
+        let rounds = ["bids", "offers"].map(|extension| self.list_rounds(committee, extension));
+        rounds.into_iter().flatten().max()
+    }
+
+    /// Returns whether `round` has a file with this `extension`.
+    pub fn has_file(&self, round: &VerifiedRound, extension: &str) -> bool {
+        (self.get_round_path(round.committee(), round.id(), extension)).is_file()
     }
 
     pub fn read_round(
@@ -138,6 +161,16 @@ impl Directory {
             return Ok(());
         }
         self.save_file(round, "round", &encode_versioned(round.certified()))
+    }
+
+    /// Does [`Self::save_round`] with a hard link to the copy in `source`, where that is possible.
+    pub fn link_round(&self, source: &Self, round: &VerifiedRound) -> anyhow::Result<()> {
+        let [original, link] = [source, self]
+            .map(|directory| directory.get_round_path(round.committee(), round.id(), "round"));
+        match link.exists() || fs::hard_link(original, link).is_ok() {
+            true => Ok(()),
+            false => self.save_round(round),
+        }
     }
 
     /// Returns the saved roster entry of `round`, unless it is damaged or for another `key`.
@@ -170,7 +203,7 @@ impl Directory {
 
     /// Returns whether a weak quorum has reported `round` as cancelled, without a certified ending.
     pub fn has_cancellation_report(&self, round: &VerifiedRound) -> bool {
-        (self.get_round_path(round.committee(), round.id(), "cancelled")).is_file()
+        self.has_file(round, "cancelled")
     }
 
     pub fn save_cancellation_report(&self, round: &VerifiedRound) -> anyhow::Result<()> {
@@ -224,10 +257,53 @@ impl Directory {
 
     /// Call this only once the saved book has the offers.
     pub fn remove_offers(&self, round: &VerifiedRound) -> anyhow::Result<()> {
-        let path = self.get_round_path(round.committee(), round.id(), "offers");
+        self.remove_file(round, "offers").map(drop)
+    }
+
+    /// Returns what [`Self::save_schedule`] has saved for `carrier`.
+    pub fn read_schedule(
+        &self,
+        round: &VerifiedRound,
+        carrier: PublicKey,
+    ) -> anyhow::Result<Option<Schedule>> {
+        let path = self.get_round_path(round.committee(), round.id(), "schedule");
+        let Some(bytes) = read_optional_file(&path)? else {
+            return Ok(None);
+        };
+        match decode_versioned::<(Digest, Schedule)>(&bytes) {
+            Ok((checksum, schedule)) if checksum == hash_schedule(round, carrier, &schedule) => {
+                Ok(Some(schedule))
+            }
+            _ => bail!(
+                "{} is damaged or for another key: put the bids again",
+                path.display()
+            ),
+        }
+    }
+
+    pub fn save_schedule(
+        &self,
+        round: &VerifiedRound,
+        carrier: PublicKey,
+        schedule: &Schedule,
+    ) -> anyhow::Result<()> {
+        let checksum = hash_schedule(round, carrier, schedule);
+        self.save_file(round, "schedule", &encode_versioned(&(checksum, schedule)))
+    }
+
+    /// Returns whether there was a schedule. The removal is durable once another file is saved.
+    pub fn remove_schedule(&self, round: &VerifiedRound) -> anyhow::Result<bool> {
+        self.remove_file(round, "schedule")
+    }
+
+    /// Returns whether the file existed.
+    fn remove_file(&self, round: &VerifiedRound, extension: &str) -> anyhow::Result<bool> {
+        let path = self.get_round_path(round.committee(), round.id(), extension);
         match fs::remove_file(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result.with_context(|| format!("cannot remove {}", path.display())),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+            result => {
+                (result.map(|()| true)).with_context(|| format!("cannot remove {}", path.display()))
+            }
         }
     }
 
@@ -270,7 +346,7 @@ impl Directory {
     }
 
     /// Replaces a file atomically and durably. Only the owner can read it, even while it is written.
-    fn save_file(
+    pub fn save_file(
         &self,
         round: &VerifiedRound,
         extension: &str,

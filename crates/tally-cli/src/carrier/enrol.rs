@@ -23,11 +23,11 @@ pub struct Arguments {
     directory: Directory,
 }
 
-pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
-    let Arguments {
-        carrier_id,
-        directory,
-    } = arguments;
+/// Writes the enrolment request, and a key if there is none. Returns whether the key is new.
+pub fn create_enrolment(
+    carrier_id: &str,
+    directory: &Directory,
+) -> anyhow::Result<(EnrolmentRequest, bool)> {
     let (key_path, request_path) = (directory.get_key_path(), directory.get_enrolment_path());
     let is_new_key = !key_path.exists();
     let key = if is_new_key {
@@ -35,7 +35,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     } else {
         directory.read_key()?
     };
-    let request = EnrolmentRequest::new(&carrier_id, &key)?;
+    let request = EnrolmentRequest::new(carrier_id, &key)?;
     if is_new_key {
         ensure!(
             !request_path.exists(),
@@ -48,13 +48,21 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
     write_file(&request_path, |file| {
         file.write_all(request.to_toml().as_bytes())
     })?;
-    let (key_path, request_path) = (
-        key_path.display().to_string(),
-        request_path.display().to_string(),
-    );
+    Ok((request, is_new_key))
+}
+
+pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> {
+    let Arguments {
+        carrier_id,
+        directory,
+    } = arguments;
+    let (request, is_new_key) = create_enrolment(&carrier_id, &directory)?;
+    let public_key = request.to_carrier().public_key;
+    let [key_path, request_path] = [directory.get_key_path(), directory.get_enrolment_path()]
+        .map(|path| path.display().to_string());
     let value = serde_json::json!({
         "carrier_id": carrier_id,
-        "public_key": key.public_key(),
+        "public_key": public_key,
         "is_new_key": is_new_key,
         "key_file": key_path,
         "enrolment_file": request_path,
@@ -63,9 +71,8 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         let verb = if is_new_key { "Created" } else { "Kept" };
         format!(
             "{verb} the key {key_path}. Back it up, and never send it to anyone.\n\
-             Public key: {}\n\
-             Send {request_path} to the exchange to enrol as {carrier_id}.",
-            key.public_key()
+             Public key: {public_key}\n\
+             Send {request_path} to the exchange to enrol as {carrier_id}."
         )
     });
     Ok(ExitStatus::Success)

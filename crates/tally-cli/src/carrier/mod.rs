@@ -17,6 +17,7 @@ mod recover;
 mod retry;
 mod send;
 mod send_time;
+mod service;
 mod session;
 mod status;
 mod submit;
@@ -53,6 +54,7 @@ enum Command {
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     Recover(recover::Arguments),
+    Serve(service::Arguments),
 }
 
 /// Runs the command.
@@ -70,6 +72,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Awards(arguments) => awards::run(arguments, output),
         Command::Backup(arguments) => backup::run_backup(arguments, output),
         Command::Restore(arguments) => backup::run_restore(arguments, output),
+        Command::Serve(arguments) => service::run(arguments, output),
         Command::Recover(arguments) => recover::run(arguments, output),
     }
 }

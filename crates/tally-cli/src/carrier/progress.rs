@@ -6,7 +6,8 @@ use anyhow::anyhow;
 use tally_client::{Client, ClientError, DocumentError, RoundStatus, decode_ending};
 use tally_protocol::api::{ErrorCode, NodeStatus, Phase};
 use tally_protocol::{
-    Cancellation, CancellationKind, Committee, LaneSummary, RoundEnding, RoundId, get_wall_time,
+    Cancellation, CancellationKind, Committee, LaneSummary, ResultOverview, RoundEnding, RoundId,
+    get_wall_time,
 };
 
 use super::session::Session;
@@ -234,9 +235,14 @@ impl Session {
     /// Returns the certified result of every lane, or an error that says why there is none.
     pub fn get_summaries(&self) -> anyhow::Result<Vec<LaneSummary>> {
         let (client, round) = (&self.client, self.round.id());
+        let cache = &self.result_cache.summaries;
+        if let Some(summaries) = cache.get() {
+            return Ok(summaries.clone());
+        }
         let result = self
             .runtime
             .block_on(client.get_lane_summaries(&self.round));
+        let result = result.inspect(|summaries| _ = cache.set(summaries.clone()));
         result.map_err(|error| {
             if self.fetch_cancellation() == Some(true) {
                 let ending = self.describe_ending();
@@ -249,6 +255,17 @@ impl Session {
                 None => attach_status(error),
             }
         })
+    }
+
+    /// Returns the certified result without its curves.
+    pub fn get_overview(&self) -> anyhow::Result<ResultOverview> {
+        let cache = &self.result_cache.overview;
+        if let Some(overview) = cache.get() {
+            return Ok(overview.clone());
+        }
+        let request = self.client.get_result_overview(&self.round);
+        let overview = self.runtime.block_on(request).map_err(attach_status)?;
+        Ok(cache.get_or_init(|| overview).clone())
     }
 
     /// Waits until the round has a result or has ended, or `timeout` passes.

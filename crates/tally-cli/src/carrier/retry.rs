@@ -1,5 +1,6 @@
 //! Repeats the steps of a command that runs unattended.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use tally_client::ClientError;
@@ -8,10 +9,16 @@ use tally_protocol::Committee;
 use crate::exit::ExitStatus;
 use crate::output::Output;
 
-/// The interval is a quarter of the time that a step has taken, within these limits.
-/// Jitter shortens it by up to half.
+/// The limits of the interval between the attempts of a command.
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_INTERVAL: Duration = Duration::from_secs(4);
+
+/// Returns a quarter of the time since `started_at`, within `limits`. Jitter shortens it by up to half.
+pub fn draw_retry_interval(started_at: Instant, limits: Range<Duration>) -> Duration {
+    let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
+    let interval = (started_at.elapsed() / 4).clamp(limits.start, limits.end);
+    interval.mul_f64(1.0 - jitter / 2.0)
+}
 
 /// When to try again, and for how long.
 pub struct Retry {
@@ -66,13 +73,8 @@ impl Retry {
                 self.output.print_message(&message);
                 last_message = message;
             }
-            let interval = (started_at.elapsed() / 4).clamp(MIN_INTERVAL, MAX_INTERVAL);
-            let jitter = f64::from(getrandom::u32().unwrap_or(0)) / f64::from(u32::MAX);
-            std::thread::sleep(
-                interval
-                    .mul_f64(1.0 - jitter / 2.0)
-                    .min(self.get_remaining_time()),
-            );
+            let interval = draw_retry_interval(started_at, MIN_INTERVAL..MAX_INTERVAL);
+            std::thread::sleep(interval.min(self.get_remaining_time()));
         }
     }
 }

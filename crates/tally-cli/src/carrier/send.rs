@@ -19,6 +19,9 @@ const HOLD_EXPLANATION: &str = "The round is held after an outage at its close. 
 /// How long a bid waits for its verdict before the committee is asked whether the round is held.
 const HOLD_CHECK_DELAY: Duration = Duration::from_secs(5);
 
+/// The proofs that each thread makes before those of another carrier get their turn.
+const CHUNK_SIZE_PER_THREAD: usize = 64;
+
 /// The options of the commands that send.
 #[derive(Clone, clap::Args)]
 pub struct SendOptions {
@@ -50,7 +53,13 @@ pub fn prove_in_parallel<T: Sync, U: Send>(
         );
         prove(input)
     };
-    inputs.par_iter().map(prove_with_progress).collect()
+    // The pool finishes one call's work before it starts another's, so a large sheet goes in chunks.
+    let mut outputs = Vec::with_capacity(inputs.len());
+    for chunk in inputs.chunks(CHUNK_SIZE_PER_THREAD * rayon::current_num_threads()) {
+        let results = chunk.par_iter().map(prove_with_progress);
+        outputs.extend(results.collect::<anyhow::Result<Vec<_>>>()?);
+    }
+    Ok(outputs)
 }
 
 /// Sends the book's items of this `kind` that have no verdict, and saves the verdicts.
@@ -169,8 +178,8 @@ fn deliver_submissions(
     let reports = session.runtime.block_on(async {
         tokio::select! {
             reports = transfer => reports,
-            reports = report_hold, if kind == ItemKind::Bid => reports,
-            reports = show_progress => reports,
+            reports = report_hold, if kind == ItemKind::Bid && !session.is_watched => reports,
+            reports = show_progress, if !session.is_watched => reports,
         }
     });
 

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tally_client::RoundStatus;
-use tally_protocol::Timestamp;
+use tally_client::{RoundStatus, Watcher};
 use tally_protocol::api::Phase;
+use tally_protocol::{Timestamp, get_wall_time};
 
 use super::bid::get_close_time;
+use super::confirmed::LaneStep;
 use super::session::Session;
 use crate::network::attach_status;
 use crate::output::Output;
@@ -20,6 +21,31 @@ const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Less time than this before the close does not suffice to save and upload a bid.
 const MIN_LEAD: Duration = Duration::from_secs(1);
 
+/// The committee's clock, as an offset from this machine's.
+#[derive(Clone, Copy, Default)]
+pub struct CommitteeClock {
+    lead: Duration,
+}
+
+impl CommitteeClock {
+    pub fn new(watcher: &Watcher) -> Self {
+        let lead_ms = watcher.get_time().0.saturating_sub(get_wall_time().0);
+        Self {
+            lead: Duration::from_millis(lead_ms),
+        }
+    }
+
+    pub fn get_time(self) -> Timestamp {
+        get_wall_time() + self.lead
+    }
+
+    pub async fn sleep_until(self, time: Timestamp) {
+        while let remaining_ms @ 1.. = time.0.saturating_sub(self.get_time().0) {
+            tokio::time::sleep(Duration::from_millis(remaining_ms).min(CLOCK_CHECK_INTERVAL)).await;
+        }
+    }
+}
+
 /// The time at which to send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SendTime {
@@ -29,6 +55,14 @@ pub enum SendTime {
         lead_ms: u64,
     },
     At(Timestamp),
+}
+
+/// The offers that the service sends, and when. One file has both, so that a crash cannot combine
+/// new prices with an old time.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    pub send_time: SendTime,
+    pub offers: Vec<LaneStep>,
 }
 
 impl FromStr for SendTime {
@@ -59,12 +93,6 @@ impl SendTime {
             Self::BeforeClose { lead_ms } => Timestamp(close_time.0.saturating_sub(lead_ms)),
             Self::At(time) => time,
         }
-    }
-
-    /// Returns how long to sleep at `now` before the next call, or `None` if it is time to send.
-    pub fn get_sleep_time(self, close_time: Timestamp, now: Timestamp) -> Option<Duration> {
-        let remaining_ms = self.get_time(close_time).0.saturating_sub(now.0);
-        (remaining_ms > 0).then(|| Duration::from_millis(remaining_ms).min(CLOCK_CHECK_INTERVAL))
     }
 
     /// Fails if waiting for this time would make the bids late.
@@ -109,18 +137,26 @@ pub fn wait_for_send_time(
             return Ok(());
         }
         let close_time = get_close_time(session);
-        let Some(sleep_time) = send_time.get_sleep_time(close_time, watcher.get_time()) else {
+        let (time, clock) = (
+            send_time.get_time(close_time),
+            CommitteeClock::new(&watcher),
+        );
+        if time <= clock.get_time() {
             return Ok(());
-        };
+        }
         if announced_close.replace(close_time) != Some(close_time) {
             send_time.check_before_close(close_time)?;
             output.print_message(&format!(
                 "The bids are saved, but NOT SENT. Keep this command running: it sends them {}.",
-                format_deadline(send_time.get_time(close_time))
+                format_deadline(time)
             ));
         }
-        let wait = watcher.wait_until(|status| Some(status) != known);
-        change = runtime.block_on(async { tokio::time::timeout(sleep_time, wait).await.ok() });
+        change = runtime.block_on(async {
+            tokio::select! {
+                result = watcher.wait_until(|status| Some(status) != known) => Some(result),
+                () = clock.sleep_until(time) => None,
+            }
+        });
     }
 }
 

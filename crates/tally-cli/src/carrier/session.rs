@@ -1,13 +1,14 @@
 //! What the carrier commands share: the committee, the choice of round, and the carrier's state.
 
 use std::fs::File;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::anyhow;
 use tally_client::{BidBook, Client, ClientError, RoundStatus, Watcher};
 use tally_protocol::api::{ErrorCode, Phase};
 use tally_protocol::{
-    CarrierIndex, Lane, LaneIndex, PublicKey, RosterEntry, RoundId, SigningKey, VerifiedRound,
+    CarrierIndex, Lane, LaneIndex, LaneSummary, PublicKey, ResultOverview, RosterEntry, RoundId,
+    SigningKey, VerifiedRound,
 };
 use tokio::runtime::Runtime;
 
@@ -57,6 +58,16 @@ pub struct Session {
     /// The withdrawn lanes that came with `status`, if any did.
     pub withdrawn_lanes: Vec<LaneIndex>,
     pub runtime: Arc<Runtime>,
+    pub result_cache: Arc<ResultCache>,
+    /// Whether another task follows the committee's status with the same client.
+    pub is_watched: bool,
+}
+
+/// The certified result, once it is downloaded. The clones of a [`Session`] share it.
+#[derive(Default)]
+pub struct ResultCache {
+    pub summaries: OnceLock<Vec<LaneSummary>>,
+    pub overview: OnceLock<ResultOverview>,
 }
 
 /// The carrier's key and saved bids in a [`Session`]'s round.
@@ -83,7 +94,7 @@ impl Carrier {
 struct RoundLoader {
     client: Client,
     directory: Directory,
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
     output: Output,
 }
 
@@ -91,6 +102,19 @@ struct RoundLoader {
 type Choice = (Arc<VerifiedRound>, Option<RoundStatus>);
 
 impl RoundLoader {
+    fn into_session(self, round: Arc<VerifiedRound>) -> Session {
+        Session {
+            client: self.client,
+            directory: self.directory,
+            round,
+            status: None,
+            withdrawn_lanes: Vec::new(),
+            runtime: self.runtime,
+            result_cache: Arc::default(),
+            is_watched: false,
+        }
+    }
+
     fn load_round(&self, id: RoundId) -> anyhow::Result<Arc<VerifiedRound>> {
         if let Some(round) = self.directory.read_round(self.client.committee(), id)? {
             return Ok(Arc::new(round));
@@ -241,7 +265,7 @@ impl Session {
         let loader = RoundLoader {
             client: Client::new(options.committee.load()?)?,
             directory: options.directory,
-            runtime: create_runtime()?,
+            runtime: Arc::new(create_runtime()?),
             output: *output,
         };
         let mut watcher = loader.client.create_watcher();
@@ -250,12 +274,29 @@ impl Session {
             None => loader.load_default_round(default_round, &mut watcher)?,
         };
         Ok(Self {
-            client: loader.client,
-            directory: loader.directory,
-            round,
             status,
             withdrawn_lanes: watcher.list_withdrawn_lanes(),
-            runtime: Arc::new(loader.runtime),
+            ..loader.into_session(round)
+        })
+    }
+
+    /// Opens round `id` with a `client` and a `runtime` that other sessions share.
+    pub fn open_shared(
+        (client, runtime): (Client, Arc<Runtime>),
+        directory: Directory,
+        id: RoundId,
+        output: &Output,
+    ) -> anyhow::Result<Self> {
+        let loader = RoundLoader {
+            client,
+            directory,
+            runtime,
+            output: *output,
+        };
+        let round = loader.load_named_round(id)?;
+        Ok(Self {
+            is_watched: true,
+            ..loader.into_session(round)
         })
     }
 

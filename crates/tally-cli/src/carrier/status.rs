@@ -9,6 +9,7 @@ use tally_client::SavedLane;
 use tally_protocol::api::encode_base64;
 use tally_protocol::{ItemId, ItemKind, LaneIndex, Price, Reason, RoundId};
 use tally_sheets::{DECOY, Format, write_receipts};
+use utoipa::ToSchema;
 
 use super::calendar::CalendarOption;
 use super::confirmed::describe_interrupted_sheet;
@@ -44,17 +45,20 @@ pub fn format_bid_price(price: Option<Price>) -> String {
     price.map_or(DECOY.to_owned(), |price| price.to_string())
 }
 
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, Serialize, ToSchema)]
 struct CountedBid {
+    #[schema(value_type = Option<String>)]
     bid_price: Option<Price>,
 }
 
 /// The state of one saved bid or claim.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct VerdictRow<'a> {
     #[serde(skip)]
     pub lane: LaneIndex,
     pub lane_id: &'a str,
+    /// The price on the grid, or null for a decoy.
+    #[schema(value_type = Option<String>)]
     pub bid_price: Option<Price>,
     /// `accepted`, `refused`, `unknown` or `not_sent`.
     pub status: &'static str,
@@ -128,10 +132,10 @@ pub fn list_verdicts<'a>(
 }
 
 /// The states of a carrier's bids or claims.
-#[derive(Serialize)]
+#[derive(Serialize, ToSchema)]
 pub struct VerdictSummary<'a> {
     round: RoundId,
-    /// `None` if the committee was not asked or did not answer.
+    /// If true, no bid counts. Null if the committee was not asked or did not answer.
     is_cancelled: Option<bool>,
     kind: ItemKind,
     accepted_count: usize,

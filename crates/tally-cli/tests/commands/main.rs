@@ -23,6 +23,7 @@ mod rounds;
 mod scenarios;
 mod selection;
 mod sending;
+mod service;
 mod sheets;
 mod size_limits;
 mod succession;
