@@ -2,10 +2,15 @@
 
 use std::sync::LazyLock;
 
+use tally_crypto::ParallelHasher;
+
 use crate::Digest;
+use crate::hash_many::hash_many;
+
+const PARENT_DOMAIN: &str = "tally v1 merkle node";
 
 static PARENT_HASHER: LazyLock<blake3::Hasher> =
-    LazyLock::new(|| blake3::Hasher::new_derive_key("tally v1 merkle node"));
+    LazyLock::new(|| blake3::Hasher::new_derive_key(PARENT_DOMAIN));
 
 fn hash_pair(left: &Digest, right: &Digest) -> Digest {
     Digest(
@@ -30,10 +35,21 @@ impl MerkleTree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, last) = level.as_chunks();
-            let parents = pairs.iter().map(|[left, right]| hash_pair(left, right));
-            levels.push(parents.chain(last.iter().copied()).collect());
+            let mut parents = match pairs.len() < 2 * ParallelHasher::LANE_COUNT {
+                true => Vec::from_iter(pairs.iter().map(|[left, right]| hash_pair(left, right))),
+                false => hash_many(PARENT_DOMAIN, pairs),
+            };
+            parents.extend(last);
+            levels.push(parents);
         }
         Self { levels }
+    }
+
+    /// Returns the tree whose leaves are the roots of each `2^height` leaves of this one.
+    #[must_use]
+    pub fn remove_lower_levels(mut self, height: usize) -> Self {
+        self.levels.drain(..height.min(self.levels.len() - 1));
+        self
     }
 
     /// The root, or `None` without leaves.

@@ -104,9 +104,16 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    const LEAF_DOMAIN: &str = "tally v1 outcome";
+
     /// Returns this outcome's Merkle leaf.
     pub fn get_leaf(&self) -> Digest {
-        hash("tally v1 outcome", self)
+        hash(Self::LEAF_DOMAIN, self)
+    }
+
+    /// Returns [`Self::get_leaf`] of each of `outcomes`, and is faster.
+    pub fn hash_leaves(outcomes: &[Self]) -> Vec<Digest> {
+        crate::hash_many::hash_many(Self::LEAF_DOMAIN, outcomes)
     }
 }
 

@@ -1,24 +1,19 @@
-//! Verifies the blocks that already have outcomes, with the workers that new bids leave idle.
+//! The blocks that have outcomes, and that this run has not verified.
 //!
 //! These are imported blocks, and restored ones whose bids are not in the snapshot of the totals.
 //! Only a window of their batches is fetched at a time, so they never queue ahead of new batches.
 
-use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
+use std::collections::VecDeque;
 
-use super::ExecutionOutput;
-use super::scheduler::JOB_SIZE;
+use super::scheduler::{Priority, Scheduler};
 use super::verify::{Input, VerifiedBatch, Verifier};
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::mempool::Mempool;
-use crate::{Batch, BatchId};
 
-/// The window takes no further block once it has this many items. At the rate at which two cores
-/// verify, it covers a sync and several requests to peers that lack a batch.
-const WINDOW_ITEM_COUNT: usize = 16_384;
-/// About the size of a window of valid bids. Batches beyond it are read back from disk.
-const MAX_CACHED_BYTES: usize = 64 << 20;
+/// The window takes no further block once it has two, and this many items for each worker. That covers
+/// a sync and several requests to peers that lack a batch.
+const WINDOW_ITEMS_PER_WORKER: usize = 8_192;
 
 struct PendingBlock {
     /// Its index among the blocks with outcomes.
@@ -34,12 +29,6 @@ pub(super) struct Backlog {
     item_count: usize,
     /// The number of leading `blocks` in the window, and of their items.
     window: (usize, usize),
-    /// The batches of the window that no job has taken, each with its estimated item count.
-    waiting: Vec<(Input, usize)>,
-    /// Whether no batch of `waiting` has been synced since the last search for one.
-    is_starved: bool,
-    verified: HashMap<BatchId, VerifiedBatch>,
-    running_job_count: usize,
 }
 
 impl Backlog {
@@ -61,123 +50,50 @@ impl Backlog {
         });
     }
 
-    /// Notes that ordered batch `id` has been synced. Its `content` saves a read from disk.
-    pub fn handle_synced(&mut self, id: BatchId, content: Option<Arc<Batch>>) {
-        let batches = self.waiting.iter().flat_map(|(input, _)| &input.batch);
-        if batches.map(|batch| batch.bytes().len()).sum::<usize>() < MAX_CACHED_BYTES
-            && let Some((input, _)) = self.waiting.iter_mut().find(|(input, _)| input.id == id)
-        {
-            input.batch = content;
-        }
-        self.is_starved = false;
-    }
-
-    /// Takes further blocks into the window. Without `may_fetch` it stops at one that lacks a batch.
+    /// Takes further blocks into the window, and passes their batches to `scheduler`. Without
+    /// `may_fetch` it stops at a block that lacks a batch.
     pub fn extend_window(
         &mut self,
         context: &Context,
         mempool: &mut Mempool,
+        scheduler: &mut Scheduler,
         verifier: &Verifier,
         may_fetch: bool,
     ) {
-        while self.window.1 < WINDOW_ITEM_COUNT
+        let max_item_count = WINDOW_ITEMS_PER_WORKER * context.worker_count().max(2);
+        while (self.window.0 < 2 || self.window.1 < max_item_count)
             && let Some(PendingBlock {
                 block, item_count, ..
             }) = self.blocks.get(self.window.0)
             && verifier.can_verify(&block.batches[0])
-            && (may_fetch
-                || block
-                    .batches
-                    .iter()
-                    .all(|id| mempool.is_synced(context, id)))
+            && (may_fetch || (block.batches.iter()).all(|id| mempool.is_synced(context, id)))
         {
             for id in &block.batches {
                 mempool.require(context, *id);
-                self.waiting
-                    .push((Input::from_disk(*id), item_count / block.batches.len()));
+                scheduler.set_priority(*id, Priority::Decided(block.height));
+                if mempool.is_synced(context, id) {
+                    scheduler.add_batch(context, Input::from_disk(*id));
+                }
             }
             self.window = (self.window.0 + 1, self.window.1 + item_count);
-            self.is_starved = false;
         }
-    }
-
-    /// Starts jobs until `max_job_count` of them are running.
-    pub fn start_jobs(
-        &mut self,
-        context: &mut Context,
-        mempool: &Mempool,
-        verifier: &Verifier,
-        max_job_count: usize,
-    ) {
-        while !self.is_starved && self.running_job_count < max_job_count {
-            let mut job_size = 0;
-            let is_taken = |(Input { id, .. }, item_count): &mut (Input, usize)| {
-                let is_taken = job_size < JOB_SIZE
-                    && verifier.can_verify(id)
-                    && mempool.is_synced(context, id);
-                job_size += if is_taken { *item_count } else { 0 };
-                is_taken
-            };
-            let inputs: Vec<_> = self
-                .waiting
-                .extract_if(.., is_taken)
-                .map(|(input, _)| input)
-                .collect();
-            self.is_starved = inputs.is_empty();
-            if !self.is_starved {
-                self.running_job_count += 1;
-                let verifier = verifier.clone();
-                context.run_job("verify_backlog", move |source, rng| {
-                    ExecutionOutput::BacklogVerdicts(verifier.verify(inputs, source, rng))
-                });
-            }
-        }
-    }
-
-    /// Takes a job's output, and returns the batches that it could not verify.
-    pub fn handle_verdicts(
-        &mut self,
-        verdicts: Vec<(BatchId, Option<VerifiedBatch>)>,
-    ) -> Vec<BatchId> {
-        let mut unverified = Vec::new();
-        self.running_job_count -= 1;
-        for (id, verified) in verdicts {
-            if let Some(verified) = verified {
-                self.verified.insert(id, verified);
-            } else {
-                unverified.push(id);
-                self.waiting.insert(0, (Input::from_disk(id), 1));
-                self.is_starved = false;
-            }
-        }
-        unverified
     }
 
     /// Returns the first block with its index and verdicts, once all of its batches are verified.
     pub fn take_verified(
         &mut self,
         context: &Context,
+        scheduler: &mut Scheduler,
     ) -> Option<(u32, OrderedBlock, Vec<VerifiedBatch>)> {
-        let is_verified = |pending: &mut PendingBlock| {
-            context.is_synced(pending.block.ticket)
-                && pending
-                    .block
-                    .batches
-                    .iter()
-                    .all(|id| self.verified.contains_key(id))
-        };
-        let PendingBlock {
-            index,
-            block,
-            item_count,
-        } = self.blocks.pop_front_if(is_verified)?;
-        self.item_count -= item_count;
-        self.window = (self.window.0 - 1, self.window.1 - item_count);
-        let batches = block
-            .batches
-            .iter()
-            .filter_map(|id| self.verified.remove(id))
-            .collect();
-        Some((index, block, batches))
+        let block = self
+            .front()
+            .filter(|block| context.is_synced(block.ticket))?;
+        let batches = scheduler.take_verified(&block.batches)?;
+        let pending = self.blocks.pop_front()?;
+        self.item_count -= pending.item_count;
+        if let (block_count @ 1.., item_count) = self.window {
+            self.window = (block_count - 1, item_count - pending.item_count);
+        }
+        Some((pending.index, pending.block, batches))
     }
 }

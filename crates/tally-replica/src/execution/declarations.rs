@@ -7,11 +7,12 @@ use std::sync::{Arc, LazyLock};
 use rand_core::CryptoRng;
 use tally_crypto::bid::award::{DeclarationInput, get_declared_ciphertext, verify_declarations};
 use tally_protocol::{
-    CarrierIndex, DeclarationSummary, Declarations, Digest, LaneIndex, Outcome, PublishedResult,
-    Ranking, Reason, VerifiedRound, derive_blinding,
+    CarrierIndex, DeclarationSummary, Declarations, LaneIndex, Outcome, PublishedResult, Ranking,
+    Reason, VerifiedRound, derive_blinding,
 };
 
 use super::folded_bids::FoldedBids;
+use super::outcome_list::OutcomeList;
 use crate::{AcceptedItems, BatchId, BatchSource, read_accepted_items};
 
 /// Where the accepted bid of a carrier on a lane is stored.
@@ -23,12 +24,26 @@ struct BidLocation {
 
 type SortLocations = Box<dyn FnOnce() -> Vec<BidLocation> + Send>;
 
+fn sort_locations(outcomes: &OutcomeList, bids: &FoldedBids) -> Vec<BidLocation> {
+    let accepted = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
+    let mut locations = Vec::with_capacity(outcomes.len());
+    locations.extend((bids.list_positions().zip(accepted)).map(
+        |((batch_index, position), outcome)| BidLocation {
+            slot: (outcome.carrier, outcome.lane),
+            batch_index,
+            position,
+        },
+    ));
+    locations.sort_unstable_by_key(|location| location.slot);
+    locations
+}
+
 /// The bids of a closed set, with their result.
 pub(crate) struct ClosedBids {
     pub round: Arc<VerifiedRound>,
     pub result: Arc<PublishedResult>,
-    /// The round's [`derive_blinding`].
-    pub blinding: Option<Digest>,
+    /// It starts with the outcomes of all bids.
+    outcomes: Arc<OutcomeList>,
     pub(super) folded_bids: Arc<FoldedBids>,
     /// In ascending order of slot. The first job that needs them sorts them.
     locations: LazyLock<Vec<BidLocation>, SortLocations>,
@@ -39,33 +54,17 @@ impl ClosedBids {
     pub(super) fn new(
         round: Arc<VerifiedRound>,
         result: Arc<PublishedResult>,
-        outcomes: &[Outcome],
+        outcomes: OutcomeList,
         batches: Vec<AcceptedItems>,
     ) -> Self {
-        let mut accepted = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
-        let bid_ids = accepted.clone().map(|outcome| outcome.id);
-        let mut locations = Vec::with_capacity(outcomes.len());
-        for (batch_index, (_, flags)) in (0..).zip(&batches) {
-            let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
-            locations.extend(
-                positions
-                    .zip(&mut accepted)
-                    .map(|((position, _), outcome)| BidLocation {
-                        slot: (outcome.carrier, outcome.lane),
-                        batch_index,
-                        position,
-                    }),
-            );
-        }
+        let folded_bids = Arc::new(FoldedBids::new(round.clone(), result.clone(), batches));
+        let outcomes = Arc::new(outcomes);
         Self {
-            blinding: derive_blinding(&round, bid_ids.take(locations.len())),
-            folded_bids: Arc::new(FoldedBids::new(round.clone(), result.clone(), batches)),
             round,
             result,
-            locations: LazyLock::new(Box::new(move || {
-                locations.sort_unstable_by_key(|location| location.slot);
-                locations
-            })),
+            outcomes: outcomes.clone(),
+            folded_bids: folded_bids.clone(),
+            locations: LazyLock::new(Box::new(move || sort_locations(&outcomes, &folded_bids))),
         }
     }
 
@@ -87,8 +86,10 @@ impl ClosedBids {
                 }));
             }
         }
-        let declarations =
-            Declarations::new(&self.result, self.blinding, self.list_bids(), answers);
+        let accepted = (self.outcomes.iter()).filter(|outcome| outcome.refusal.is_none());
+        let bid_ids = accepted.take(self.locations.len()).map(|bid| bid.id);
+        let blinding = derive_blinding(&self.round, bid_ids);
+        let declarations = Declarations::new(&self.result, blinding, self.list_bids(), answers);
         let summary = Ranking::new(&self.round, &declarations).summarize();
         Ok((summary, Arc::new(declarations)))
     }

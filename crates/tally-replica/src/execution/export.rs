@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tally_protocol::{NodeId, Outcome};
+use tally_protocol::NodeId;
 
 use super::ExecutionOutput;
+use super::outcome_list::OutcomeList;
 use super::receipts::Receipts;
 use super::stored::{count_exported_blocks, read_certificate};
 use crate::context::Context;
@@ -40,7 +41,7 @@ impl Exporter {
         &mut self,
         context: &mut Context,
         receipts: &Receipts,
-        outcomes: &[Outcome],
+        outcomes: &OutcomeList,
     ) {
         for (&peer, requester) in &mut self.requesters {
             let is_due =
@@ -56,7 +57,7 @@ impl Exporter {
                 (
                     index,
                     receipts.get_root(index).clone(),
-                    outcomes[receipts.get_range(index)].to_vec(),
+                    outcomes.copy_range(receipts.get_range(index)),
                 )
             };
             let blocks: Vec<_> = indices.take(count).map(copy_block).collect();

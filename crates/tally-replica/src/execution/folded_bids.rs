@@ -33,6 +33,16 @@ impl FoldedBids {
         }
     }
 
+    /// Lists the batch index and the position of each accepted bid, in log order.
+    pub fn list_positions(&self) -> impl Iterator<Item = (u32, u32)> {
+        (0..)
+            .zip(&self.batches)
+            .flat_map(|(batch_index, ((_, flags), _))| {
+                let positions = (0..).zip(flags).filter(|(_, is_accepted)| **is_accepted);
+                positions.map(move |(position, _)| (batch_index, position))
+            })
+    }
+
     /// Returns one ciphertext for each item of the batch at `index`, which is meaningful for an
     /// accepted bid on a cleared lane. The error is the batch's id, if it is unreadable.
     pub fn load_batch(

@@ -10,6 +10,7 @@ use std::time::Duration;
 use tally_protocol::NodeId;
 
 use super::ExecutionOutput;
+use crate::certified_outcomes::OutcomeTree;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::peers::Peers;
@@ -41,6 +42,9 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The blocks without outcomes, each with the time of its arrival.
 pub(super) type WaitingBlocks = VecDeque<(OrderedBlock, Duration)>;
 
+/// Outcomes that match their valid certificate, and their tree.
+pub(crate) type CheckedBlock = (CertifiedOutcomes, OutcomeTree);
+
 struct Request {
     /// The indices of its blocks among those whose items count, and the height of each.
     indices: Range<u32>,
@@ -51,8 +55,8 @@ struct Request {
 pub(crate) struct Importer {
     resolver: Resolver<Request>,
     next_request: Duration,
-    /// By index, the blocks whose outcomes match their valid certificate.
-    checked: BTreeMap<u32, CertifiedOutcomes>,
+    /// By block index.
+    checked: BTreeMap<u32, CheckedBlock>,
     /// When a reply last showed that the quorum is far ahead.
     last_bulk_reply: Duration,
 }
@@ -151,7 +155,7 @@ impl Importer {
             return;
         };
         if blocks.is_empty() {
-            return self.handle_checked(context, peer, blocks);
+            return self.handle_checked(context, peer, Vec::new());
         }
         let (committee, round) = (context.committee().clone(), context.round);
         let heights = request.heights.clone();
@@ -161,9 +165,9 @@ impl Importer {
                 .into_iter()
                 .zip(heights)
                 .map_while(|(block, height)| {
-                    (block.certificate.statement.height == height
-                        && block.is_valid(&committee, round))
-                    .then_some(block)
+                    let block =
+                        Some(block).filter(|block| block.certificate.statement.height == height)?;
+                    (block.verify_tree(&committee, round)).map(|tree| (block, tree))
                 });
             ExecutionOutput::Imported(peer, valid.collect())
         });
@@ -174,7 +178,7 @@ impl Importer {
         &mut self,
         context: &Context,
         peer: NodeId,
-        blocks: Vec<CertifiedOutcomes>,
+        blocks: Vec<CheckedBlock>,
     ) {
         let now = context.now.monotonic;
         let backoff_end = blocks.is_empty().then_some(now + EMPTY_BACKOFF);
@@ -190,7 +194,7 @@ impl Importer {
     }
 
     /// Returns the outcomes of the block at `index`, if a peer has supplied them.
-    pub(super) fn take_block(&mut self, index: u32) -> Option<CertifiedOutcomes> {
+    pub(super) fn take_block(&mut self, index: u32) -> Option<CheckedBlock> {
         self.checked.remove(&index)
     }
 }

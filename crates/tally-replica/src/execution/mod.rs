@@ -12,12 +12,15 @@
 //! why a receipt means that the bid is on its signers' disks.
 
 mod backlog;
+#[cfg(test)]
+mod benchmark;
 mod declarations;
 mod export;
 mod folded_bids;
 mod id_index;
 mod import;
 mod merger;
+mod outcome_list;
 mod outcomes;
 mod receipts;
 mod restore;
@@ -33,7 +36,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tally_protocol::encoding::encode_versioned;
 use tally_protocol::{
-    Certificate, ClosedSet, ClosedSetBuilder, Digest, ItemKind, NodeId, OutcomeRoot,
+    Certificate, ClosedSet, ClosedSetBuilder, Digest, ItemKind, NodeId, Outcome, OutcomeRoot,
     PublishedResult, Receipt, ValidBid, VerifiedRound,
 };
 
@@ -41,17 +44,18 @@ use self::backlog::Backlog;
 pub(crate) use self::declarations::ClosedBids;
 use self::export::Exporter;
 use self::folded_bids::FoldPrefetcher;
-use self::import::{Importer, WaitingBlocks};
+use self::import::{CheckedBlock, Importer, WaitingBlocks};
 pub use self::merger::{OutcomeMerger, OutcomeSummary};
 use self::outcomes::{Outcomes, VerifiedBlock};
 use self::receipts::Receipts;
 use self::restore::{Restored, RestoredBlock, Snapshotter};
-use self::scheduler::Scheduler;
+use self::scheduler::{Priority, Scheduler};
 use self::stored::OutcomeRecord;
 pub use self::stored::StoredOutcomes;
 pub(crate) use self::totals::{TotalError, Totals};
 pub(crate) use self::verify::Verdicts;
 use self::verify::{Input, Verifier};
+use crate::certified_outcomes::OutcomeTree;
 use crate::consensus::OrderedBlock;
 use crate::context::Context;
 use crate::mempool::Mempool;
@@ -67,8 +71,8 @@ const PREFETCHED_BATCH_COUNT: usize = 256;
 const MAX_IDLE_BATCH_COUNT: usize = 32;
 /// About 200 ms of verification.
 const BUSY_ITEMS_PER_WORKER: usize = 1_024;
-/// The outcomes after which one poll imports no further block.
-const MAX_IMPORTS_PER_POLL: usize = 8192;
+/// The outcomes after which one poll executes, imports or confirms no further block.
+const MAX_OUTCOMES_PER_POLL: usize = 8192;
 
 pub(crate) enum ExecutionOutput {
     Restored(Box<Restored>),
@@ -78,8 +82,7 @@ pub(crate) enum ExecutionOutput {
     /// The reply to a peer's request, with the index of its first block.
     Exported(NodeId, u32, Vec<CertifiedOutcomes>),
     /// The valid prefix of a peer's reply.
-    Imported(NodeId, Vec<CertifiedOutcomes>),
-    BacklogVerdicts(Verdicts),
+    Imported(NodeId, Vec<CheckedBlock>),
     BidsFolded,
 }
 
@@ -91,7 +94,7 @@ pub(crate) struct Execution {
     /// The ids of the blocks that earlier runs committed, until the restore job takes them.
     stored_block_ids: Option<Vec<Digest>>,
     /// Present once bidding is open and the stored outcomes are restored.
-    state: Option<(Verifier, ClosedSetBuilder)>,
+    state: Option<(Verifier, Arc<ClosedSetBuilder>)>,
     /// The blocks that were added before `state`, each with its arrival.
     early_blocks: Vec<(OrderedBlock, Duration)>,
     /// The blocks with restored outcomes that the ledger has not added yet.
@@ -126,7 +129,7 @@ impl Execution {
 
     /// The number of items without an outcome that wait for verification.
     pub fn backlog(&self) -> usize {
-        self.scheduler.backlog()
+        self.scheduler.undecided_item_count()
     }
 
     /// Like [`Self::backlog`], with the items whose outcomes are imported or restored.
@@ -167,8 +170,6 @@ impl Execution {
                 screened_bids,
             };
             self.scheduler.add_batch(context, input);
-        } else {
-            self.backlog.handle_synced(id, content);
         }
     }
 
@@ -201,7 +202,7 @@ impl Execution {
             return;
         }
         for id in &block.batches {
-            self.scheduler.mark_ordered(*id);
+            self.scheduler.set_priority(*id, Priority::Ordered);
             if mempool.is_synced(context, id) {
                 self.scheduler.add_batch(context, Input::from_disk(*id));
             }
@@ -286,19 +287,8 @@ impl Execution {
         mempool: &mut Mempool,
         verdicts: Verdicts,
     ) {
-        let unverified = self.scheduler.handle_verdicts(verdicts.batches);
-        self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
-    }
-
-    /// Fetches what a job needs to verify `unverified`.
-    fn retry_batches(
-        &mut self,
-        context: &Context,
-        mempool: &mut Mempool,
-        unverified: Vec<BatchId>,
-        missing_bids: Option<BatchId>,
-    ) {
-        for id in unverified {
+        let missing_bids = verdicts.missing_bids;
+        for id in self.scheduler.handle_verdicts(verdicts.batches) {
             match missing_bids {
                 Some(_) => self.add_batch(context, mempool, id, None),
                 None => mempool.handle_unreadable(context, id),
@@ -331,9 +321,10 @@ impl Execution {
     ) {
         match output {
             ExecutionOutput::Restored(restored) => {
-                self.state = Some((restored.verifier, restored.closed_set));
+                self.state = Some((restored.verifier, Arc::new(restored.closed_set)));
                 (self.outcomes, self.restored_blocks) = (restored.outcomes, restored.blocks);
-                self.receipts.restore(restored.roots, restored.uncertified);
+                self.receipts
+                    .restore(restored.roots, restored.trees, restored.uncertified);
                 self.snapshotter.last_block_id = restored.last_block_id;
                 for (block, arrival) in std::mem::take(&mut self.early_blocks) {
                     self.add_block(context, mempool, block, arrival);
@@ -350,10 +341,6 @@ impl Execution {
             }
             ExecutionOutput::Imported(peer, blocks) => {
                 self.importer.handle_checked(context, peer, blocks)
-            }
-            ExecutionOutput::BacklogVerdicts(verdicts) => {
-                let unverified = self.backlog.handle_verdicts(verdicts.batches);
-                self.retry_batches(context, mempool, unverified, verdicts.missing_bids);
             }
         }
     }
@@ -379,7 +366,8 @@ impl Execution {
         if let (None, Some(result)) = (&self.closed_bids, result)
             && self.is_complete(ItemKind::Bid)
         {
-            let (outcomes, batches) = (&self.outcomes.list, self.outcomes.bids.get_batches());
+            let (outcomes, batches) =
+                (self.outcomes.list.clone(), self.outcomes.bids.get_batches());
             let bids = ClosedBids::new(round.clone(), result.clone(), outcomes, batches);
             self.closed_bids = Some(Arc::new(bids));
         }
@@ -387,14 +375,29 @@ impl Execution {
             closed_bids: self.get_closed_bids(),
             ..verifier.clone()
         };
-        self.execute_blocks(context, &verifier.totals);
-        self.confirm_blocks(context, &verifier.totals);
+        let mut outcome_count = 0;
+        while let Some(count) = (self.execute_block(context, &verifier.totals))
+            .or_else(|| self.confirm_block(context, &verifier.totals))
+        {
+            outcome_count += count;
+            if outcome_count >= MAX_OUTCOMES_PER_POLL {
+                context.schedule(Timer::OutcomeImport, Duration::ZERO);
+                break;
+            }
+        }
         let is_importing = self.importer.is_importing_in_bulk(context, &self.blocks);
         if is_importing {
             self.prefetch_last_blocks(context, mempool, peers);
         } else {
             self.prefetch_batches(context, mempool);
         }
+        (self.backlog).extend_window(
+            context,
+            mempool,
+            &mut self.scheduler,
+            &verifier,
+            !is_importing,
+        );
         self.scheduler.start_jobs(context, &verifier);
         if let Some(bids) = &verifier.closed_bids
             && !round.has_public_claims()
@@ -403,14 +406,6 @@ impl Execution {
         {
             self.fold_prefetcher.start_job(context, &bids.folded_bids);
         }
-        // Once no new bid can be delayed, one more job keeps a worker from waiting for this thread.
-        let is_final = self.closed_kinds.contains(&ItemKind::Bid) && self.blocks.is_empty();
-        let max_job_count = (context.worker_count() + usize::from(is_final))
-            .saturating_sub(self.scheduler.running_job_count());
-        self.backlog
-            .extend_window(context, mempool, &verifier, !is_importing);
-        self.backlog
-            .start_jobs(context, mempool, &verifier, max_job_count);
         self.importer
             .send_requests(context, peers, self.receipts.block_count(), &self.blocks);
         self.exporter
@@ -419,12 +414,13 @@ impl Execution {
             self.receipts.start_scan(context);
         }
         self.receipts.exchange_signatures(context);
+        let unverified_count = self.unverified_count();
         self.snapshotter.start_due_snapshot(
             context,
             &verifier.totals,
             &self.receipts,
             self.outcomes.list.len(),
-            self.backlog.item_count(),
+            unverified_count,
         );
     }
 
@@ -455,86 +451,75 @@ impl Execution {
         }
     }
 
-    /// Gives outcomes to the next blocks, from their verdicts or else from a peer.
-    fn execute_blocks(&mut self, context: &mut Context, totals: &Totals) {
-        let import_limit = self.outcomes.list.len() + MAX_IMPORTS_PER_POLL;
-        while let Some((block, _)) = self.blocks.front()
-            && context.is_synced(block.ticket)
-            && let Some(kind) = block.batches[0].kind
-        {
-            let start = self.outcomes.list.len();
-            let (root, accepted) = if let Some(batches) =
-                self.scheduler.take_verified(&block.batches)
-            {
+    /// Gives outcomes to the next block, from its verdicts or else from a peer, and returns their number.
+    fn execute_block(&mut self, context: &mut Context, totals: &Totals) -> Option<usize> {
+        let (block, _) =
+            (self.blocks.front()).filter(|(block, _)| context.is_synced(block.ticket))?;
+        let (kind, index) = (block.batches[0].kind?, self.receipts.block_count());
+        let (outcomes, tree, accepted) = match self.scheduler.take_verified(&block.batches) {
+            Some(batches) => {
+                let start = self.outcomes.list.len();
                 let accepted = self.outcomes.execute(kind, batches, totals);
-                let root = self.receipts.compute_root(
-                    context,
-                    kind,
-                    block.height,
-                    &self.outcomes.list[start..],
-                );
-                (root, Some(accepted))
-            } else if start >= import_limit {
-                context.schedule(Timer::OutcomeImport, Duration::ZERO);
-                return;
-            } else if let Some(imported) = self.importer.take_block(self.receipts.block_count()) {
-                imported
-                    .outcomes
-                    .into_iter()
-                    .for_each(|outcome| self.outcomes.push(kind, outcome));
-                let root = imported.certificate.statement.clone();
-                self.receipts.store_certificate(
-                    context,
-                    self.receipts.block_count(),
-                    imported.certificate,
-                );
-                (root, None)
-            } else {
-                return;
-            };
-            if let (ItemKind::Bid, Some((_, closed_set))) = (kind, &mut self.state) {
-                outcomes::add_accepted_bids(closed_set, totals, &self.outcomes.list[start..]);
+                let outcomes = (self.outcomes.list).copy_range(start..self.outcomes.list.len());
+                let tree = OutcomeTree::new(&outcomes);
+                (outcomes, tree, Some(accepted))
             }
-            let (block, _) = self.blocks.pop_front().expect("the loop has read it");
-            if let (block_count @ 1.., batch_count) = self.prefetched {
-                self.prefetched = (block_count - 1, batch_count - block.batches.len());
+            None => {
+                let (imported, tree) = self.importer.take_block(index)?;
+                (imported.outcomes.iter()).for_each(|outcome| self.outcomes.push(kind, *outcome));
+                (self.receipts).store_certificate(context, index, imported.certificate);
+                (imported.outcomes, tree, None)
             }
-            self.snapshotter.last_block_id = Some(block.id);
-            let index = self.receipts.add_block(root);
-            if accepted.is_some() {
-                self.receipts.allow_signing(context, index);
-                self.store_outcomes(context, index, block.id, accepted);
-            } else {
-                self.store_outcomes(context, index, block.id, None);
-                block
-                    .batches
-                    .iter()
-                    .for_each(|id| self.scheduler.remove(id));
-                self.backlog
-                    .push(index, self.outcomes.list.len() - start, block);
-            }
+        };
+        if let (ItemKind::Bid, Some((_, closed_set))) = (kind, &mut self.state) {
+            outcomes::add_accepted_bids(Arc::make_mut(closed_set), totals, &outcomes);
         }
+        let (block, _) = self.blocks.pop_front()?;
+        if let (block_count @ 1.., batch_count) = self.prefetched {
+            self.prefetched = (block_count - 1, batch_count - block.batches.len());
+        }
+        self.snapshotter.last_block_id = Some(block.id);
+        let (outcome_count, is_verified) = (outcomes.len(), accepted.is_some());
+        let root = OutcomeRoot {
+            round: context.round,
+            kind,
+            height: block.height,
+            leaf_count: outcome_count as u32,
+            root: tree.get_root(),
+        };
+        self.receipts.add_block(root, tree);
+        if is_verified {
+            self.receipts.allow_signing(context, index);
+        }
+        self.store_outcomes(context, index, block.id, outcomes, accepted);
+        if !is_verified {
+            let priority = Priority::Decided(block.height);
+            (block.batches.iter()).for_each(|id| self.scheduler.set_priority(*id, priority));
+            self.backlog.push(index, outcome_count, block);
+        }
+        Some(outcome_count)
     }
 
-    /// Compares the verdicts of the backlog with the outcomes that its blocks already have.
-    fn confirm_blocks(&mut self, context: &mut Context, totals: &Totals) {
-        while let Some((index, block, batches)) = self.backlog.take_verified(context) {
-            let (kind, range) = (
-                self.receipts.get_root(index).kind,
-                self.receipts.get_range(index),
+    /// Compares the verdicts on the backlog's first block with its outcomes, and returns their number.
+    fn confirm_block(&mut self, context: &mut Context, totals: &Totals) -> Option<usize> {
+        let (index, block, batches) = self.backlog.take_verified(context, &mut self.scheduler)?;
+        let (kind, range) = (
+            self.receipts.get_root(index).kind,
+            self.receipts.get_range(index),
+        );
+        let accepted = self.outcomes.confirm(kind, range.clone(), batches, totals);
+        if accepted.is_none() {
+            tracing::error!(
+                height = block.height,
+                "a block's verdicts differ from its recorded outcomes; execution has halted"
             );
-            let accepted = self.outcomes.confirm(kind, range, batches, totals);
-            if accepted.is_none() {
-                tracing::error!(
-                    height = block.height,
-                    "a block's verdicts differ from its recorded outcomes; execution has halted"
-                );
-                self.diverged_height = Some(block.height);
-                return;
-            }
-            self.receipts.allow_signing(context, index);
-            self.store_outcomes(context, index, block.id, accepted);
+            self.diverged_height = Some(block.height);
+            return None;
         }
+        self.receipts.allow_signing(context, index);
+        let outcomes = self.outcomes.list.copy_range(range.clone());
+        self.store_outcomes(context, index, block.id, outcomes, accepted);
+        Some(range.len())
     }
 
     fn store_outcomes(
@@ -542,18 +527,18 @@ impl Execution {
         context: &mut Context,
         index: u32,
         block: Digest,
+        outcomes: Vec<Outcome>,
         accepted: Option<VerifiedBlock>,
     ) {
         let root = self.receipts.get_root(index).clone();
         if accepted.is_some() && root.kind == ItemKind::Bid {
             self.snapshotter.new_bid_count += root.leaf_count as usize;
         }
-        let outcomes = self.outcomes.list[self.receipts.get_range(index)].to_vec();
         let (accepted, ciphertexts) = accepted.map_or((None, Vec::new()), |block| {
             (Some(block.batches), block.ciphertexts)
         });
-        if let Some((_, closed_set)) = &mut self.state {
-            outcomes::add_ciphertexts(closed_set, &outcomes, &ciphertexts);
+        if let (ItemKind::Bid, Some((_, closed_set))) = (root.kind, &mut self.state) {
+            outcomes::add_ciphertexts(Arc::make_mut(closed_set), &outcomes, &ciphertexts);
         }
         let record = OutcomeRecord {
             ciphertexts,

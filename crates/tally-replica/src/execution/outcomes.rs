@@ -8,15 +8,16 @@ use tally_protocol::{
 };
 
 use super::id_index::IdIndex;
-use super::totals::{Location, Totals};
+use super::outcome_list::OutcomeList;
+use super::totals::{Acceptance, Location, Totals};
 use super::verify::{VerifiedBatch, VerifiedItem};
 use crate::AcceptedItems;
 
 /// The accepted items of one kind.
 #[derive(Default)]
 pub(crate) struct Accepted {
-    /// For each carrier, its lanes in ascending order, each with its item's index in [`Outcomes::list`].
-    indices: HashMap<CarrierIndex, Vec<(LaneIndex, u32)>>,
+    /// By carrier index, its lanes in ascending order, each with its item's index in [`Outcomes::list`].
+    indices: Vec<Vec<(LaneIndex, u32)>>,
     count: usize,
     /// The verified batches, by the index of their first accepted item.
     batches: BTreeMap<u32, AcceptedItems>,
@@ -40,7 +41,7 @@ impl Accepted {
         carrier: CarrierIndex,
         known_count: usize,
     ) -> impl Iterator<Item = &AcceptedItems> {
-        let own = self.indices.get(&carrier);
+        let own = self.indices.get(carrier.0 as usize);
         let own = own
             .filter(|own| own.len() > known_count)
             .into_iter()
@@ -56,13 +57,17 @@ impl Accepted {
 
     /// Returns the position in log order of the accepted item of `carrier` on `lane`.
     pub fn find_on_lane(&self, carrier: CarrierIndex, lane: LaneIndex) -> Option<u32> {
-        let lanes = self.indices.get(&carrier)?;
+        let lanes = self.indices.get(carrier.0 as usize)?;
         let position = lanes.binary_search_by_key(&lane, |(lane, _)| *lane).ok()?;
         Some(lanes[position].1)
     }
 
     fn insert(&mut self, outcome: &Outcome, index: u32) {
-        let lanes = self.indices.entry(outcome.carrier).or_default();
+        let carrier_index = outcome.carrier.0 as usize;
+        if carrier_index >= self.indices.len() {
+            self.indices.resize(carrier_index + 1, Vec::new());
+        }
+        let lanes = &mut self.indices[carrier_index];
         let position = lanes.partition_point(|(lane, _)| *lane < outcome.lane);
         lanes.insert(position, (outcome.lane, index));
         self.count += 1;
@@ -72,7 +77,7 @@ impl Accepted {
 #[derive(Default)]
 pub(crate) struct Outcomes {
     /// Every outcome, in log order.
-    pub(super) list: Vec<Outcome>,
+    pub(super) list: OutcomeList,
     indices: IdIndex,
     pub bids: Accepted,
     pub claims: Accepted,
@@ -84,10 +89,9 @@ pub(super) fn add_accepted_bids(
     totals: &Totals,
     outcomes: &[Outcome],
 ) {
-    for outcome in outcomes.iter().filter(|outcome| outcome.refusal.is_none()) {
-        closed_set.add_bid(outcome.lane, &outcome.id);
-        totals.expect_bid(outcome);
-    }
+    let bids = outcomes.iter().filter(|outcome| outcome.refusal.is_none());
+    totals.expect_bids(bids.clone());
+    bids.for_each(|bid| closed_set.add_bid(bid.lane, &bid.id));
 }
 
 /// Adds `ciphertexts`, the digests of the accepted bids among `outcomes`.
@@ -112,15 +116,6 @@ pub(super) struct VerifiedBlock {
 }
 
 impl Outcomes {
-    /// Creates an empty list, which is not copied until it has more than `capacity` outcomes.
-    pub(super) fn with_capacity(capacity: usize) -> Self {
-        Self {
-            list: Vec::with_capacity(capacity),
-            indices: IdIndex::with_capacity(capacity),
-            ..Self::default()
-        }
-    }
-
     fn get_accepted(&self, kind: ItemKind) -> &Accepted {
         if kind == ItemKind::Bid {
             &self.bids
@@ -159,11 +154,8 @@ impl Outcomes {
     }
 
     pub fn get_sorted_claims(&self) -> Vec<Claim> {
-        let mut claims: Vec<_> = self
-            .claims
-            .indices
-            .iter()
-            .flat_map(|(&carrier, lanes)| {
+        let mut claims: Vec<_> = ((0..).map(CarrierIndex).zip(&self.claims.indices))
+            .flat_map(|(carrier, lanes)| {
                 lanes.iter().map(move |&(lane, _)| Claim { lane, carrier })
             })
             .collect();
@@ -203,7 +195,7 @@ impl Outcomes {
     pub(super) fn push(&mut self, kind: ItemKind, outcome: Outcome) {
         let index = self.list.len() as u32;
         self.list.push(outcome);
-        self.indices.insert(&self.list, index);
+        self.indices.insert(&outcome.id, index);
         if outcome.refusal.is_none() {
             self.get_accepted_mut(kind).insert(&outcome, index);
         } else {
@@ -266,6 +258,7 @@ impl Outcomes {
         totals: &Totals,
     ) -> Option<(usize, VerifiedBlock)> {
         let (mut index, mut accepted) = (start as u32, VerifiedBlock::default());
+        let mut acceptances = Vec::new();
         for batch in batches {
             let (mut flags, mut first_index) = (vec![false; batch.items.len()], None);
             for (position, item) in batch.items.into_iter().enumerate() {
@@ -289,7 +282,11 @@ impl Outcomes {
                             batch: batch.id.clone(),
                             position: position as u32,
                         };
-                        totals.accept(&outcome, index, location);
+                        acceptances.push(Acceptance {
+                            bid: outcome,
+                            index,
+                            location,
+                        });
                     }
                 }
                 index += 1;
@@ -301,6 +298,7 @@ impl Outcomes {
                 accepted.batches.push((*batch.id, flags));
             }
         }
+        totals.queue_acceptances(acceptances);
         Some((index as usize, accepted))
     }
 }

@@ -8,19 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::encoding::encode_versioned;
-use tally_protocol::merkle::MerkleTree;
-use tally_protocol::{
-    Certificate, ItemKind, NodeId, Outcome, OutcomeRoot, Receipt, Signature, Statement,
-};
+use tally_protocol::{Certificate, NodeId, OutcomeRoot, Receipt, Signature, Statement};
 
 use super::ExecutionOutput;
+use super::outcome_list::OutcomeList;
 use super::stored::{Roots, create_block_count_write, read_certificate};
-use crate::certified_outcomes::{build_tree, get_tree_root};
+use crate::certified_outcomes::{OutcomeTree, PathBuilder};
 use crate::context::Context;
 use crate::timer::Timer;
 use crate::{Action, CacheWrite, Message};
 
-const CACHED_TREE_COUNT: usize = 16;
 const CACHED_CERTIFICATE_COUNT: usize = 8192;
 const MAX_HEIGHTS_PER_MESSAGE: usize = 128;
 /// How far past this node's log a peer's signatures are kept.
@@ -44,8 +41,9 @@ pub(crate) struct Receipts {
     is_reading: bool,
     has_started_scan: bool,
     has_stored_block_count: bool,
-    /// The most recently built trees, by height.
-    trees: VecDeque<(u64, MerkleTree)>,
+    /// One for each of `roots`.
+    trees: Vec<OutcomeTree>,
+    path_builder: PathBuilder,
     unsent: Vec<(u64, Signature)>,
     /// When signatures are requested next, and for the blocks below which index.
     next_request: Option<(Duration, u32)>,
@@ -56,7 +54,13 @@ pub(crate) struct Receipts {
 }
 
 impl Receipts {
-    pub(super) fn restore(&mut self, roots: Roots, uncertified: BTreeSet<u32>) {
+    pub(super) fn restore(
+        &mut self,
+        roots: Roots,
+        trees: Vec<OutcomeTree>,
+        uncertified: BTreeSet<u32>,
+    ) {
+        self.trees = trees;
         self.is_signable = vec![false; roots.count() as usize];
         self.signatures = self.signatures.split_off(&(roots.last_height() + 1));
         self.next_request = Some((Duration::ZERO, roots.count()));
@@ -84,33 +88,8 @@ impl Receipts {
         self.roots.get_range(index)
     }
 
-    pub(super) fn compute_root(
-        &mut self,
-        context: &Context,
-        kind: ItemKind,
-        height: u64,
-        outcomes: &[Outcome],
-    ) -> OutcomeRoot {
-        OutcomeRoot {
-            round: context.round,
-            kind,
-            height,
-            leaf_count: outcomes.len() as u32,
-            root: get_tree_root(self.get_tree(height, outcomes)),
-        }
-    }
-
-    fn get_tree(&mut self, height: u64, outcomes: &[Outcome]) -> &MerkleTree {
-        let position = self.trees.iter().position(|(cached, _)| *cached == height);
-        if position.is_none() {
-            self.trees.push_front((height, build_tree(outcomes)));
-            self.trees.truncate(CACHED_TREE_COUNT);
-        }
-        &self.trees[position.unwrap_or(0)].1
-    }
-
     /// Appends a block, and returns its index.
-    pub(super) fn add_block(&mut self, root: OutcomeRoot) -> u32 {
+    pub(super) fn add_block(&mut self, root: OutcomeRoot, tree: OutcomeTree) -> u32 {
         let index = self.block_count();
         let is_certified = self.certificates.contains_key(&index);
         let obsolete = self.roots.last_height() + 1..root.height + u64::from(is_certified);
@@ -121,6 +100,7 @@ impl Receipts {
             self.uncertified.insert(index);
         }
         self.roots.push(root);
+        self.trees.push(tree);
         self.is_signable.push(false);
         index
     }
@@ -361,20 +341,20 @@ impl Receipts {
     /// Returns the receipt for the outcome at `outcome_index` of `outcomes`.
     pub(super) fn get_receipt(
         &mut self,
-        outcomes: &[Outcome],
+        outcomes: &OutcomeList,
         outcome_index: u32,
     ) -> Option<Receipt> {
         let certificate = self.get_certificate(outcome_index)?;
-        let range = self
-            .roots
-            .get_range(self.roots.find_outcome(outcome_index)?);
-        let leaf_index = outcome_index - range.start as u32;
+        let block_index = self.roots.find_outcome(outcome_index)?;
+        let (tree, block) = (
+            &self.trees[block_index as usize],
+            self.get_range(block_index),
+        );
+        let (index, copy_range) = (outcome_index as usize, |range| outcomes.copy_range(range));
         Some(Receipt {
-            outcome: outcomes[outcome_index as usize],
-            index: leaf_index,
-            path: self
-                .get_tree(certificate.statement.height, &outcomes[range])
-                .get_path(leaf_index),
+            outcome: outcomes[index],
+            index: (index - block.start) as u32,
+            path: (self.path_builder).build_path(tree, block, index, copy_range),
             certificate,
         })
     }

@@ -18,13 +18,16 @@ use super::receipts::Receipts;
 use super::stored::{OutcomeRecord, Roots, StoredBlock, load_records, read_certificate};
 use super::totals::{Location, SnapshotLoader, Totals, TotalsSnapshot};
 use super::verify::Verifier;
+use crate::certified_outcomes::OutcomeTree;
 use crate::context::Context;
 use crate::timer::Timer;
 use crate::{Action, BatchSource, CacheKey, CacheWrite};
 
-/// A little above the usual number of bids of a carrier. With room for that many, the list of
-/// outcomes is not copied during the closing burst.
-const EXPECTED_OUTCOMES_PER_CARRIER: usize = 32;
+/// A snapshot's time and bytes for one lane are about those of one or two bids. With this many new bids
+/// for each lane, snapshots are a small part of the work.
+const NEW_BIDS_PER_LANE: usize = 32;
+/// With fewer new bids, `snapshot_interval_ms` is multiplied by the number of lanes over this.
+const LANES_PER_INTERVAL: usize = 256;
 /// A node that catches up has no idle time, so it verifies this many times more bids between snapshots.
 const CATCH_UP_FACTOR: usize = 32;
 
@@ -43,7 +46,9 @@ pub(super) struct Snapshotter {
     /// The bids that were verified since the last snapshot began.
     pub new_bid_count: usize,
     pub last_block_id: Option<Digest>,
-    next_start: Duration,
+    /// The earliest start of the next snapshot, with and without [`NEW_BIDS_PER_LANE`].
+    next_starts: [Duration; 2],
+    lane_count: usize,
 }
 
 impl Snapshotter {
@@ -59,12 +64,14 @@ impl Snapshotter {
         if backlog_count > min_bid_count {
             min_bid_count = min_bid_count.saturating_mul(CATCH_UP_FACTOR);
         }
-        if self.new_bid_count < min_bid_count
-            || !context.poll_deadline(Timer::Snapshot, self.next_start)
+        self.lane_count = totals.lane_count();
+        let has_few_bids = self.new_bid_count < NEW_BIDS_PER_LANE * self.lane_count;
+        let next_start = self.next_starts[usize::from(has_few_bids)];
+        if self.new_bid_count < min_bid_count || !context.poll_deadline(Timer::Snapshot, next_start)
         {
             return;
         }
-        (self.new_bid_count, self.next_start) = (0, Duration::MAX);
+        (self.new_bid_count, self.next_starts) = (0, [Duration::MAX; 2]);
         let (totals, last_block_id) = (totals.clone(), self.last_block_id);
         let (block_count, certified_count) = (receipts.block_count(), receipts.certified_count());
         context.run_job("snapshot_totals", move |_, _| {
@@ -85,7 +92,9 @@ impl Snapshotter {
         // The jitter keeps a quorum from taking its snapshots at the same time.
         let interval_ms = context.limits().snapshot_interval_ms;
         let delay_ms = interval_ms - context.rng.next_u64() % (interval_ms / 2 + 1);
-        self.next_start = context.now.monotonic + Duration::from_millis(delay_ms);
+        let factors = [1, (self.lane_count / LANES_PER_INTERVAL).max(1) as u32];
+        self.next_starts =
+            factors.map(|factor| context.now.monotonic + Duration::from_millis(delay_ms) * factor);
         if let Some(bytes) = bytes {
             context.push_action(Action::WriteCache(CacheWrite::Snapshot(bytes)));
         }
@@ -105,6 +114,7 @@ pub(crate) struct Restored {
     pub(super) closed_set: ClosedSetBuilder,
     pub(super) outcomes: Outcomes,
     pub(super) roots: Roots,
+    pub(super) trees: Vec<OutcomeTree>,
     pub(super) blocks: VecDeque<RestoredBlock>,
     pub(super) uncertified: BTreeSet<u32>,
     pub(super) last_block_id: Option<Digest>,
@@ -117,7 +127,7 @@ pub(super) fn start_job(context: &mut Context, round: Arc<VerifiedRound>, block_
     });
 }
 
-fn restore_execution(
+pub(super) fn restore_execution(
     round: Arc<VerifiedRound>,
     block_ids: &[Digest],
     source: &dyn BatchSource,
@@ -127,8 +137,7 @@ fn restore_execution(
             && (round.manifest().format < Format::V3 || record.has_every_ciphertext())
     };
     let lane_count = round.manifest().lanes.len();
-    let capacity = round.manifest().carriers.len() * EXPECTED_OUTCOMES_PER_CARRIER;
-    let (roots, mut outcomes, stored_blocks) = load_records(source, capacity, is_usable);
+    let (roots, mut outcomes, stored_blocks) = load_records(source, is_usable);
 
     let create_totals = || Totals::new(round.encryption_key(), lane_count);
     let snapshot = source.read_cache(CacheKey::Snapshot).pop();
@@ -146,13 +155,14 @@ fn restore_execution(
 
     let last_block_id = stored_blocks.last().map(|block| block.id);
     let (mut closed_set, mut blocks) = (ClosedSetBuilder::new(lane_count), VecDeque::new());
-    let mut unsummed_count = 0;
+    let (mut unsummed_count, mut trees) = (0, Vec::new());
     for ((block, is_summed), index) in stored_blocks.into_iter().zip(summed_flags).zip(0..) {
         let (kind, range) = (roots.get(index).kind, roots.get_range(index));
+        let items = outcomes.list.copy_range(range.clone());
+        trees.push(OutcomeTree::new(&items));
         if kind == ItemKind::Bid {
-            let bids = &outcomes.list[range.clone()];
-            add_accepted_bids(&mut closed_set, &totals, bids);
-            add_ciphertexts(&mut closed_set, bids, &block.ciphertexts);
+            add_accepted_bids(&mut closed_set, &totals, &items);
+            add_ciphertexts(&mut closed_set, &items, &block.ciphertexts);
         }
         let is_verified = block.accepted.is_some();
         let is_summed = is_verified && (is_summed || kind != ItemKind::Bid);
@@ -186,6 +196,7 @@ fn restore_execution(
         closed_set,
         outcomes,
         roots,
+        trees,
         blocks,
         uncertified,
         last_block_id,

@@ -20,11 +20,17 @@ const COALESCING_DELAY: Duration = Duration::from_millis(70);
 
 /// From highest to lowest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Priority {
+pub(super) enum Priority {
     /// A receipt is waiting for it.
     Ordered,
     Unordered,
+    /// Its block, at this height, already has outcomes.
+    Decided(u64),
 }
+
+/// Bids come first, since no declaration can be verified before all of them are. The last element
+/// is a sequence number.
+type QueueKey = (Option<ItemKind>, Priority, u64);
 
 struct Queued {
     input: Input,
@@ -42,16 +48,18 @@ enum State {
 }
 
 struct Entry {
-    queue_key: (Priority, u64),
+    queue_key: QueueKey,
     state: State,
 }
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     entries: HashMap<BatchId, Entry>,
-    queue: BTreeMap<(Priority, u64), BatchId>,
+    queue: BTreeMap<QueueKey, BatchId>,
     sequence: u64,
     queued_item_count: usize,
+    /// The part of `queued_item_count` that is [`Priority::Decided`].
+    decided_item_count: usize,
     cached_bytes: usize,
     running_job_count: usize,
     /// The mean number of items in the batches of the last job.
@@ -59,8 +67,9 @@ pub(super) struct Scheduler {
 }
 
 impl Scheduler {
-    pub fn backlog(&self) -> usize {
-        self.queued_item_count
+    /// The number of queued items that have no outcome.
+    pub fn undecided_item_count(&self) -> usize {
+        self.queued_item_count - self.decided_item_count
     }
 
     /// The number of batches that are not executed, whether or not they are verified.
@@ -68,9 +77,9 @@ impl Scheduler {
         self.entries.len()
     }
 
-    fn create_queue_key(&mut self, priority: Priority) -> (Priority, u64) {
+    fn create_queue_key(&mut self, id: &BatchId, priority: Priority) -> QueueKey {
         self.sequence += 1;
-        (priority, self.sequence)
+        (id.kind, priority, self.sequence)
     }
 
     pub fn is_known(&self, id: &BatchId) -> bool {
@@ -80,99 +89,103 @@ impl Scheduler {
     /// Queues a synced batch.
     pub fn add_batch(&mut self, context: &Context, mut input: Input) {
         let id = input.id;
-        let queue_key = self.create_queue_key(Priority::Unordered);
-        let entry = self.entries.entry(id).or_insert(Entry {
-            queue_key,
-            state: State::Absent,
-        });
-        if !matches!(entry.state, State::Absent) {
+        if !self.is_known(&id) {
+            self.set_priority(id, Priority::Unordered);
+        }
+        if !matches!(self.entries[&id].state, State::Absent) {
             return;
         }
-        let item_count = input
-            .batch
-            .as_ref()
-            .map_or(Batch::ASSUMED_ITEM_COUNT, |batch| batch.item_count());
+        let item_count =
+            (input.batch.as_ref()).map_or(Batch::ASSUMED_ITEM_COUNT, |batch| batch.item_count());
         let is_unread = input.batch.is_none();
         if self.cached_bytes >= context.limits().max_cached_bytes {
             input = Input::from_disk(id);
         }
-        self.cached_bytes += input.batch.as_ref().map_or(0, |batch| batch.bytes().len());
-        self.queued_item_count += item_count;
-        entry.state = State::Queued(Queued {
+        self.enqueue(Queued {
             input,
             item_count,
             is_unread,
             arrival: context.now.monotonic,
         });
-        self.queue.insert(entry.queue_key, id);
     }
 
-    /// Moves `id` ahead of every unordered batch, and behind the batches ordered before it.
-    pub fn mark_ordered(&mut self, id: BatchId) {
-        let queue_key = self.create_queue_key(Priority::Ordered);
+    /// Moves `id` behind the other batches of `priority`. It keeps its content or its verdicts.
+    pub fn set_priority(&mut self, id: BatchId, priority: Priority) {
+        let (queue_key, queued) = (self.create_queue_key(&id, priority), self.dequeue(&id));
         let entry = self.entries.entry(id).or_insert(Entry {
             queue_key,
             state: State::Absent,
         });
-        if self
-            .queue
-            .remove(&std::mem::replace(&mut entry.queue_key, queue_key))
-            .is_some()
-        {
-            self.queue.insert(queue_key, id);
+        entry.queue_key = queue_key;
+        if let Some(queued) = queued {
+            self.enqueue(queued);
         }
     }
 
     /// Drops the batches of `kind` that were not ordered.
     pub fn close(&mut self, kind: ItemKind) {
-        let is_void =
-            |id: &BatchId, priority| id.kind == Some(kind) && priority != Priority::Ordered;
-        let queued: Vec<_> = self
-            .queue
-            .iter()
-            .filter(|((priority, _), id)| is_void(id, *priority))
-            .map(|(_, id)| *id)
-            .collect();
-        queued.iter().for_each(|id| _ = self.dequeue(id));
-        self.entries
-            .retain(|id, entry| !is_void(id, entry.queue_key.0));
+        let is_void = |key: &QueueKey| (key.0, key.1) == (Some(kind), Priority::Unordered);
+        let queued = self.queue.iter().filter(|(key, _)| is_void(key));
+        let ids = Vec::from_iter(queued.map(|(_, id)| *id));
+        ids.iter().for_each(|id| _ = self.dequeue(id));
+        self.entries.retain(|_, entry| !is_void(&entry.queue_key));
     }
 
     pub fn running_job_count(&self) -> usize {
         self.running_job_count
     }
 
-    /// Forgets `id`, and any verdicts on it.
-    pub fn remove(&mut self, id: &BatchId) {
-        self.dequeue(id);
-        self.entries.remove(id);
+    fn enqueue(&mut self, queued: Queued) {
+        let id = queued.input.id;
+        let entry = self
+            .entries
+            .get_mut(&id)
+            .expect("`set_priority` has added the entry");
+        self.queued_item_count += queued.item_count;
+        if let Priority::Decided(_) = entry.queue_key.1 {
+            self.decided_item_count += queued.item_count;
+        }
+        self.cached_bytes += queued.input.get_cached_size();
+        self.queue.insert(entry.queue_key, id);
+        entry.state = State::Queued(queued);
     }
 
-    fn dequeue(&mut self, id: &BatchId) -> Option<Input> {
+    /// Marks `id` as running, if it is queued.
+    fn dequeue(&mut self, id: &BatchId) -> Option<Queued> {
         let entry = self.entries.get_mut(id)?;
-        self.queue.remove(&entry.queue_key);
+        self.queue.remove(&entry.queue_key)?;
         let State::Queued(queued) = std::mem::replace(&mut entry.state, State::Running) else {
-            return None;
+            unreachable!("`queue` has exactly the queued batches");
         };
         self.queued_item_count -= queued.item_count;
-        self.cached_bytes -= queued
-            .input
-            .batch
-            .as_ref()
-            .map_or(0, |batch| batch.bytes().len());
-        Some(queued.input)
+        if let Priority::Decided(_) = entry.queue_key.1 {
+            self.decided_item_count -= queued.item_count;
+        }
+        self.cached_bytes -= queued.input.get_cached_size();
+        Some(queued)
     }
 
     fn peek(&self) -> Option<(Priority, &Queued)> {
-        let ((priority, _), id) = self.queue.first_key_value()?;
+        let ((_, priority, _), id) = self.queue.first_key_value()?;
         match &self.entries.get(id)?.state {
             State::Queued(queued) => Some((*priority, queued)),
             _ => None,
         }
     }
 
+    /// Returns the limit on started jobs. With full ones, each worker has a second, so that it never
+    /// waits for the replica's next poll.
+    fn get_max_job_count(&self, context: &Context) -> usize {
+        context.worker_count()
+            * if self.queued_item_count < JOB_SIZE {
+                1
+            } else {
+                2
+            }
+    }
+
     pub fn start_jobs(&mut self, context: &mut Context, verifier: &Verifier) {
-        while self.running_job_count < context.worker_count()
+        while self.running_job_count < self.get_max_job_count(context)
             && let Some((first_priority, first)) = self.peek()
         {
             let kind = first.input.id.kind;
@@ -185,7 +198,11 @@ impl Scheduler {
             }
             let inputs = self.take_job_inputs(kind);
             let verifier = verifier.clone();
-            context.run_job("verify_batches", move |source, rng| {
+            let name = match first_priority {
+                Priority::Decided(_) => "verify_backlog",
+                _ => "verify_batches",
+            };
+            context.run_job(name, move |source, rng| {
                 verifier.verify(inputs, source, rng)
             });
         }
@@ -204,7 +221,7 @@ impl Scheduler {
                 .filter(|_| queued.is_unread)
                 .unwrap_or(queued.item_count);
             let id = queued.input.id;
-            inputs.extend(self.dequeue(&id));
+            inputs.extend(self.dequeue(&id).map(|queued| queued.input));
         }
         self.running_job_count += 1;
         inputs
@@ -221,7 +238,8 @@ impl Scheduler {
         self.recent_item_count = item_count.checked_div(batches.count());
         let mut unreadable = Vec::new();
         for (id, verified) in verdicts {
-            let Some(entry) = self.entries.get_mut(&id) else {
+            let entry = self.entries.get_mut(&id);
+            let Some(entry) = entry.filter(|entry| matches!(entry.state, State::Running)) else {
                 continue;
             };
             let Some(verified) = verified else {
@@ -232,6 +250,16 @@ impl Scheduler {
             entry.state = State::Verified(verified);
         }
         unreadable
+    }
+
+    /// Takes the verdicts on ordered `batches`, for which no job was started.
+    #[cfg(test)]
+    pub fn insert_verified(&mut self, batches: Vec<VerifiedBatch>) {
+        for batch in batches {
+            let queue_key = self.create_queue_key(&batch.id, Priority::Ordered);
+            let (id, state) = (*batch.id, State::Verified(batch));
+            self.entries.insert(id, Entry { queue_key, state });
+        }
     }
 
     /// Returns the verdicts of `ids`, once all of them are verified.
@@ -245,7 +273,8 @@ impl Scheduler {
                 })
             )
         };
-        if !ids.iter().all(is_verified) {
+        // The last batch is usually the last to be verified.
+        if !ids.iter().rev().all(is_verified) {
             return None;
         }
         let take = |id| match self.entries.remove(id)?.state {
@@ -261,6 +290,62 @@ mod tests {
     use super::*;
     use crate::harness::{Harness, create_digest};
     use crate::{Limits, StoredState};
+
+    fn create_id(kind: ItemKind, number: u32) -> BatchId {
+        BatchId {
+            kind: Some(kind),
+            digest: create_digest(number),
+        }
+    }
+
+    #[test]
+    fn bids_come_before_claims_and_decided_batches_come_last_in_log_order() {
+        let harness = Harness::new(Limits::default(), StoredState::default());
+        let mut scheduler = Scheduler::default();
+        let expected = [
+            (ItemKind::Bid, Priority::Ordered),
+            (ItemKind::Bid, Priority::Unordered),
+            (ItemKind::Bid, Priority::Decided(1)),
+            (ItemKind::Bid, Priority::Decided(2)),
+            (ItemKind::Claim, Priority::Ordered),
+        ];
+        let ids = Vec::from_iter(
+            (expected.iter().zip(0..)).map(|(key, number)| create_id(key.0, number)),
+        );
+        for (id, (_, priority)) in ids.iter().zip(expected).rev() {
+            scheduler.add_batch(&harness.replica.context, Input::from_disk(*id));
+            scheduler.set_priority(*id, priority);
+        }
+        assert_eq!(
+            scheduler.undecided_item_count(),
+            3 * Batch::ASSUMED_ITEM_COUNT
+        );
+        let inputs =
+            [ItemKind::Bid, ItemKind::Claim].map(|kind| scheduler.take_job_inputs(Some(kind)));
+        assert_eq!(
+            Vec::from_iter(inputs.iter().flatten().map(|input| input.id)),
+            ids
+        );
+        assert_eq!(scheduler.undecided_item_count(), 0);
+    }
+
+    #[test]
+    fn import_keeps_the_verdicts_of_a_running_job() {
+        let harness = Harness::new(Limits::default(), StoredState::default());
+        let (mut scheduler, id) = (Scheduler::default(), create_id(ItemKind::Bid, 0));
+        scheduler.add_batch(&harness.replica.context, Input::from_disk(id));
+        assert_eq!(scheduler.take_job_inputs(id.kind).len(), 1);
+        scheduler.set_priority(id, Priority::Decided(1));
+        scheduler.close(ItemKind::Bid);
+        scheduler.add_batch(&harness.replica.context, Input::from_disk(id));
+        assert!(scheduler.take_job_inputs(id.kind).is_empty());
+        let verified = VerifiedBatch {
+            id: id.into(),
+            items: Vec::new(),
+        };
+        scheduler.handle_verdicts(vec![(id, Some(verified))]);
+        assert!(scheduler.take_verified(&[id]).is_some());
+    }
 
     #[test]
     fn jobs_take_more_unread_batches_once_those_prove_small() {

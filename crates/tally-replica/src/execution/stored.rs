@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tally_protocol::{
 };
 
 use super::outcomes::Outcomes;
-use crate::certified_outcomes::{CertifiedOutcomes, build_tree};
+use crate::certified_outcomes::{CertifiedOutcomes, OutcomeTree, PathBuilder};
 use crate::{AcceptedItems, ArchivePlan, BatchSource, CacheKey, CacheWrite};
 
 /// A reply takes no further block once it has this many outcomes.
@@ -70,10 +70,9 @@ pub(super) struct StoredBlock {
 }
 
 /// Indexes the latest record of each block, up to the first block that has none or whose record fails
-/// `is_valid`. The list of outcomes gets room for `capacity` of them.
+/// `is_valid`.
 pub(super) fn load_records(
     source: &dyn BatchSource,
-    capacity: usize,
     is_valid: impl Fn(&OutcomeRecord) -> bool,
 ) -> (Roots, Outcomes, Vec<StoredBlock>) {
     // Decoding one record at a time keeps a second copy of all outcomes out of memory.
@@ -89,7 +88,7 @@ pub(super) fn load_records(
         .into_iter()
         .map_while(|bytes| decode_versioned(bytes?).ok());
     let (mut roots, mut blocks) = (Roots::default(), Vec::new());
-    let mut outcomes = Outcomes::with_capacity(capacity);
+    let mut outcomes = Outcomes::default();
     for record in records.take_while(is_valid) {
         for outcome in record.outcomes {
             outcomes.push(record.root.kind, outcome);
@@ -207,6 +206,8 @@ pub struct StoredOutcomes {
     roots: Roots,
     /// The [`OutcomeRecord::index`] of each of `roots`.
     certificate_indices: Vec<u32>,
+    /// One for each of `roots`, built by the first receipt that needs it.
+    trees: Vec<OnceLock<OutcomeTree>>,
     outcomes: Outcomes,
     has_every_accepted_item: bool,
     final_block_count: Option<u32>,
@@ -237,6 +238,7 @@ impl StoredOutcomes {
             },
         );
         Self {
+            trees: (0..roots.count()).map(|_| OnceLock::new()).collect(),
             roots,
             certificate_indices,
             outcomes,
@@ -286,24 +288,26 @@ impl StoredOutcomes {
     /// Returns the answer for each of `ids`, or `None` for one without an outcome. The answer is
     /// [`Answer::Unknown`] if `source` lacks the certificate.
     pub fn get_answers(&self, source: &dyn BatchSource, ids: &[ItemId]) -> Vec<Option<Answer>> {
-        let mut blocks = BTreeMap::new();
+        let (mut certificates, mut path_builder) = (BTreeMap::new(), PathBuilder::default());
+        let copy_range = |range| self.outcomes.list.copy_range(range);
         let mut get_receipt = |outcome_index: u32| {
-            let index = self.roots.find_outcome(outcome_index)?;
-            let range = self.roots.get_range(index);
-            let leaf_index = outcome_index - range.start as u32;
-            let load_block = || {
-                let certificate = self.read_block_certificate(source, index)?;
-                Some((
-                    Arc::new(certificate),
-                    build_tree(&self.outcomes.list[range]),
-                ))
+            let block_index = self.roots.find_outcome(outcome_index)?;
+            let (block, index) = (self.roots.get_range(block_index), outcome_index as usize);
+            let read_certificate = || {
+                self.read_block_certificate(source, block_index)
+                    .map(Arc::new)
             };
-            let (certificate, tree) = blocks.entry(index).or_insert_with(load_block).as_ref()?;
+            let certificate = certificates
+                .entry(block_index)
+                .or_insert_with(read_certificate)
+                .clone()?;
+            let tree = self.trees[block_index as usize]
+                .get_or_init(|| OutcomeTree::new(&copy_range(block.clone())));
             Some(Receipt {
-                outcome: self.outcomes.list[outcome_index as usize],
-                index: leaf_index,
-                path: tree.get_path(leaf_index),
-                certificate: certificate.clone(),
+                outcome: self.outcomes.list[index],
+                index: (index - block.start) as u32,
+                path: path_builder.build_path(tree, block, index, copy_range),
+                certificate,
             })
         };
         let mut get_decided = |index: u32| {
@@ -353,7 +357,7 @@ impl StoredOutcomes {
         let read_block = |&index: &u32| {
             Some(CertifiedOutcomes {
                 certificate: self.read_block_certificate(source, index)?,
-                outcomes: self.outcomes.list[self.roots.get_range(index)].to_vec(),
+                outcomes: self.outcomes.list.copy_range(self.roots.get_range(index)),
             })
         };
         indices[..count].iter().filter_map(read_block).collect()

@@ -62,6 +62,10 @@ impl Input {
             screened_bids: Vec::new(),
         }
     }
+
+    pub fn get_cached_size(&self) -> usize {
+        self.batch.as_ref().map_or(0, |batch| batch.bytes().len())
+    }
 }
 
 #[derive(Clone)]
@@ -85,6 +89,7 @@ impl Verifier {
         source: &dyn BatchSource,
         rng: &mut dyn CryptoRng,
     ) -> Verdicts {
+        self.totals.try_apply_acceptances();
         let (mut batches, mut missing_bids) = (Vec::with_capacity(inputs.len()), None);
         let mut inputs = inputs.into_iter();
         while inputs.len() > 0 {
@@ -94,7 +99,7 @@ impl Verifier {
             {
                 if input.batch.is_none() {
                     input.batch = source.read_batch(&input.id);
-                    read_size += input.batch.as_ref().map_or(0, |batch| batch.bytes().len());
+                    read_size += input.get_cached_size();
                 }
                 group.push(input);
             }

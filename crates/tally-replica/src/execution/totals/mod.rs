@@ -7,13 +7,15 @@
 //!
 //! Shares of a wrong total could reveal a bid, so the bookkeeping is checked: each sum carries a
 //! checksum of the bids in it, which must equal that of the lane's accepted outcomes.
+//!
+//! Only workers lock a lane. They have a low priority, so the replica could wait long for such a lock.
 
 mod snapshot;
 #[cfg(test)]
 mod tests;
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap};
 use std::num::Wrapping;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -94,9 +96,24 @@ struct Summand {
 
 /// An accepted bid that was not added speculatively.
 struct Correction {
-    index: u32,
     location: Location,
     is_applied: bool,
+}
+
+impl From<Location> for Correction {
+    fn from(location: Location) -> Self {
+        Self {
+            location,
+            is_applied: false,
+        }
+    }
+}
+
+/// The outcome at `index` accepts `bid`, which an ordered batch holds at `location`.
+pub(super) struct Acceptance {
+    pub bid: Outcome,
+    pub index: u32,
+    pub location: Location,
 }
 
 /// An accepted bid that a snapshot's sum holds. It is a quarter of the size of a [`Summand`] in its
@@ -110,12 +127,11 @@ struct RestoredBid {
 #[derive(Default)]
 struct Lane {
     sum: Option<Sum>,
-    /// The checksum of the lane's accepted outcomes.
-    expected_checksum: Checksum,
     summands: HashMap<CarrierIndex, Summand>,
     /// Sorted by carrier.
     restored: Vec<RestoredBid>,
-    corrections: Vec<Correction>,
+    /// By the index of the outcome.
+    corrections: BTreeMap<u32, Correction>,
 }
 
 impl Lane {
@@ -140,6 +156,16 @@ impl Lane {
 pub(crate) struct Totals {
     empty_sum: Sum,
     lanes: Vec<Mutex<Lane>>,
+    /// For each lane, the checksum of its accepted outcomes.
+    expected_checksums: Mutex<Vec<Checksum>>,
+    /// One element for each block that `lanes` do not reflect yet.
+    acceptances: Mutex<Vec<Vec<Acceptance>>>,
+    /// Locked while acceptances are in neither `acceptances` nor `lanes`.
+    acceptance_guard: Mutex<()>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic in a job stops the node")
 }
 
 impl Totals {
@@ -150,13 +176,18 @@ impl Totals {
                 checksum: Checksum::default(),
             },
             lanes: (0..lane_count).map(|_| Mutex::default()).collect(),
+            expected_checksums: Mutex::new(vec![Checksum::default(); lane_count]),
+            acceptances: Mutex::default(),
+            acceptance_guard: Mutex::default(),
         }
     }
 
+    pub(super) fn lane_count(&self) -> usize {
+        self.lanes.len()
+    }
+
     fn lock_lane(&self, lane: LaneIndex) -> MutexGuard<'_, Lane> {
-        self.lanes[lane.0 as usize]
-            .lock()
-            .expect("a panic in a job stops the node")
+        lock(&self.lanes[lane.0 as usize])
     }
 
     /// Returns whether this very bid has been verified before, in any batch.
@@ -191,27 +222,44 @@ impl Totals {
         }
     }
 
-    /// Notes an accepted outcome. It is called once for each, whether or not its bid is verified.
-    pub(super) fn expect_bid(&self, bid: &Outcome) {
-        self.lock_lane(bid.lane).expected_checksum += get_checksum(&bid.id);
+    /// Notes accepted outcomes. It is called once for each, whether or not its bid is verified.
+    pub(super) fn expect_bids<'a>(&self, bids: impl IntoIterator<Item = &'a Outcome>) {
+        let mut checksums = lock(&self.expected_checksums);
+        for bid in bids {
+            checksums[bid.lane.0 as usize] += get_checksum(&bid.id);
+        }
     }
 
-    /// Notes that the outcome at `index` accepts `bid`, which an ordered batch holds at `location`.
-    /// A second call for the same outcome has no effect.
-    pub(super) fn accept(&self, bid: &Outcome, index: u32, location: Location) {
-        let lane = &mut *self.lock_lane(bid.lane);
-        if !lane.has_restored_bid(bid.carrier)
-            && lane
-                .corrections
-                .iter()
-                .all(|correction| correction.index != index)
-            && !lane.accept_summand(bid, index, &location)
+    /// Notes the accepted bids of a verified block. A repeated one has no effect.
+    pub(super) fn queue_acceptances(&self, acceptances: Vec<Acceptance>) {
+        if !acceptances.is_empty() {
+            lock(&self.acceptances).push(acceptances);
+        }
+    }
+
+    /// Applies the queued acceptances, unless another worker is doing so.
+    pub(super) fn try_apply_acceptances(&self) {
+        if let Ok(guard) = self.acceptance_guard.try_lock() {
+            self.apply_acceptances(guard);
+        }
+    }
+
+    /// When this returns, the lanes reflect every acceptance that was queued before the call.
+    fn apply_acceptances(&self, _guard: MutexGuard<'_, ()>) {
+        let blocks = std::mem::take(&mut *lock(&self.acceptances));
+        for Acceptance {
+            bid,
+            index,
+            location,
+        } in blocks.into_iter().flatten()
         {
-            lane.corrections.push(Correction {
-                index,
-                location,
-                is_applied: false,
-            });
+            let lane = &mut *self.lock_lane(bid.lane);
+            if !lane.has_restored_bid(bid.carrier)
+                && !lane.corrections.contains_key(&index)
+                && !lane.accept_summand(&bid, index, &location)
+            {
+                lane.corrections.insert(index, location.into());
+            }
         }
     }
 
@@ -222,9 +270,9 @@ impl Totals {
         lane: LaneIndex,
         source: &dyn BatchSource,
     ) -> Result<Vec<u8>, TotalError> {
+        self.apply_acceptances(lock(&self.acceptance_guard));
         let Lane {
             sum,
-            expected_checksum,
             summands,
             restored,
             corrections,
@@ -239,28 +287,27 @@ impl Totals {
             // No peer need have a batch that was never ordered, so start from zero instead.
             *sum = self.empty_sum.clone();
             corrections
-                .iter_mut()
+                .values_mut()
                 .for_each(|correction| correction.is_applied = false);
             let summed = summands
                 .drain()
                 .filter_map(|(_, bid)| Some((bid.index?, bid.location)));
             let restored = restored.drain(..).map(|bid| (bid.index, bid.location));
-            corrections.extend(summed.chain(restored).map(|(index, location)| Correction {
-                index,
-                location,
-                is_applied: false,
-            }));
-            corrections.sort_by_key(|correction| correction.index);
+            corrections.extend(
+                summed
+                    .chain(restored)
+                    .map(|(index, location)| (index, location.into())),
+            );
         }
         for correction in corrections
-            .iter_mut()
+            .values_mut()
             .filter(|correction| !correction.is_applied)
         {
             sum.add_stored(&correction.location, source)
                 .ok_or(TotalError::Unreadable(*correction.location.batch))?;
             correction.is_applied = true;
         }
-        if sum.checksum != *expected_checksum {
+        if sum.checksum != lock(&self.expected_checksums)[lane.0 as usize] {
             return Err(TotalError::Mismatch(lane));
         }
         Ok(sum.total.to_bytes())

@@ -8,7 +8,7 @@ use std::num::Wrapping;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_protocol::{CarrierIndex, ItemId, LaneIndex, Outcome};
 
-use super::{Checksum, Correction, Lane, Location, RestoredBid, Summand, Totals, get_checksum};
+use super::{Checksum, Lane, Location, RestoredBid, Summand, Totals, get_checksum, lock};
 
 /// How the totals account for an accepted bid.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,6 +39,7 @@ impl Totals {
     /// Copies the lanes one at a time. Bids that are accepted after the first `outcome_count` outcomes
     /// count as speculative. Returns `None` if such a bid has been reconciled.
     pub fn take_snapshot(&self, outcome_count: usize) -> Option<TotalsSnapshot> {
+        self.apply_acceptances(lock(&self.acceptance_guard));
         let (mut inclusions, mut lanes) = (vec![Inclusion::Absent; outcome_count], Vec::new());
         for lane in (0..self.lanes.len() as u32).map(LaneIndex) {
             let (lane, mut speculative) = (self.lock_lane(lane), Vec::new());
@@ -54,11 +55,8 @@ impl Totals {
                     None => speculative.push((*carrier, summand.id, summand.location.clone())),
                 }
             }
-            for correction in &lane.corrections {
-                match (
-                    inclusions.get_mut(correction.index as usize),
-                    correction.is_applied,
-                ) {
+            for (index, correction) in &lane.corrections {
+                match (inclusions.get_mut(*index as usize), correction.is_applied) {
                     (Some(inclusion), true) => *inclusion = Inclusion::Summed,
                     (Some(inclusion), false) => *inclusion = Inclusion::Deferred,
                     (None, true) => return None,
@@ -122,7 +120,7 @@ impl SnapshotLoader {
         })
     }
 
-    /// Like [`Totals::accept`] for a bid that an earlier run verified. Returns `false`, and does nothing,
+    /// Like [`Totals::queue_acceptances`] for a bid that an earlier run verified. Returns `false`, and does nothing,
     /// if the snapshot does not account for it.
     pub fn add_bid(&mut self, bid: &Outcome, index: u32, location: Location) -> bool {
         let lane = self.totals.get_lane_mut(bid.lane.0 as usize);
@@ -137,11 +135,7 @@ impl SnapshotLoader {
                     location,
                 });
             }
-            Some(Inclusion::Deferred) => lane.corrections.push(Correction {
-                index,
-                location,
-                is_applied: false,
-            }),
+            Some(Inclusion::Deferred) => _ = lane.corrections.insert(index, location.into()),
         }
         true
     }

@@ -89,18 +89,22 @@ impl Fixture {
 
     fn accept_bid(&self, totals: &Totals, number: usize, index: usize) {
         self.verify_bid(totals, number);
-        totals.accept(
-            &self.bids[number].0,
-            index as u32,
-            self.get_location(number),
-        );
+        self.queue_acceptance(totals, number, index, self.get_location(number));
+    }
+
+    fn queue_acceptance(&self, totals: &Totals, number: usize, index: usize, location: Location) {
+        totals.queue_acceptances(vec![Acceptance {
+            bid: self.bids[number].0,
+            index: index as u32,
+            location,
+        }]);
     }
 
     /// Returns totals in which the bids with `numbers` are accepted, in that order.
     fn create_totals(&self, numbers: &[usize]) -> Totals {
         let totals = Totals::new(&self.key, 1);
         for (index, number) in numbers.iter().enumerate() {
-            totals.expect_bid(&self.bids[*number].0);
+            totals.expect_bids([&self.bids[*number].0]);
             self.accept_bid(&totals, *number, index);
         }
         totals
@@ -120,7 +124,7 @@ impl Fixture {
         let totals = loader.finish()?;
         accepted
             .iter()
-            .for_each(|number| totals.expect_bid(&self.bids[*number].0));
+            .for_each(|number| totals.expect_bids([&self.bids[*number].0]));
         for (index, number) in unsummed {
             self.accept_bid(&totals, *number, index);
         }
@@ -150,7 +154,7 @@ fn any_order_of_guesses_snapshots_and_lost_batches_gives_the_sum_of_the_accepted
             let is_rival = |other: &usize| other % CARRIER_COUNT == number % CARRIER_COUNT;
             match (draw_below(6), accepted.iter().position(is_rival)) {
                 (0, None) => {
-                    totals.expect_bid(&fixture.bids[number].0);
+                    totals.expect_bids([&fixture.bids[number].0]);
                     fixture.accept_bid(&totals, number, accepted.len());
                     accepted.push(number);
                 }
@@ -204,11 +208,11 @@ fn total_that_differs_from_the_accepted_outcomes_is_never_returned() {
     let fixture = Fixture::new();
     let disk = fixture.create_disk(0..fixture.bids.len());
     let mistakes: [&dyn Fn(&Totals); 3] = [
-        &|totals| totals.expect_bid(&fixture.bids[2].0),
+        &|totals| totals.expect_bids([&fixture.bids[2].0]),
         &|totals| fixture.accept_bid(totals, 2, 2),
         &|totals| {
-            totals.expect_bid(&fixture.bids[2].0);
-            totals.accept(&fixture.bids[2].0, 2, fixture.get_location(3));
+            totals.expect_bids([&fixture.bids[2].0]);
+            fixture.queue_acceptance(totals, 2, 2, fixture.get_location(3));
         },
     ];
     for make_mistake in mistakes {
