@@ -10,17 +10,27 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// How long an active node keeps freed pages. In a virtual machine, faulting one in again is expensive.
 const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 
+/// The smallest range that an idle node returns. By default the allocator splits no huge page.
+const IDLE_MIN_PURGE_SIZE_KIB: std::ffi::c_long = 64;
+
 /// Keeps free pages only while the node is [`MemoryState::Active`].
 pub fn handle_memory_state(state: MemoryState) {
+    use mimalloc::sys::{mi_option_arena_purge_min_size, mi_option_purge_delay};
     // The allocator looks for expired pages only while it frees others, and only if there is a delay.
-    if state != MemoryState::Active {
-        mimalloc::collect(true);
+    match state {
+        MemoryState::Active => {
+            mimalloc::option_set(mi_option_arena_purge_min_size, 0);
+            mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MS);
+        }
+        MemoryState::Idle => {
+            mimalloc::option_set(mi_option_arena_purge_min_size, IDLE_MIN_PURGE_SIZE_KIB);
+            mimalloc::collect(true);
+        }
+        MemoryState::UnderPressure => {
+            mimalloc::collect(true);
+            mimalloc::option_set(mi_option_purge_delay, 0);
+        }
     }
-    let delay_ms = match state {
-        MemoryState::UnderPressure => 0,
-        MemoryState::Active | MemoryState::Idle => PURGE_DELAY_MS,
-    };
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, delay_ms);
 }
 
 #[cfg(test)]

@@ -1,8 +1,11 @@
 //! Decides when the allocator should return its free pages (`journal/containers.md`).
 
-use std::sync::Arc;
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use crossbeam_channel::{Receiver, RecvTimeoutError};
 use tally_protocol::Timestamp;
 use tally_protocol::api::{NodeStatus, Phase};
 
@@ -18,6 +21,42 @@ const IDLE_TICK_COUNT: u64 = 200;
 const MAX_IDLE_ITEM_COUNT: u64 = 1000;
 /// A burst needs the free pages, since zeroing fresh ones can take half of its processor time.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(300);
+
+/// How often a thread that waits for work looks whether the node is idle.
+const THREAD_POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Like the allocator, these belong to the process.
+static HANDLER: OnceLock<fn(MemoryState)> = OnceLock::new();
+/// The tick of the latest check if that found the node idle, and otherwise 0.
+static IDLE_TICK: AtomicU64 = AtomicU64::new(0);
+
+thread_local! {
+    static HANDLED_TICK: Cell<u64> = const { Cell::new(0) };
+}
+
+/// Calls the handler on this thread, once for each check that finds the node idle. Only the thread that
+/// has allocated a page can return it.
+pub(crate) fn release_thread_memory() {
+    let tick = IDLE_TICK.load(Ordering::Relaxed);
+    if HANDLED_TICK.replace(tick) != tick
+        && tick != 0
+        && let Some(handler) = HANDLER.get()
+    {
+        handler(MemoryState::Idle);
+    }
+}
+
+/// Returns the messages of `receiver`, and calls [`release_thread_memory`] while there are none.
+pub(crate) fn receive_messages<T>(receiver: &Receiver<T>) -> impl Iterator<Item = T> {
+    std::iter::from_fn(|| {
+        loop {
+            match receiver.recv_timeout(THREAD_POLL_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => release_thread_memory(),
+                result => return result.ok(),
+            }
+        }
+    })
+}
 
 /// What a node needs of its allocator's free pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +109,13 @@ impl Activity {
     }
 }
 
-/// Calls `handler` when pressure starts or ends, and at each check that finds the node idle.
+/// Calls `handler` when pressure starts or ends, and with the result of each check for idleness.
 pub(crate) async fn monitor_memory(
     api: Arc<Api>,
     max_buffered_bytes: usize,
     handler: fn(MemoryState),
 ) {
+    HANDLER.get_or_init(|| handler);
     let threshold = (max_buffered_bytes / 2) as i64;
     let (mut remaining_count, mut previous) = (0_u32, None);
     for tick in 1_u64.. {
@@ -91,15 +131,17 @@ pub(crate) async fn monitor_memory(
             (false, false) if tick.is_multiple_of(IDLE_TICK_COUNT) => {
                 // A busy replica must not delay the detection of pressure.
                 let status = tokio::time::timeout(TICK_INTERVAL, api.get_status()).await;
-                let Ok(Ok(status)) = status else { continue };
-                let activity = Activity::from_status(&status);
-                match previous.replace(activity) {
-                    Some(previous) if activity.is_idle_since(previous) => MemoryState::Idle,
-                    _ => continue,
+                let status = status.ok().and_then(Result::ok);
+                let activity = status.as_ref().map(Activity::from_status);
+                match activity.zip(std::mem::replace(&mut previous, activity)) {
+                    Some((now, previous)) if now.is_idle_since(previous) => MemoryState::Idle,
+                    _ => MemoryState::Active,
                 }
             }
             _ => continue,
         };
+        let idle_tick = if state == MemoryState::Idle { tick } else { 0 };
+        IDLE_TICK.store(idle_tick, Ordering::Relaxed);
         run_blocking(move || handler(state)).await;
     }
 }

@@ -110,6 +110,7 @@ fn create_runtime(config: &NodeConfig, core_count: usize) -> Result<Runtime> {
         )
         .max_blocking_threads(config.api.max_archive_streams + 16)
         .thread_name("network")
+        .on_thread_park(crate::memory::release_thread_memory)
         .enable_all()
         .build()
         .context("cannot start the network threads")
@@ -305,7 +306,8 @@ impl Node {
         })
     }
 
-    /// Calls `handler` with each change of the [`MemoryState`], and periodically while that is idle.
+    /// Calls `handler` with each change of the [`MemoryState`], and periodically. An idle node calls it on
+    /// each of its threads.
     pub fn set_memory_handler(&self, handler: fn(MemoryState)) {
         if let Some(api) = self.api.upgrade() {
             (self.runtime).spawn(monitor_memory(api, self.max_buffered_bytes, handler));

@@ -14,6 +14,7 @@ use tally_replica::{BatchId, Envelope, Event, Job, Message};
 
 use crate::current_round::RoundBatches;
 use crate::inbox::Inbox;
+use crate::memory::receive_messages;
 use crate::metrics::Metrics;
 use crate::transport::Transport;
 
@@ -75,7 +76,7 @@ impl Workers {
             let output_inbox = inbox.clone();
             spawn_thread("worker", inbox, move || {
                 lower_priority(WORKER_NICENESS)?;
-                jobs.iter()
+                receive_messages(&jobs)
                     .for_each(|(batches, job)| run_job(&batches, job, &output_inbox, &metrics));
                 Ok(())
             })?;
@@ -84,7 +85,7 @@ impl Workers {
         for _ in 0..READER_COUNT {
             let (reads, transport) = (read_receiver.clone(), transport.clone());
             spawn_thread("batch-reader", inbox, move || {
-                for (batches, peer, id, with_hints) in reads {
+                for (batches, peer, id, with_hints) in receive_messages(&reads) {
                     let peers = NodeSet::from(peer);
                     if transport.has_bulk_capacity(peers)
                         && let Some(batch) = batches.read_signed_batch(&id)

@@ -154,7 +154,7 @@ pub(crate) fn run_writer<S: Store>(
     report_synced: impl Fn(u64),
 ) -> Result<()> {
     let mut write_count = 0;
-    for first in writes {
+    for first in crate::memory::receive_messages(writes) {
         let start = Instant::now();
         // This group takes the writes for which the thread has been unparked so far.
         std::thread::park_timeout(Duration::ZERO);

@@ -429,7 +429,7 @@ fn protocol_names_match_the_specification() {
     let fingerprint = committee.id().0.map(|byte| format!("{byte:02x}")).concat();
     let tls = PeerTls::new(&committee, &create_key(1)).unwrap();
     for (channel, name) in [(Channel::Control, "control"), (Channel::Bulk, "bulk")] {
-        let expected = [format!("tally/3/{name}/{fingerprint}").into_bytes()];
+        let expected = [format!("tally/4/{name}/{fingerprint}").into_bytes()];
         let config = tls.create_client_config(NodeId(2), channel).unwrap();
         assert_eq!(config.alpn_protocols, expected);
     }

@@ -31,6 +31,7 @@ impl PeerThread {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .thread_name("peer-decoder")
             .on_thread_park(|| {
+                crate::memory::release_thread_memory();
                 let elapsed = LAST_WAKEUP.get().elapsed();
                 std::thread::park_timeout(MIN_READ_INTERVAL.saturating_sub(elapsed));
             })

@@ -25,7 +25,7 @@ use super::Channel;
 use crate::network::get_crypto_provider;
 
 /// Rounds of version 4 need no other messages than those of version 3.
-const PEER_PROTOCOL_VERSION: u8 = 3;
+const PEER_PROTOCOL_VERSION: u8 = 4;
 
 /// The DER encodings of Ed25519 keys (RFC 8410), up to the 32 bytes of the key.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
