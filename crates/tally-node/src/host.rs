@@ -202,6 +202,7 @@ impl Host {
             }
             Action::Run(job) => self.workers.queue_job(&current.batches, job),
             Action::Respond(id, response) => {
+                self.metrics.record_refusals(&response);
                 if let Some(responder) = current.responders.remove(&id) {
                     // The client may have gone.
                     let _ = responder.sender.send(response);

@@ -7,6 +7,7 @@
 //! | `batch-reader` | Read the stored batches that peers ask for. |
 //! | `worker` | Run the replica's jobs, at a lower priority than all other threads. |
 //! | `peers` | Serves all peer connections. A `peer-decoder` thread parses each frame above 1 MiB. |
+//! | `timings` | Samples the node's state for the round's report. |
 //! | `network` | Serve the public API and the admin API. |
 
 pub mod admin;
@@ -33,6 +34,7 @@ mod storage;
 mod succession;
 #[cfg(test)]
 mod test_support;
+mod timings;
 mod transport;
 mod workers;
 

@@ -17,6 +17,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const RECOVERY_TICK_COUNT: u32 = 600;
 /// The ticks between two checks for idleness.
 const IDLE_TICK_COUNT: u64 = 200;
+/// The ticks within which an idle node notices work.
+const WAKE_TICK_COUNT: u64 = 10;
 /// The most items that an idle node executes between two checks.
 const MAX_IDLE_ITEM_COUNT: u64 = 1000;
 /// A burst needs the free pages, since zeroing fresh ones can take half of its processor time.
@@ -125,17 +127,26 @@ pub(crate) async fn monitor_memory(
             true => RECOVERY_TICK_COUNT,
             false => remaining_count.saturating_sub(1),
         };
+        let is_check_due = tick.is_multiple_of(IDLE_TICK_COUNT);
+        let was_idle = IDLE_TICK.load(Ordering::Relaxed) != 0;
         let state = match (had_pressure, remaining_count > 0) {
             (false, true) => MemoryState::UnderPressure,
             (true, false) => MemoryState::Active,
-            (false, false) if tick.is_multiple_of(IDLE_TICK_COUNT) => {
+            (false, false) if is_check_due || was_idle && tick.is_multiple_of(WAKE_TICK_COUNT) => {
                 // A busy replica must not delay the detection of pressure.
                 let status = tokio::time::timeout(TICK_INTERVAL, api.get_status()).await;
                 let status = status.ok().and_then(Result::ok);
                 let activity = status.as_ref().map(Activity::from_status);
-                match activity.zip(std::mem::replace(&mut previous, activity)) {
-                    Some((now, previous)) if now.is_idle_since(previous) => MemoryState::Idle,
-                    _ => MemoryState::Active,
+                let is_idle = (activity.zip(previous))
+                    .is_some_and(|(now, previous)| now.is_idle_since(previous));
+                if is_idle && !is_check_due {
+                    continue;
+                }
+                previous = activity.filter(|_| is_check_due);
+                if is_idle {
+                    MemoryState::Idle
+                } else {
+                    MemoryState::Active
                 }
             }
             _ => continue,

@@ -10,13 +10,15 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
-use tally_protocol::NodeId;
-use tally_protocol::api::{AlarmKind, NodeStatus, PeerStatus};
+use tally_protocol::api::timings::{Activity, Span};
+use tally_protocol::api::{AlarmKind, ApiError, ErrorCode, NodeStatus, PeerStatus};
+use tally_protocol::{Answer, Answers, NodeId, Reason};
 use tally_replica::Directory;
 
 use crate::alarms::Alarms;
 use crate::http::HttpMetrics;
 use crate::storage::{DiskStatus, ReadTimer, WriteTimer};
+use crate::timings::Stall;
 
 type Labels = Vec<(&'static str, String)>;
 
@@ -39,6 +41,11 @@ pub(crate) struct Metrics {
     pub http: HttpMetrics,
     pub step_seconds: Histogram,
     pub failed_handshakes: Counter,
+    pub result_seconds: Gauge<f64, AtomicU64>,
+    activity_seconds: Family<Labels, Counter<f64, AtomicU64>>,
+    stalls: Family<Labels, Counter>,
+    refusals: Family<[(&'static str, &'static str); 1], Counter>,
+    request_errors: Family<Labels, Counter>,
     sync_seconds: Family<Labels, Histogram>,
     job_seconds: Family<Labels, Counter<f64, AtomicU64>>,
     jobs: Family<Labels, Counter>,
@@ -73,7 +80,7 @@ impl Metrics {
                 register(&mut registry, $name, $help, $metric)
             };
         }
-        Self {
+        let metrics = Self {
             alarms: Alarms::default(),
             write_timers: Default::default(),
             read_timer: ReadTimer::default(),
@@ -86,6 +93,20 @@ impl Metrics {
             failed_handshakes: add!(
                 "peer_failed_handshakes",
                 "Inbound peer connections that did not authenticate"
+            ),
+            result_seconds: add!(
+                "result_seconds",
+                "Time from the close to this node's latest result, or 0 since its start"
+            ),
+            activity_seconds: add!("activity_seconds", "Time in rounds, by what it went to"),
+            stalls: add!("stalls", "Stalls of a part of this node for over a second"),
+            refusals: add!(
+                "refusals",
+                "Refusals of bids and claims in this node's answers"
+            ),
+            request_errors: add!(
+                "request_errors",
+                "Submissions and queries that the replica answered with an error"
             ),
             sync_seconds: add!(
                 "sync_seconds",
@@ -108,6 +129,70 @@ impl Metrics {
                 "Messages dropped because a link was full or down"
             ),
             registry: Arc::new(registry),
+        };
+        metrics.create_series();
+        metrics
+    }
+
+    /// An alert on an increase misses the first event of a series that did not exist before.
+    fn create_series(&self) {
+        for activity in Activity::RECORDED {
+            drop(
+                self.activity_seconds
+                    .get_or_create(&vec![("activity", format_label(activity))]),
+            );
+        }
+        for stall in Stall::ALL {
+            drop(
+                self.stalls
+                    .get_or_create(&vec![("part", format_label(stall))]),
+            );
+        }
+        for reason in Reason::ALL {
+            drop(self.refusals.get_or_create(&[("reason", reason.code())]));
+        }
+        drop(
+            self.request_errors
+                .get_or_create(&vec![("code", format_label(ErrorCode::Overloaded))]),
+        );
+    }
+
+    pub fn record_activities(&self, span: &Span) {
+        for (activity, time_ms) in &span.activity_ms {
+            let labels = vec![("activity", format_label(activity))];
+            self.activity_seconds
+                .get_or_create(&labels)
+                .inc_by(f64::from(*time_ms) / 1000.0);
+        }
+    }
+
+    pub fn record_stall(&self, stall: Stall) {
+        self.stalls
+            .get_or_create(&vec![("part", format_label(stall))])
+            .inc();
+    }
+
+    /// Counts the refused items of `response`, or its error. A repeated question counts again.
+    pub fn record_refusals(&self, response: &Result<Answers, ApiError>) {
+        let get_reason = |(_, answer): &(_, Answer)| match answer {
+            Answer::Decided { receipt, .. } => receipt.outcome.refusal,
+            Answer::Refused(reason) => Some(*reason),
+            Answer::Duplicate { .. } => Some(Reason::Duplicate),
+            Answer::Unknown => None,
+        };
+        match response {
+            Ok(answers) => {
+                for reason in answers.items.iter().filter_map(get_reason) {
+                    self.refusals
+                        .get_or_create(&[("reason", reason.code())])
+                        .inc();
+                }
+            }
+            Err(error) => {
+                self.request_errors
+                    .get_or_create(&vec![("code", format_label(error.code))])
+                    .inc();
+            }
         }
     }
 
@@ -358,4 +443,31 @@ fn register_peer_gauges(registry: &mut Registry, status: &NodeStatus) {
         "The peer's clock minus this node's",
         |peer| Some(peer.clock_offset_ms? as f64 / 1000.0),
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use tally_protocol::ItemId;
+
+    use super::*;
+
+    #[test]
+    fn refusals_are_counted_by_reason_and_errors_by_code() {
+        let (metrics, late) = (Metrics::new(), Answer::Refused(Reason::Late));
+        let answers = [late.clone(), Answer::Unknown, late];
+        metrics.record_refusals(&Ok(Answers {
+            items: answers.map(|answer| (ItemId([0; 32]), answer)).into(),
+            ..Answers::default()
+        }));
+        metrics.record_refusals(&Err(ApiError::new(ErrorCode::QuotaExceeded, "")));
+        let mut text = String::new();
+        encode_registry(&mut text, &metrics.registry).unwrap();
+        for expected in [
+            "tally_refusals_total{reason=\"late\"} 2\n",
+            "tally_refusals_total{reason=\"duplicate\"} 0\n",
+            "tally_request_errors_total{code=\"quota_exceeded\"} 1\n",
+        ] {
+            assert!(text.contains(expected), "{expected}");
+        }
+    }
 }

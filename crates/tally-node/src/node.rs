@@ -25,6 +25,7 @@ use crate::memory::{MemoryState, monitor_memory};
 use crate::metrics::Metrics;
 use crate::network::{bind_listener, run_blocking};
 use crate::storage::Storage;
+use crate::timings::Recorder;
 use crate::transport::{PeerThread, PeerTls, Transport};
 use crate::workers::Workers;
 
@@ -189,6 +190,7 @@ pub struct Node {
     api_tls: Option<Arc<ApiCertificate>>,
     api: Weak<Api>,
     max_buffered_bytes: usize,
+    _recorder: Recorder,
     _peer_thread: PeerThread,
     runtime: Runtime,
 }
@@ -255,6 +257,7 @@ impl Node {
             &metrics,
         )?;
         drop(runtime_guard);
+        let recorder = Recorder::start(api.clone(), transport.clone())?;
 
         tracing::info!( %node, committee = %committee.id(),
             version = crate::VERSION,
@@ -301,6 +304,7 @@ impl Node {
             api_tls,
             api: Arc::downgrade(&api),
             max_buffered_bytes: config.api.max_buffered_bytes,
+            _recorder: recorder,
             _peer_thread: peer_thread,
             runtime,
         })

@@ -31,6 +31,8 @@ macro_rules! define_json {
     )+};
 }
 
+pub mod timings;
+
 define_json! {
     /// The stable code of a request that was not answered.
     #[derive(Copy)]

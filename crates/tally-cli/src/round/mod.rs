@@ -3,6 +3,7 @@
 mod archive;
 mod awards;
 mod lanes;
+mod report;
 mod source;
 mod status;
 mod tables;
@@ -16,12 +17,13 @@ pub use self::status::{describe_phase, find_proposal, format_answers};
 use crate::exit::ExitStatus;
 use crate::output::Output;
 
-/// Show a round's status, results, curves and awards, or download its archive
+/// Show a round's status, results, curves, awards and timings, or download its archive
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   tally round status
   tally round result --wait 5m --output results.xlsx
   tally round curves --lane CHI-DAL
+  tally round report --round 12
   tally round archive --round 12")]
 pub struct Arguments {
     #[command(subcommand)]
@@ -47,6 +49,7 @@ enum Command {
     Curves(tables::Arguments),
     Awards(awards::Arguments),
     Archive(archive::Arguments),
+    Report(report::Arguments),
 }
 
 /// Runs the command.
@@ -57,6 +60,7 @@ pub fn run(arguments: Arguments, output: &Output) -> anyhow::Result<ExitStatus> 
         Command::Curves(arguments) => tables::print_curves(&arguments, output),
         Command::Awards(arguments) => awards::print_awards(&arguments, output),
         Command::Archive(arguments) => archive::save_archive(&arguments, output),
+        Command::Report(arguments) => report::print_report(&arguments, output),
     }?;
     Ok(ExitStatus::Success)
 }

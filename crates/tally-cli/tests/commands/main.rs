@@ -18,6 +18,8 @@ mod operators;
 mod outages;
 mod proposals;
 mod proxy;
+#[cfg(unix)]
+mod report;
 mod roster;
 mod rounds;
 mod scenarios;

@@ -9,6 +9,7 @@ mod driver;
 mod endpoint;
 mod pool;
 mod selection;
+mod timings;
 mod watcher;
 
 use std::collections::BTreeMap;

@@ -14,6 +14,7 @@ mod representation;
 mod requests;
 mod sources;
 mod status;
+mod timings;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -40,6 +41,7 @@ use crate::http::{HttpError, refuse_unknown_route};
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 use crate::storage::Storage;
+use crate::timings::TimingStore;
 
 /// What the handlers share.
 pub(crate) struct Api {
@@ -49,6 +51,7 @@ pub(crate) struct Api {
     pub storage: Arc<Storage>,
     pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
+    pub timings: TimingStore,
     is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
@@ -69,6 +72,7 @@ impl Api {
         let api = Arc::new(Self {
             committee,
             identity,
+            timings: TimingStore::new(storage.get_data_directory()),
             inbox,
             storage,
             inventory,
@@ -113,6 +117,7 @@ impl Api {
             )
             .route("/v1/rounds/{round}", get(documents::get_round))
             .route("/v1/rounds/{round}/result", get(documents::get_result))
+            .route("/v1/rounds/{round}/timings", get(timings::get_timings))
             .route("/v1/rounds/{round}/terms", get(documents::get_terms))
             .route(
                 "/v1/rounds/{round}/result/overview",

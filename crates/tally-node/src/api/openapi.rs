@@ -49,6 +49,7 @@ pub(super) struct Binary(#[expect(dead_code, reason = "the type only names a sch
         awards::post_openings,
         archive::get_archive,
         archive::get_full_archive,
+        super::timings::get_timings,
     ),
     components(schemas(ApiError))
 )]

@@ -193,6 +193,10 @@ impl Storage {
         })
     }
 
+    pub fn get_data_directory(&self) -> &Path {
+        &self.data_rounds.directory
+    }
+
     fn get_last_ending_path(&self) -> PathBuf {
         self.key_rounds.directory.join(LAST_ENDING_FILE_NAME)
     }

@@ -20,6 +20,10 @@ pub(crate) struct WriteTimer(Arc<Mutex<Option<Instant>>>);
 struct TimedStore<S>(S, WriteTimer);
 
 impl WriteTimer {
+    pub fn is_busy(&self) -> bool {
+        self.0.lock().is_some()
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.0
             .lock()
@@ -62,6 +66,10 @@ impl ReadTimer {
         *read_count -= 1;
         *start = (*read_count > 0).then(Instant::now);
         result
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.0.lock().0 > 0
     }
 
     /// Returns whether the replica should count the data directory as stalled at `now`.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -46,6 +47,8 @@ pub(super) struct Link {
     pub address: String,
     pub connector: TlsConnector,
     pub queue: SendQueue,
+    /// Whether frames have left `queue`, and the socket has not taken all of them.
+    pub is_writing: AtomicBool,
     pub tls: Arc<PeerTls>,
     /// Takes the connections that the peer has dialled, and on which it has sent its opening frame.
     pub accepted: mpsc::Sender<Stream>,

@@ -16,6 +16,7 @@ mod tls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -125,6 +126,7 @@ impl Transport {
                         .clone(),
                     connector: Arc::new(tls.create_client_config(peer, channel)?).into(),
                     queue: SendQueue::new(channel.send_queue_size()),
+                    is_writing: Default::default(),
                     tls: tls.clone(),
                     accepted,
                     allowance: Arc::new(Semaphore::new(channel.receive_allowance())),
@@ -196,6 +198,27 @@ impl Transport {
                 tracing::info!(%peer, "a peer has exceeded its credit; pausing its bulk connection");
             }
         }
+    }
+
+    /// Returns whether most bulk connections wait for their socket, so that no single peer is the cause.
+    pub fn is_sending(&self) -> bool {
+        let is_open = |link: &&Arc<Link>| {
+            link.channel == Channel::Bulk && link.metrics.is_connected.get() == 1
+        };
+        let links = self.links.values().filter(is_open);
+        let writing = links
+            .clone()
+            .filter(|link| link.is_writing.load(Ordering::Relaxed));
+        2 * writing.count() > links.count()
+    }
+
+    /// Returns the bytes sent to and received from all peers.
+    pub fn count_bytes(&self) -> [u64; 2] {
+        let metrics = || self.links.values().map(|link| &link.metrics);
+        [
+            metrics().map(|link| link.sent_bytes.get()).sum(),
+            metrics().map(|link| link.received_bytes.get()).sum(),
+        ]
     }
 
     /// Returns whether a batch would now be queued for any of `peers`.
