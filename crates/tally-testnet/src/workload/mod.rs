@@ -15,7 +15,8 @@ use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price, PriceError}
 pub(crate) use faults::parse_node_numbers;
 pub use faults::{Action, Anchor, Fault, NodeAction, NodeName, parse_faults, read_faults};
 pub use generate::{
-    BurstOptions, FaultKind, FaultOptions, FloodKind, GenerateOptions, generate_workload,
+    BurstOptions, FaultKind, FaultOptions, FloodKind, GenerateOptions, UnevenOptions,
+    generate_workload,
 };
 pub use schedule::{ScheduleOptions, Shape};
 

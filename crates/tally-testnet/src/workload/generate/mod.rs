@@ -2,6 +2,9 @@
 
 mod bursts;
 mod faults;
+#[cfg(test)]
+mod tests;
+mod uneven;
 
 use std::collections::BTreeSet;
 
@@ -15,6 +18,8 @@ use tally_protocol::{CarrierIndex, Lane, LaneIndex, Manifest, Price};
 pub use self::bursts::{BurstOptions, FloodKind};
 use self::faults::generate_faults;
 pub use self::faults::{FaultKind, FaultOptions};
+pub use self::uneven::UnevenOptions;
+use self::uneven::{CarrierGroup, Population};
 use super::schedule::{Schedule, ScheduleOptions};
 use super::{BidKind, BidRow, Workload, WorkloadError};
 
@@ -80,6 +85,9 @@ pub struct GenerateOptions {
     /// When the bids are sent.
     #[command(flatten)]
     pub schedule: ScheduleOptions,
+    /// Which carriers send how many of them.
+    #[command(flatten)]
+    pub uneven: UnevenOptions,
     /// Additional rows with an invalid proof, as a fraction of the bids.
     #[arg(long, default_value_t = 0.0, value_parser = parse_fraction)]
     pub invalid_fraction: f64,
@@ -149,7 +157,7 @@ pub fn generate_workload(options: &GenerateOptions) -> Result<Workload, Workload
         ));
     }
     let mut generator = Generator::new(options)?;
-    generator.add_valid_rows(carrier_count);
+    generator.add_valid_rows(carrier_count)?;
     generator.set_demands();
     if let Some(max_demand) = options.max_demand {
         for lane in &mut generator.lanes {
@@ -264,11 +272,11 @@ impl<'a> Generator<'a> {
         });
     }
 
-    /// Returns log-normal bid counts from 1 to `lane_count` whose sum is `bid_count`.
-    fn sample_carrier_sizes(&mut self, carrier_count: u32) -> Vec<u32> {
-        let mut sizes = vec![1; carrier_count as usize];
+    /// Returns log-normal bid counts from 1 to `lane_count` for the carriers of `group`.
+    fn sample_carrier_sizes(&mut self, group: CarrierGroup) -> Vec<u32> {
+        let mut sizes = vec![1; group.carrier_count as usize];
         let mut weights: Vec<_> = sizes.iter().map(|_| self.sample_normal().exp()).collect();
-        let mut remaining_count = self.options.bid_count - carrier_count;
+        let mut remaining_count = group.bid_count - group.carrier_count;
         while remaining_count > 0 {
             let distribution = WeightedIndex::new(&weights).expect("a carrier has a free lane");
             for _ in 0..std::mem::take(&mut remaining_count) {
@@ -302,8 +310,10 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn add_valid_rows(&mut self, carrier_count: u32) {
-        let options = self.options;
+    fn add_valid_rows(&mut self, carrier_count: u32) -> Result<(), WorkloadError> {
+        let (options, end_ms) = (self.options, self.schedule.end_ms);
+        let mut population = Population::sample(options, carrier_count, end_ms, &mut self.rng)?;
+        let sizes = (population.groups).map(|group| self.sample_carrier_sizes(group));
         let (bid_count, lane_count) = (u64::from(options.bid_count), u64::from(options.lane_count));
         let mean_size = f64::from(options.bid_count) / f64::from(carrier_count);
         let submission_count = (mean_size / f64::from(options.submission_size))
@@ -312,28 +322,32 @@ impl<'a> Generator<'a> {
         // The bids that `min_lane_bids` requires cycle through the lanes, and each carrier takes a
         // run of them in proportion to its size.
         let reserved_count = lane_count * u64::from(options.min_lane_bids);
-        for (size, carrier) in self
-            .sample_carrier_sizes(carrier_count)
-            .into_iter()
-            .zip(0..)
-        {
+        for (size, carrier) in sizes.into_iter().flatten().zip(0..) {
             let (start, end) = (
                 self.rows.len() as u64,
                 self.rows.len() as u64 + u64::from(size),
             );
             let run = start * reserved_count / bid_count..end * reserved_count / bid_count;
-            let mut lanes = run
+            let mut lanes: BTreeSet<_> = run
                 .map(|index| LaneIndex((index % lane_count) as u32))
                 .collect();
+            if lanes.len() < size as usize {
+                lanes.extend(population.take_hot_lane(carrier));
+            }
             self.sample_distinct_lanes(&mut lanes, size as usize);
-            let times: Vec<_> = (0..submission_count as usize)
+            let time_count =
+                (population.sample_broker_submission_count(carrier, size, &mut self.rng))
+                    .unwrap_or(submission_count as u32);
+            let mut times: Vec<_> = (0..time_count)
                 .map(|_| self.schedule.sample_time(&mut self.rng))
                 .collect();
+            population.apply_timer(&mut times, &mut self.rng);
             for lane in lanes {
                 let time = times[self.rng.random_range(0..times.len())];
                 self.add_row(time, CarrierIndex(carrier), lane, BidKind::Valid);
             }
         }
+        Ok(())
     }
 
     /// Demand is 10% to 60% of a lane's bids. It exceeds them on one lane in twenty, and is 1 to 3 on
@@ -422,175 +436,5 @@ impl<'a> Generator<'a> {
             let (time, lane) = (self.rng.random_range(100..=2_000), self.sample_lane());
             self.add_row(time, row.carrier, lane, BidKind::Valid);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::collections::HashSet;
-
-    use clap::Parser;
-
-    use super::*;
-
-    fn generate_from(arguments: &str) -> Result<Workload, WorkloadError> {
-        generate_workload(&GenerateOptions::parse_from(
-            format!("generate {arguments}").split(' '),
-        ))
-    }
-
-    #[test]
-    fn thursday_has_its_stated_shape() {
-        let workload = generate_from("--margin-ms 0").unwrap();
-        assert_eq!(
-            (workload.rows.len(), workload.carrier_ids.len()),
-            (800_000, 40_000)
-        );
-        let count_since = |time| {
-            workload
-                .rows
-                .iter()
-                .filter(|row| row.send_at_ms >= time)
-                .count()
-        };
-        assert!((545_000..575_000).contains(&count_since(-120_000)));
-        assert!((92_000..108_000).contains(&count_since(-10_000)));
-        assert_eq!(count_since(0), 0);
-    }
-
-    #[test]
-    fn bursts_have_their_rate_and_the_last_ends_the_schedule() {
-        let arguments = "--bids 20000 --carriers 20000 --margin-ms 0 --shape bursts --bursts 3 \
-                         --burst-ms 5000 --burst-rate";
-        // At the higher rate, the bursts are shortened to 1.7 s.
-        for (rate, busy_seconds) in [(1_000, 14..=17), (4_000, 5..=8)] {
-            let rows = generate_from(&format!("{arguments} {rate}")).unwrap().rows;
-            let get_second = |row: &BidRow| row.send_at_ms.div_euclid(1_000);
-            let seconds = rows.chunk_by(|left, right| get_second(left) == get_second(right));
-            let counts: Vec<_> = seconds.map(<[_]>::len).collect();
-            let busy_count = counts.iter().filter(|count| **count > rate / 4).count();
-            assert!(busy_seconds.contains(&busy_count), "{counts:?}");
-            assert!(
-                counts[counts.len() - 1].abs_diff(rate) < rate / 8,
-                "{counts:?}"
-            );
-        }
-    }
-
-    #[test]
-    fn drawn_faults_repeat_leave_a_quorum_and_end() {
-        use crate::conditions::Conditions;
-        use crate::workload::Action;
-
-        for seed in 0..20 {
-            let arguments = format!("--bids 100 --lanes 5 --fault-groups 3 --seed {seed}");
-            let faults = generate_from(&arguments).unwrap().faults;
-            assert!(faults.len() > 3 * 2 * 2);
-            let mut conditions = Conditions::new(21);
-            for fault in &faults {
-                let Action::Nodes(action, _) = fault.action else {
-                    panic!("{fault:?} is a partition");
-                };
-                for node in fault.get_numbered_nodes().iter() {
-                    conditions.apply_action(node, action).unwrap();
-                }
-                assert!(conditions.find_quorum(14).is_some());
-            }
-            assert_eq!(conditions, Conditions::new(21));
-        }
-        assert!(generate_from("--bids 100 --fault-groups 2 --nodes 5").is_err());
-    }
-
-    #[test]
-    fn lanes_are_skewed_and_none_is_thin() {
-        let workload = generate_from("--bids 50000 --min-lane-bids 5").unwrap();
-        let pairs: HashSet<_> = workload
-            .rows
-            .iter()
-            .map(|row| (row.carrier, row.lane))
-            .collect();
-        assert_eq!(pairs.len(), 50_000);
-        let mut bid_counts = vec![0; 3_000];
-        pairs
-            .iter()
-            .for_each(|(_, lane)| bid_counts[lane.0 as usize] += 1);
-        bid_counts.sort_unstable();
-        assert!(bid_counts[0] >= 5 && bid_counts[2_999] > 50 * bid_counts[1_500]);
-    }
-
-    #[test]
-    fn busy_lanes_include_demands_of_1_to_3() {
-        let workload = generate_from("--bids 20000 --lanes 100 --min-lane-bids 50").unwrap();
-        let demands: HashSet<_> = workload.lanes.iter().map(|lane| lane.demand).collect();
-        assert!(demands.is_superset(&[1, 2, 3].into()));
-    }
-
-    #[test]
-    fn floods_and_bulk_uploads_come_from_additional_carriers() {
-        for (name, kind) in [
-            ("invalid", BidKind::InvalidProof),
-            ("forged", BidKind::ForgedProof),
-            ("duplicate", BidKind::Valid),
-        ] {
-            let arguments =
-                "--bids 1000 --fleets 3 --fleet-waves 2 --flood-carriers 5 --flood-factor 2";
-            let workload = generate_from(&format!("{arguments} --flood-kind {name}")).unwrap();
-            let select_rows = |prefix: &str| -> Vec<_> {
-                let get_id = |row: &BidRow| &workload.carrier_ids[row.carrier.0 as usize];
-                workload
-                    .rows
-                    .iter()
-                    .filter(|row| get_id(row).starts_with(prefix))
-                    .collect()
-            };
-            let flood = select_rows("F0");
-            let pairs: HashSet<_> = flood.iter().map(|row| (row.carrier, row.lane)).collect();
-            assert_eq!((flood.len(), pairs.len()), (2_000, 100));
-            assert!(flood.iter().all(|row| row.kind == kind));
-            let upload = select_rows("FLEET0006");
-            assert!((1_500..=3_000).contains(&upload.len()));
-            assert!(
-                upload
-                    .iter()
-                    .all(|row| row.send_at_ms == upload[0].send_at_ms)
-            );
-        }
-        assert!(generate_from("--bids 1000 --flood-carriers 0 --flood-factor 2").is_err());
-    }
-
-    #[test]
-    fn every_carrier_can_bid_on_every_lane() {
-        let workload =
-            generate_from("--bids 3000 --carriers 30 --lanes 100 --lane-skew 4").unwrap();
-        let pairs: HashSet<_> = workload
-            .rows
-            .iter()
-            .map(|row| (row.carrier, row.lane))
-            .collect();
-        assert_eq!(pairs.len(), 3_000);
-        assert!(generate_from("--bids 3001 --carriers 30 --lanes 100").is_err());
-    }
-
-    #[test]
-    fn seeded_workload_survives_a_round_trip() {
-        let arguments = "--bids 1000 --lanes 40 --invalid-fraction 0.1 --flood-carriers 2 \
-                         --duplicate-fraction 0.05 --resend-fraction 0.03 --late-fraction 0.01 \
-                         --shape bursts --fault-groups 7";
-        let workload = generate_from(arguments).unwrap();
-        assert_eq!(workload.rows.len(), 1_190);
-        assert_eq!(workload.rows, generate_from(arguments).unwrap().rows);
-        assert_ne!(
-            workload.rows,
-            generate_from(&format!("{arguments} --seed 2"))
-                .unwrap()
-                .rows
-        );
-
-        let directory = tempfile::tempdir().unwrap();
-        workload.write(directory.path()).unwrap();
-        let copy = Workload::read(directory.path()).unwrap();
-        assert_eq!(copy.lanes, workload.lanes);
-        assert_eq!(copy.faults, workload.faults);
-        assert!((0..1_190).all(|index| copy.get_step(index) == workload.get_step(index)));
     }
 }
