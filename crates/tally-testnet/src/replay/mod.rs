@@ -10,6 +10,7 @@ mod round;
 mod schedule;
 mod send;
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -297,6 +298,7 @@ impl Replay<'_> {
                 &clients[0],
             )
         });
+        let row_count = self.progress.update_state(|state| state.row_count);
         let sender = Sender {
             evidence: Arc::new(Mutex::new(self.create_evidence())),
             clients,
@@ -306,7 +308,7 @@ impl Replay<'_> {
                 .unwrap_or_default(),
             round: round.clone(),
             close_time,
-            outcomes: Arc::new(Mutex::new(vec![None; self.workload.rows.len()])),
+            outcomes: Arc::new(Mutex::new(HashMap::with_capacity(row_count))),
             progress: self.progress.clone(),
         };
         let result = self.send_until_result(&sender, submissions).await?;
@@ -349,7 +351,7 @@ impl Replay<'_> {
             node_usage: Vec::new(),
             crowd,
         };
-        let outcomes = lock_mutex(&sender.outcomes).clone();
+        let outcomes = sender.list_outcomes(self.workload.rows.len());
         if let Some((result, duration_ms)) =
             result.as_ref().zip(self.options.declarations.declare_ms)
         {

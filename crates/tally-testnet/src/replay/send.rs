@@ -46,8 +46,8 @@ pub(super) struct Sender {
     pub(super) separate_clients: Arc<HashMap<PublicKey, Client>>,
     pub(super) round: Arc<VerifiedRound>,
     pub(super) close_time: Timestamp,
-    /// One entry per workload row, which is `None` until the row is sent.
-    pub(super) outcomes: Arc<Mutex<Vec<Option<RowOutcome>>>>,
+    /// The rows that were sent, by index. One generator of many sends few of a workload's rows.
+    pub(super) outcomes: Arc<Mutex<HashMap<usize, RowOutcome>>>,
     /// One entry per workload row with `--history`, and otherwise none.
     pub(super) evidence: Arc<Mutex<Vec<RowEvidence>>>,
     pub(super) progress: Progress,
@@ -77,6 +77,15 @@ impl Sender {
         tasks
     }
 
+    /// Returns an entry for each of the workload's `row_count` rows, which is `None` unless it was sent.
+    pub(super) fn list_outcomes(&self, row_count: usize) -> Vec<Option<RowOutcome>> {
+        let mut outcomes = vec![None; row_count];
+        for (index, outcome) in lock_mutex(&self.outcomes).iter() {
+            outcomes[*index] = Some(*outcome);
+        }
+        outcomes
+    }
+
     fn get_time_ms(&self) -> f64 {
         get_wall_time_ms() - self.close_time.0 as f64
     }
@@ -95,11 +104,12 @@ impl Sender {
                 .flatten()
                 .zip(submissions.iter().flat_map(Submission::items))
             {
-                outcomes[*index] = Some(RowOutcome {
+                let outcome = RowOutcome {
                     bid_id,
                     sent_at_ms,
                     answer: None,
-                });
+                };
+                outcomes.insert(*index, outcome);
             }
         }
         self.progress
@@ -126,7 +136,7 @@ impl Sender {
                     }
                     ItemStatus::Unknown => return,
                 }
-                if let Some(outcome) = &mut lock_mutex(&self.outcomes)[row_index] {
+                if let Some(outcome) = lock_mutex(&self.outcomes).get_mut(&row_index) {
                     outcome.answer = Some(answer);
                 }
                 if let Some(evidence) = lock_mutex(&self.evidence).get_mut(row_index) {

@@ -115,7 +115,9 @@ impl Workload {
         carrier_ids: Vec<String>,
         rows: Vec<BidRow>,
     ) -> Result<Self, WorkloadError> {
-        let mut latest_valid_rows = HashMap::new();
+        let resends = rows.iter().filter(|row| row.kind == BidKind::Resend);
+        let mut latest_valid_rows: HashMap<_, Option<usize>> =
+            resends.map(|row| ((row.carrier, row.lane), None)).collect();
         let mut source_indices = Vec::with_capacity(rows.len());
         for (index, row) in rows.iter().enumerate() {
             let fail = |cause: &str| WorkloadError(format!("bids.csv row {}: {cause}", index + 1));
@@ -127,12 +129,13 @@ impl Workload {
             }
             source_indices.push(match row.kind {
                 BidKind::Valid => {
-                    latest_valid_rows.insert((row.carrier, row.lane), index);
+                    if let Some(latest) = latest_valid_rows.get_mut(&(row.carrier, row.lane)) {
+                        *latest = Some(index);
+                    }
                     index
                 }
                 BidKind::InvalidProof | BidKind::ForgedProof => index,
-                BidKind::Resend => *latest_valid_rows
-                    .get(&(row.carrier, row.lane))
+                BidKind::Resend => latest_valid_rows[&(row.carrier, row.lane)]
                     .ok_or_else(|| fail("resend has no previous valid row for carrier and lane"))?,
             });
         }

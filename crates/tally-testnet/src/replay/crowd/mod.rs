@@ -1,5 +1,6 @@
 //! `--clients separate`: every carrier has its own connections and keeps a page open.
 
+mod documents;
 mod link;
 mod page;
 
@@ -14,6 +15,7 @@ use tally_client::Client;
 use tally_protocol::{CarrierIndex, PublicKey, Timestamp, VerifiedRound};
 use tokio::task::JoinSet;
 
+use self::documents::SharedDocuments;
 use self::link::Link;
 use self::page::Page;
 use crate::run::{CrowdRecord, PageRecord, Shard, UplinkRange};
@@ -104,13 +106,12 @@ impl Crowd {
         template: &Client,
     ) -> Self {
         let carrier_count = workload.carrier_ids.len() as u32;
-        let mut first_send_times_ms = vec![0; carrier_count as usize];
-        for row in workload.rows.iter().rev() {
-            first_send_times_ms[row.carrier.0 as usize] = row.send_at_ms;
+        let mut send_periods_ms = HashMap::new();
+        for row in (workload.rows.iter()).filter(|row| shard.contains(row.carrier)) {
+            let period_ms = send_periods_ms.entry(row.carrier);
+            period_ms.or_insert((row.send_at_ms, 0)).1 = row.send_at_ms;
         }
-        let last_send_times_ms: HashMap<_, _> = (workload.rows.iter())
-            .map(|row| (row.carrier, row.send_at_ms))
-            .collect();
+        let documents = Arc::new(SharedDocuments::default());
         let (lead_ms, close_time_ms) = (options.get_lead_ms(workload) as f64, close_time.0 as f64);
         let mut rng = ChaCha8Rng::seed_from_u64(shard.number.into());
         let (mut clients, mut pages, mut tasks) = (HashMap::new(), Vec::new(), JoinSet::new());
@@ -121,19 +122,18 @@ impl Crowd {
                     .uplink
                     .map(|range| range.get_bytes_per_second(index)),
             );
+            let send_period_ms = send_periods_ms.get(&index).copied();
             let mut page = Page {
                 client: template.create_separate(link.clone()),
                 round: round.clone(),
+                documents: documents.clone(),
                 carrier: None,
-                last_send_time_ms: last_send_times_ms
-                    .get(&index)
-                    .map(|time_ms| close_time_ms + *time_ms as f64),
+                last_send_time_ms: send_period_ms
+                    .map(|(_, last_ms)| close_time_ms + last_ms as f64),
             };
             let mut open_at_ms = -lead_ms * (1.0 - RAMP_FRACTION * rng.random::<f64>());
             let entry = round.manifest().get_carrier(index);
-            if let Some((&first_send_ms, entry)) =
-                first_send_times_ms.get(index.0 as usize).zip(entry)
-            {
+            if let Some(((first_send_ms, _), entry)) = send_period_ms.zip(entry) {
                 open_at_ms = open_at_ms.min(first_send_ms as f64 - OPENING_LEAD_MS as f64);
                 page.carrier = Some(entry.public_key);
                 clients.insert(entry.public_key, page.client.clone());

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tally_client::{Client, ClientError, Watcher};
+use tally_client::{Client, ClientError, Watcher, decode_overview, decode_round};
 use tally_protocol::api::Phase;
 use tally_protocol::{PublicKey, VerifiedRound};
 
+use super::documents::SharedDocuments;
 use crate::sleep_until_wall_time;
 
 /// The time after which a page tries again when no node has served a document.
@@ -14,8 +15,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Page {
     pub client: Client,
-    /// Each page downloads and verifies its own copy of the terms, and drops it to save memory.
     pub round: Arc<VerifiedRound>,
+    pub documents: Arc<SharedDocuments>,
     pub carrier: Option<PublicKey>,
     /// The Unix time until which the carrier has unsent bids.
     pub last_send_time_ms: Option<f64>,
@@ -51,13 +52,19 @@ impl Page {
                 wait_for_phase(watcher).await;
             }
         }
+        let (client, round) = (&self.client, &self.round);
         if phase == Phase::Claiming {
-            return self.client.get_result_overview(&self.round).await.map(drop);
+            let verify = |bytes: &[u8]| decode_overview(round, bytes).map(drop);
+            let decode = |bytes: &[u8]| self.documents.overview.get_or_decode(bytes, verify);
+            return (client.get_document(round.id(), "result/overview", None, decode)).await;
         }
-        let terms = self.client.get_terms(self.round.id()).await?;
+        let verify =
+            |bytes: &[u8]| decode_round(client.committee(), round.id(), bytes).map(Arc::new);
+        let decode = |bytes: &[u8]| self.documents.terms.get_or_decode(bytes, verify);
+        let terms = (client.get_document(round.id(), "terms", None, decode)).await?;
         watcher.add_round(&terms);
         if let Some(key) = &self.carrier {
-            self.client.find_roster_entry(&terms, key).await?;
+            client.find_roster_entry(&terms, key).await?;
         }
         Ok(())
     }
