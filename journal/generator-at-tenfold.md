@@ -1,0 +1,32 @@
+# A load generator for 400,000 pages
+
+## The problem
+
+Ten times Thursday has 400,000 carriers on 30,000 lanes. Each separate client decoded and verified its own terms and its own result
+overview. In a profile of 1,000 such pages, the runtime's threads took 28 CPU seconds, mostly in allocating, copying and decoding lanes.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Pages download nothing | Rejected without a run: the median carrier receives 324 kB, and that load on the nodes is part of the round. |
+| Parse once, and trust every later body | Rejected: a wrong body would pass, and the page would not ask another node. |
+| **Compare each body with those already verified** | Chosen. Other bytes are verified as before. |
+| Also compare before decompressing | Not built. It needs a hook in the client, and inflating was 1.4 ms a page. |
+
+Two smaller changes went with it, and were not timed by themselves: a generator keeps outcomes only for its own rows until the result,
+and reading a workload indexes only the pairs that are resent.
+
+## One generator of 100, on a busy machine
+
+It had 4,000 pages and 20,000 of the 8 million bids, within 30 s. It shared three cores with four nodes and other work, at load
+averages of 50 to 330, so only CPU time and memory mean anything. The runs alternated.
+
+| Whole process | CPU time, s | Peak MiB |
+|---|---|---|
+| 0.4.0 | 120, 95, 122 | 2,590, 2,174, 2,585 |
+| Shared documents | 76, 53, 51 | 1,557, 1,580, 1,711 |
+
+## One machine of 20, at the full rate
+
+The question for separate machines: does a machine with 8 vCPUs keep the schedule of a 20th of the round?
