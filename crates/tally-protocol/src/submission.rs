@@ -310,6 +310,20 @@ impl Submission {
         ))
     }
 
+    /// Makes the submission refer to `copy`, and frees the buffer that it was parsed from.
+    ///
+    /// # Panics
+    ///
+    /// If `copy` is not equal to [`Self::bytes`].
+    pub fn replace_buffer(&mut self, copy: Bytes) {
+        assert!(copy == self.bytes, "copy differs from the submission");
+        let offsets = Vec::from_iter(self.list_item_offsets());
+        for ((_, item), offset) in self.items.iter_mut().zip(offsets) {
+            item.bytes = copy.slice(offset..offset + item.bytes.len());
+        }
+        self.bytes = copy;
+    }
+
     /// Returns whether no item is omitted.
     pub fn is_complete(&self) -> bool {
         self.items.len() == self.header.item_ids.len()

@@ -152,30 +152,32 @@ impl Batch {
 
     fn encode_items(
         kind: ItemKind,
-        submissions: Vec<Submission>,
+        mut submissions: Vec<Submission>,
         origin: Option<(NodeId, Signature)>,
         hints: &[u8],
     ) -> Self {
-        let encodings: Vec<_> = submissions
-            .iter()
-            .map(|submission| &submission.bytes()[..])
-            .collect();
-        let mut bytes = encode_versioned(&(Some(kind), encodings));
+        let version = origin.map_or(PROTOCOL_VERSION, |_| ORIGIN_VERSION);
+        let mut bytes = encode(&(version, Some(kind), submissions.len() as u32));
         let origin_bytes = origin.as_ref().map(encode).unwrap_or_default();
-        if origin.is_some() {
-            bytes[0] = ORIGIN_VERSION;
-        }
-        bytes.reserve_exact(origin_bytes.len() + hints.len());
+        let sizes = (submissions.iter()).map(|entry| size_of::<u32>() + entry.bytes().len());
+        bytes.reserve_exact(sizes.sum::<usize>() + origin_bytes.len() + hints.len());
+        let append_submission = |submission: &Submission| {
+            bytes.extend((submission.bytes().len() as u32).to_le_bytes());
+            let start = bytes.len();
+            bytes.extend_from_slice(submission.bytes());
+            start..bytes.len()
+        };
+        let ranges = Vec::from_iter(submissions.iter().map(append_submission));
         bytes.extend(origin_bytes);
         bytes.extend_from_slice(hints);
+        let bytes = Bytes::from(bytes);
+        // The buffers of the clients' requests would otherwise double the memory of a cached batch.
+        for (submission, range) in submissions.iter_mut().zip(ranges) {
+            submission.replace_buffer(bytes.slice(range));
+        }
         Self {
             hints_size: hints.len(),
-            ..Self::new(
-                Some(kind),
-                BatchContent::Items(submissions),
-                origin,
-                bytes.into(),
-            )
+            ..Self::new(Some(kind), BatchContent::Items(submissions), origin, bytes)
         }
     }
 
