@@ -9,16 +9,18 @@ use tally_protocol::{Certificate, Checkpoint, RoundId};
 use tally_replica::{Action, Config, Directory, Envelope, Event, Message, Now, Replica, Write};
 use tokio::time::Instant;
 
+use crate::authenticator::Authenticator;
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_now;
 use crate::current_round::{CurrentRound, RoundBatches};
-use crate::inbox::{Inbox, Input};
+use crate::inbox::{ClientRequest, Inbox, Input};
 use crate::metrics::Metrics;
+use crate::prefault::{PrefaultSchedule, touch_blocks};
 use crate::responder::Responders;
 use crate::storage::{Storage, Store, Writer, run_writer};
 use crate::succession::SuccessionProgress;
 use crate::transport::Transport;
-use crate::workers::{SYSTEM_RNG, Workers, spawn_thread};
+use crate::workers::{SYSTEM_RNG, WORKER_NICENESS, Workers, lower_priority, spawn_thread};
 
 /// The longest sleep. It bounds how late the replica notices a step of the wall clock.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
@@ -28,6 +30,7 @@ pub(crate) struct Host {
     pub config: Config,
     pub storage: Arc<Storage>,
     pub inbox: Arc<Inbox>,
+    pub authenticator: Arc<Authenticator>,
     pub transport: Transport,
     pub workers: Workers,
     pub backfill: Backfill,
@@ -122,6 +125,7 @@ impl Host {
     fn run_round(&self) -> Result<Option<Certificate<Checkpoint>>> {
         let mut current = self.start_round()?;
         let mut inputs = Vec::new();
+        let mut prefault = PrefaultSchedule::default();
         let mut succession = SuccessionProgress::default();
         let (mut timeout, mut was_stalled, mut was_overdue) = (Duration::ZERO, false, false);
         loop {
@@ -146,6 +150,7 @@ impl Host {
                 (current.replica).handle_event(start, Event::ReadsStalled(is_overdue));
             }
             let actions = current.replica.poll_actions(get_now());
+            self.prepare_admission(&current.replica, &mut prefault, start)?;
             *self.inventory.pending_close.lock() = current.replica.get_pending_close();
             *self.inventory.round_trip.lock() = current.replica.get_quorum_round_trip();
             *self.inventory.max_round_trip.lock() = current.replica.get_max_round_trip();
@@ -158,6 +163,7 @@ impl Host {
             let checkpoint = actions
                 .into_iter()
                 .find_map(|action| self.dispatch_action(&mut current, action));
+            current.responders.acknowledge_requests();
             if has_messages {
                 self.transport.flush(self.config.committee.nodes());
             }
@@ -174,6 +180,26 @@ impl Host {
                 .saturating_sub(end)
                 .min(MAX_SLEEP);
         }
+    }
+
+    /// Gives the authenticator the round, and faults in the heap before the close.
+    fn prepare_admission(
+        &self,
+        replica: &Replica,
+        prefault: &mut PrefaultSchedule,
+        now: Now,
+    ) -> Result<()> {
+        let round = replica.get_round();
+        if let Some((round, close)) = round.as_ref().zip(replica.get_pending_close())
+            && let Some(block_count) =
+                prefault.take_block_count(now.wall, close, round.manifest().carriers.len())
+        {
+            spawn_thread("prefault", &self.inbox, move || {
+                lower_priority(WORKER_NICENESS).map(|()| touch_blocks(block_count))
+            })?;
+        }
+        self.authenticator.set_round(round);
+        Ok(())
     }
 
     /// Returns the checkpoint if `action` ends the round.
@@ -235,13 +261,14 @@ fn handle_input(
             current.replica.handle_event(now, event);
         }
         Input::Local(..) => {}
-        Input::Request {
+        Input::Request(ClientRequest {
             request,
             mut max_wait,
             reports_lag,
             read_at,
+            authentication,
             mut responder,
-        } => {
+        }) => {
             responder.release_body(&request);
             if !(current.responders).is_within_share(&responder, limits.max_waiting_requests) {
                 max_wait = Duration::ZERO;
@@ -255,6 +282,7 @@ fn handle_input(
                     max_wait,
                     reports_lag,
                     age: now.monotonic.saturating_sub(read_at),
+                    authentication,
                 },
             );
         }

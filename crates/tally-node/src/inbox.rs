@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use tally_protocol::RoundId;
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_replica::{Event, Request};
+use tally_replica::{Authentication, Event, Request};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use crate::current_round::CurrentRound;
@@ -28,20 +28,23 @@ pub(crate) enum Priority {
     Low,
 }
 
+/// The fields of an [`Event::Request`], and the channel for its response.
+pub(crate) struct ClientRequest {
+    pub request: Request,
+    pub max_wait: Duration,
+    pub reports_lag: bool,
+    /// The monotonic time at which its last byte was read.
+    pub read_at: Duration,
+    pub authentication: Option<Authentication>,
+    pub responder: Responder,
+}
+
 pub(crate) enum Input {
     /// An event from the transport.
     Peer(Event, Option<OwnedSemaphorePermit>),
     /// An event that only the replica of this round may get.
     Local(RoundId, Event),
-    /// A client's request.
-    Request {
-        request: Request,
-        max_wait: Duration,
-        reports_lag: bool,
-        /// The monotonic time at which its last byte was read.
-        read_at: Duration,
-        responder: Responder,
-    },
+    Request(ClientRequest),
     /// A function to run on the replica's thread.
     Call(Box<dyn FnOnce(&mut CurrentRound) + Send>),
     /// Stops the node, cleanly or with an error.

@@ -14,6 +14,7 @@ pub mod admin;
 mod alarm_monitors;
 mod alarms;
 mod api;
+mod authenticator;
 mod backfill;
 #[cfg(test)]
 mod benchmarks;
@@ -29,6 +30,7 @@ mod memory;
 mod metrics;
 mod network;
 mod node;
+mod prefault;
 mod responder;
 mod storage;
 mod succession;

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::admin::Admin;
 use crate::alarm_monitors::{monitor_certificate, monitor_key_generation};
 use crate::api::Api;
+use crate::authenticator::Authenticator;
 use crate::backfill::{Backfill, Inventory};
 use crate::clock::get_wall_time;
 use crate::config::{ApiConfig, NodeConfig};
@@ -235,10 +236,11 @@ impl Node {
             identity.clone(),
             retention_period,
         ));
+        let authenticator = Authenticator::start(&inbox)?;
         let api = Api::new(
             &config.api,
             (committee.clone(), identity.clone()),
-            inbox.clone(),
+            (inbox.clone(), authenticator.clone()),
             storage.clone(),
             inventory.clone(),
             metrics.clone(),
@@ -286,6 +288,7 @@ impl Node {
                 worker_count,
                 backend,
             },
+            authenticator,
             backfill,
             inventory,
             workers: Workers::start(worker_count, &inbox, &transport, &metrics)?,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::Answers;
@@ -15,11 +16,18 @@ use crate::http::Reservation;
 /// The shortest time between two searches for requests whose clients have gone.
 const SWEEP_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Its client gets the status 202 when this is dropped, unless the response is ready by then.
+#[derive(Clone, Default)]
+pub(crate) struct Acknowledgement {
+    pub _sender: Option<Arc<oneshot::Sender<()>>>,
+}
+
 /// The channel for the response to a client's request.
 pub(crate) struct Responder {
     pub sender: oneshot::Sender<Result<Answers, ApiError>>,
     /// The request's share of the API's memory budget.
     pub reservation: Reservation,
+    pub acknowledgement: Acknowledgement,
 }
 
 impl Responder {
@@ -37,6 +45,8 @@ pub(crate) struct Responders {
     responders: HashMap<RequestId, Responder>,
     /// The number of requests of each address that has limits of its own.
     address_counts: HashMap<IpAddr, usize>,
+    /// Those of the requests that the replica has taken since its last poll.
+    acknowledgements: Vec<Acknowledgement>,
     request_count: u64,
     next_sweep: Duration,
 }
@@ -50,7 +60,14 @@ impl Responders {
         own_count.is_none_or(|own_count| own_count + self.responders.len() < max_count)
     }
 
-    pub fn insert(&mut self, responder: Responder) -> RequestId {
+    /// Acknowledges the new requests. Call it after the responses of a poll, which include every
+    /// error, so that an acknowledged submission is an admitted one.
+    pub fn acknowledge_requests(&mut self) {
+        self.acknowledgements.clear();
+    }
+
+    pub fn insert(&mut self, mut responder: Responder) -> RequestId {
+        (self.acknowledgements).push(std::mem::take(&mut responder.acknowledgement));
         let id = RequestId(self.request_count);
         self.request_count += 1;
         if let Some(address) = responder.reservation.get_limited_address() {
@@ -102,6 +119,7 @@ mod tests {
         let mut responder = Responder {
             sender: oneshot::channel().0,
             reservation: budget.reserve(budget_size).ok().unwrap(),
+            acknowledgement: Acknowledgement::default(),
         };
         let submission = create_batch(&[0; 100_000]).submissions()[0].clone();
         responder.release_body(&Request::Submit(submission));

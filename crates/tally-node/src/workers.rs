@@ -19,7 +19,7 @@ use crate::metrics::Metrics;
 use crate::transport::Transport;
 
 /// At this niceness a worker gets about a tenth of a core that an I/O thread also wants.
-const WORKER_NICENESS: i32 = 10;
+pub(crate) const WORKER_NICENESS: i32 = 10;
 const READER_COUNT: usize = 2;
 const MAX_QUEUED_READS: usize = 16_384;
 

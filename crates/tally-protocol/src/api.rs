@@ -303,6 +303,10 @@ define_json! {
         /// The [`Storage::batch`] that another node has reported. This node fetches it at once.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         pub batch: Option<Digest>,
+        /// The node that has an upload of the submission, and is slow to answer. While this node hears
+        /// that one, it waits instead of answering `missing` at once.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        pub entry_node: Option<NodeId>,
     }
 
     /// How far a submission without a verdict has come on one node.

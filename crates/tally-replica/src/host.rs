@@ -136,6 +136,9 @@ impl Request {
     }
 }
 
+/// The carrier that has signed a submission, or why the submission is refused.
+pub type Authentication = Result<tally_protocol::CarrierIndex, tally_protocol::Reason>;
+
 /// An input to a replica.
 pub enum Event {
     /// A message from an authenticated peer. Links may lose, delay, repeat and reorder messages.
@@ -170,6 +173,9 @@ pub enum Event {
         reports_lag: bool,
         /// How long ago the host read its last byte. A deadline applies to that moment.
         age: Duration,
+        /// For a submission, the result of [`VerifiedRound::authenticate`](tally_protocol::VerifiedRound::authenticate)
+        /// with [`Replica::get_round`](crate::Replica::get_round), if the host has computed it.
+        authentication: Option<Authentication>,
     },
     /// The client of a request has gone, so it needs no response. An admitted submission stays admitted.
     RequestCancelled(RequestId),

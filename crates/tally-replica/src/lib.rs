@@ -61,7 +61,8 @@ pub use coordinator::MAX_ENDED_ROUNDS;
 pub use ended::{EndedItems, ReceivedItems, refuse_cancelled_items};
 pub use execution::{OutcomeMerger, OutcomeSummary, StoredOutcomes};
 pub use host::{
-    Action, Directory, Event, Now, Request, RequestId, StoredState, Write, get_current_round,
+    Action, Authentication, Directory, Event, Now, Request, RequestId, StoredState, Write,
+    get_current_round,
 };
 pub use job::{Job, JobOutput};
 pub use message::{

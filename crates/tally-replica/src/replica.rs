@@ -177,6 +177,7 @@ impl Replica {
                 max_wait,
                 reports_lag,
                 age,
+                authentication,
             } => {
                 let request = ClientRequest {
                     id: Some(id),
@@ -184,6 +185,7 @@ impl Replica {
                     max_wait,
                     reports_lag,
                     read_at: now.monotonic.saturating_sub(age),
+                    authentication,
                     noted_ids: Vec::new(),
                 };
                 self.shard.handle_request(context, log, request, age);

@@ -13,6 +13,14 @@ const REPLY_MARGIN: Duration = Duration::from_millis(60);
 /// The same for a node that has shown since the request that it runs. It is more likely busy than stopped.
 const HEARD_MARGIN: Duration = Duration::from_millis(400);
 
+/// Returns how long from `time` a silent node can be waited for, if further queries and a copy are to fit
+/// before the deadline.
+pub(super) fn get_spare_time(context: &Context, time: Duration) -> Duration {
+    (context.state.deadline).map_or(Duration::MAX, |deadline| {
+        deadline.saturating_sub(time + 2 * HEARD_MARGIN) / 2
+    })
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Purpose {
     /// The node sends heartbeats meanwhile. It has `allowance` to acknowledge the bytes, counted from
@@ -29,6 +37,8 @@ pub(super) struct Attempt {
     pub id: RequestId,
     pub node: NodeId,
     pub purpose: Purpose,
+    /// For a query, the node whose silence during an upload has caused it.
+    pub entry_node: Option<NodeId>,
     pub sent_at: Duration,
     /// The round trips that the first byte takes.
     pub round_trip_count: u32,
@@ -68,7 +78,14 @@ impl Attempt {
             return (record.heard_at < Some(check_time)).then_some(check_time + timeout);
         }
         let Purpose::Upload { allowance, wait } = self.purpose else {
-            return Some(first_byte_time + REPLY_MARGIN + health.upload_delay);
+            // Several silent nodes in a row are more likely all busy than all stopped.
+            let margin = match self.entry_node {
+                Some(_) => {
+                    get_spare_time(context, first_byte_time).clamp(REPLY_MARGIN, HEARD_MARGIN)
+                }
+                None => REPLY_MARGIN,
+            };
+            return Some(first_byte_time + margin + health.upload_delay);
         };
         let heard_at = record.heard_at.unwrap_or_default();
         let answer_time = match self.acknowledged_at {
@@ -97,6 +114,12 @@ impl Attempt {
     /// Returns whether no byte has come from the node since the request.
     pub fn is_unheard(&self, context: &Context) -> bool {
         context.health.get_record(self.node).heard_at <= Some(self.sent_at)
+    }
+
+    /// Returns whether a heartbeat of the node is overdue.
+    pub fn is_node_silent(&self, context: &Context) -> bool {
+        let heard_at = context.health.get_record(self.node).heard_at;
+        heard_at.is_none_or(|time| context.now > time + HEARTBEAT_INTERVAL + REPLY_MARGIN)
     }
 
     pub fn is_stalled(&self, context: &Context) -> bool {

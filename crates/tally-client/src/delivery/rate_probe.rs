@@ -112,6 +112,7 @@ impl RateProbe {
                         ids: vec![ItemId([0; 32]); PROBE_ID_COUNT],
                         submission: None,
                         batch: None,
+                        entry_node: None,
                     },
                     wait: Duration::ZERO,
                     is_first: true,

@@ -15,6 +15,8 @@ use crate::health::LONG_ATTEMPT_INTERVAL;
 pub(super) const USUAL_DELAY: Duration = Duration::from_millis(700);
 /// A verdict is late after this multiple of the proven delay.
 const DELAY_FACTOR: u32 = 2;
+/// This close to the deadline, questions in an overload cost more bids than censors could.
+const QUIET_PERIOD: Duration = Duration::from_secs(5);
 /// What a busy node may add to the round trip of a poll.
 const POLL_MARGIN: Duration = Duration::from_millis(200);
 /// While only isolated nodes may hold a submission, an interval is at most this fraction of the time left.
@@ -33,6 +35,8 @@ pub(super) struct AskSchedule {
     /// Whether an isolated node that admits items has answered, and the submission is not known to be replicated.
     pub may_be_isolated: bool,
     pub next_ask_at: Duration,
+    /// Before this time, no poll ends early to renew the certificate.
+    quiet_until: Duration,
 }
 
 impl AskSchedule {
@@ -80,6 +84,15 @@ impl AskSchedule {
         };
     }
 
+    /// Postpones all questions until after the deadline, if that is near. Call it on a proof of overload.
+    pub fn start_quiet_period(&mut self, context: &mut Context) {
+        if let Some(time_left) = context.get_time_left().filter(|time| *time < QUIET_PERIOD) {
+            let delay = QUIET_PERIOD / 2 + context.health.draw_delay(QUIET_PERIOD * 3 / 2);
+            self.next_ask_at = context.now + time_left + delay;
+            self.quiet_until = self.next_ask_at;
+        }
+    }
+
     /// Notes that a node is asked now.
     pub fn record_ask(&mut self, context: &mut Context) {
         let now = context.now;
@@ -109,6 +122,7 @@ impl AskSchedule {
     pub fn get_poll_wait(&self, context: &Context, node: NodeId) -> Option<Duration> {
         let reply_time = context.now + context.health.get_round_trip(node) + POLL_MARGIN;
         let wait = self.next_ask_at.checked_sub(reply_time);
-        (self.is_censorable(context)).then(|| wait.unwrap_or(USUAL_DELAY))
+        (self.is_censorable(context) && context.now >= self.quiet_until)
+            .then(|| wait.unwrap_or(USUAL_DELAY))
     }
 }

@@ -11,16 +11,18 @@
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, OutcomesRequest, Storage, StorageState};
-use tally_protocol::{Answers, Digest, ItemId, NodeId, NodeSet, Submission};
+use tally_protocol::{DelayCertificate, Digest, ItemId, NodeId, NodeSet, Submission};
 
-use super::attempt::{Attempt, Purpose};
+use super::attempt::{Attempt, Purpose, get_spare_time};
 use super::items::{ItemTracker, Refused};
 use super::late::LateCheck;
 use super::schedule::{AskSchedule, USUAL_DELAY};
-use super::transfer::{Context, Pending};
+use super::transfer::{Context, Pending, SharedState};
 use super::{Report, Upload};
 use crate::health::{Budget, LONG_ATTEMPT_INTERVAL, MIN_ATTEMPT_INTERVAL, SHORT_ATTEMPT_INTERVAL};
-use crate::{Call, RequestId, Response, SUBMISSION_SIZE, WARM_NODE_COUNT};
+use crate::{
+    Call, EvidenceError, Failure, Profile, RequestId, Response, SUBMISSION_SIZE, WARM_NODE_COUNT,
+};
 
 /// How long a node that is asked has to fetch the batch, unless the committee is overloaded.
 const FETCH_WAIT: Duration = Duration::from_millis(1_500);
@@ -38,6 +40,21 @@ const DECLINE_DELAY: Duration = Duration::from_secs(1);
 const URGENT_PERIOD: Duration = Duration::from_millis(200);
 /// An upload that starts this close to the deadline leaves time for only one copy.
 const LAST_COPY_PERIOD: Duration = Duration::from_millis(1_500);
+
+/// What remains of a [`Response`] once its evidence is verified and recorded.
+pub(super) enum Reply {
+    Answers(
+        Option<Storage>,
+        Option<DelayCertificate>,
+        Result<Refused, EvidenceError>,
+    ),
+    Failure(Failure),
+}
+
+/// Returns whether the node that reports `storage` hears so few peers that the others can be a quorum.
+fn is_isolated(storage: Storage) -> bool {
+    storage.is_lagging && !storage.has_quorum
+}
 
 #[derive(Debug)]
 pub(super) struct Delivery {
@@ -183,6 +200,18 @@ impl Delivery {
         }
     }
 
+    /// Repeats an unacknowledged upload to `silent_node` at `node`, which lacks an earlier submission.
+    pub fn redirect_upload(&mut self, silent_node: NodeId, node: NodeId) {
+        let is_silent =
+            |attempt: &Attempt| attempt.node == silent_node && attempt.is_unacknowledged_upload();
+        if self.holder.is_none()
+            && self.attempts.iter().any(is_silent)
+            && !self.uploaded.contains(node)
+        {
+            self.target.get_or_insert(node);
+        }
+    }
+
     pub fn into_report(self) -> Report {
         Report {
             items: self.tracker.into_items(),
@@ -264,6 +293,13 @@ impl Delivery {
                     return self.send_requests(context, may_ask);
                 }
             }
+            return true;
+        }
+        if self.holder.is_none()
+            && !stalled
+                .intersection(context.state.suspected_nodes)
+                .is_empty()
+        {
             return true;
         }
         // A receipt shows that the log has the submission, so its other receipts can wait for the uploads.
@@ -520,7 +556,7 @@ impl Delivery {
                 .uplink
                 .add_flight(context.now, context.health, id, node, &sizes);
         let allowance = allowance.max(2 * context.health.upload_delay) + USUAL_DELAY;
-        self.add_attempt(context, id, node, Purpose::Upload { allowance, wait });
+        self.add_attempt(context, id, node, Purpose::Upload { allowance, wait }, None);
         id
     }
 
@@ -548,6 +584,17 @@ impl Delivery {
         ids: Vec<ItemId>,
         wait: Duration,
     ) {
+        let is_overdue = (context.state.deadline).is_some_and(|deadline| context.now > deadline);
+        let may_cause_copy = purpose == Purpose::FirstQuery
+            && self.holder.is_none()
+            && !(context.state.is_closing || is_overdue);
+        let entry_node = (self.attempts.iter().rfind(|attempt| attempt.is_upload()))
+            .filter(|upload| may_cause_copy && upload.is_node_silent(context))
+            .map(|upload| upload.node);
+        let wait = match entry_node {
+            Some(_) => get_spare_time(context, context.now).min(USUAL_DELAY),
+            None => wait,
+        };
         let header = self.submission.header();
         let call = Call::Outcomes {
             round: header.round,
@@ -556,12 +603,13 @@ impl Delivery {
                 ids,
                 submission: Some(self.submission.id()),
                 batch: self.batch,
+                entry_node,
             },
             wait,
             is_first: purpose != Purpose::Poll,
         };
         let id = context.send_request(node, call, Pending::Delivery(self.index));
-        self.add_attempt(context, id, node, purpose);
+        self.add_attempt(context, id, node, purpose, entry_node);
     }
 
     fn add_attempt(
@@ -570,11 +618,13 @@ impl Delivery {
         id: RequestId,
         node: NodeId,
         purpose: Purpose,
+        entry_node: Option<NodeId>,
     ) {
         let attempt = Attempt {
             id,
             node,
             purpose,
+            entry_node,
             sent_at: context.now,
             round_trip_count: context.health.count_round_trips(context.now, node),
             acknowledged_at: None,
@@ -618,48 +668,83 @@ impl Delivery {
         {
             upload.acknowledged_after.get_or_insert(context.get_age());
         }
+        let node = attempt.node;
+        self.cancel_silence_queries(context, node);
         is_first
     }
 
-    pub fn handle_response(&mut self, context: &mut Context, id: RequestId, response: Response) {
-        let Some(attempt) = self
-            .attempts
-            .extract_if(.., |attempt| attempt.id == id)
-            .next()
-        else {
-            return;
-        };
-        let node = attempt.node;
-        context.state.uplink.remove_flight(id);
-        if attempt.is_upload()
-            && !matches!(response, Response::Failed(_))
-            && let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node)
-        {
-            upload.answered_after = Some(context.get_age());
+    /// Cancels the queries that the silence of `node` has caused, since it was only busy.
+    fn cancel_silence_queries(&mut self, context: &mut Context, node: NodeId) {
+        let is_obsolete = |attempt: &Attempt| attempt.entry_node == Some(node);
+        for attempt in self.attempts.iter().filter(|attempt| is_obsolete(attempt)) {
+            self.tried.remove(attempt.node);
         }
-        self.late_check
-            .handle_response(context.now, &attempt, &response);
+        self.cancel_attempts(context, is_obsolete);
+    }
+
+    /// Ends the attempt that `response` answers, and verifies the evidence in it. That is slow, so it
+    /// must not need the [`HealthTable`](crate::health::HealthTable), which other transfers share.
+    pub fn verify_response(
+        &mut self,
+        now: Duration,
+        state: &SharedState,
+        id: RequestId,
+        response: Response,
+    ) -> Option<(Attempt, Reply)> {
+        let attempt = (self.attempts.extract_if(.., |attempt| attempt.id == id)).next()?;
+        let (node, age) = (attempt.node, now.saturating_sub(state.created_at));
+        if attempt.is_upload() && !matches!(response, Response::Failed(_)) {
+            if let Some(upload) = self.uploads.iter_mut().rfind(|upload| upload.node == node) {
+                upload.answered_after = Some(age);
+            }
+            // The answer to a later repeat says nothing about the upload that the node acknowledged in time.
+            if (attempt.acknowledged_at.zip(state.deadline)).is_some_and(|(time, end)| time <= end)
+            {
+                self.tracker.timely_receivers.remove(node);
+            }
+        }
+        self.late_check.handle_response(now, &attempt, &response);
+        let reply = match response {
+            Response::Answers(mut answers) => {
+                self.is_resuming = false;
+                let (storage, delay) = (answers.storage, answers.delay.take());
+                let (committee, entry_nodes) =
+                    (&state.committee, self.late_check.get_entry_nodes());
+                let refused = (self.tracker).add_answers(
+                    committee,
+                    &self.submission,
+                    node,
+                    entry_nodes,
+                    answers,
+                    age,
+                );
+                Reply::Answers(storage, delay, refused)
+            }
+            response => Reply::Failure(response.into_failure()),
+        };
+        Some((attempt, reply))
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, attempt: Attempt, reply: Reply) {
+        let node = attempt.node;
+        context.state.uplink.remove_flight(attempt.id);
         self.polled.remove(node);
         self.confirming.remove(node);
         self.max_poll_interval = POLL_INTERVAL;
-        self.is_resuming &= !matches!(response, Response::Answers(_));
-        let is_declined = matches!(response, Response::Error(_));
-        // The answer to a later repeat says nothing about the upload that the node acknowledged in time.
-        let is_timely = (attempt.acknowledged_at.zip(context.state.deadline))
-            .is_some_and(|(time, deadline)| time <= deadline);
-        if is_timely && attempt.is_upload() && !matches!(response, Response::Failed(_)) {
-            self.tracker.timely_receivers.remove(node);
-        }
-        let error = match response {
-            Response::Answers(answers) => match self.handle_answers(context, &attempt, answers) {
-                Ok(()) => return,
-                Err(error) => {
-                    context.health.penalize_node(context.now, node);
-                    error.to_string()
+        let is_declined = matches!(reply, Reply::Failure(Failure::Api(_)));
+        let error = match reply {
+            Reply::Answers(storage, delay, refused) => {
+                self.update_schedule(context, node, storage, delay);
+                match refused {
+                    Ok(refused) => return self.handle_answers(context, &attempt, storage, refused),
+                    Err(error) => {
+                        context.health.penalize_node(context.now, node);
+                        error.to_string()
+                    }
                 }
-            },
-            Response::Error(error) => self.handle_error(context, node, error),
-            response => response.into_failure().to_string(),
+            }
+            Reply::Failure(Failure::Api(error)) => self.handle_error(context, node, error),
+            Reply::Failure(Failure::Other(message)) => message,
         };
         self.last_error = Some(format!("node {node}: {error}"));
         self.holder.take_if(|holder| *holder == node);
@@ -676,10 +761,9 @@ impl Delivery {
         if context.state.is_closing {
             self.polled.insert(node);
             self.closing.insert(node);
-        } else {
-            context
-                .health
-                .demote_node(node, context.now + DECLINE_DELAY);
+        } else if !(self.is_over_quota && context.health.profile == Profile::Pooled) {
+            // One carrier's quota must not keep the others of a shared client from the node.
+            (context.health).demote_node(node, context.now + DECLINE_DELAY);
         }
         let is_overdue = (context.state.deadline).is_some_and(|deadline| context.now > deadline);
         if error.code == ErrorCode::Recovering && is_overdue {
@@ -695,16 +779,16 @@ impl Delivery {
         error.message
     }
 
-    fn handle_answers(
+    /// Notes what an answer of `node` says about the time for further questions.
+    fn update_schedule(
         &mut self,
         context: &mut Context,
-        attempt: &Attempt,
-        answers: Answers,
-    ) -> Result<(), crate::EvidenceError> {
-        let node = attempt.node;
-        let (storage, entry_nodes) = (answers.storage, self.late_check.get_entry_nodes());
+        node: NodeId,
+        storage: Option<Storage>,
+        delay: Option<DelayCertificate>,
+    ) {
         self.schedule.add_reached(node);
-        let is_isolated = storage.is_some_and(|storage| storage.is_lagging && !storage.has_quorum);
+        let is_isolated = storage.is_some_and(is_isolated);
         if let Some(storage) = storage
             && (is_isolated || !storage.is_admitting || storage.state == StorageState::Replicated)
         {
@@ -715,21 +799,23 @@ impl Delivery {
         // Without a quorum, the delay shows no overload, and a third node may have one.
         if !is_isolated
             && storage.is_none_or(|storage| storage.has_quorum || self.tried.len() > 2)
-            && let Some((certificate, time)) = answers.delay.as_ref().zip(context.get_wall_time())
+            && let Some((certificate, time)) = delay.zip(context.get_wall_time())
             && let Some(delay) = certificate.verify(&context.health.committee, time)
         {
             let has_batch = storage.is_some_and(|storage| storage.batch.is_some());
             self.schedule.add_proven_delay(context, delay, has_batch);
+            self.schedule.start_quiet_period(context);
         }
-        let (committee, age) = (&context.health.committee, context.get_age());
-        let refused = (self.tracker).add_answers(
-            committee,
-            &self.submission,
-            node,
-            entry_nodes,
-            answers,
-            age,
-        )?;
+    }
+
+    fn handle_answers(
+        &mut self,
+        context: &mut Context,
+        attempt: &Attempt,
+        storage: Option<Storage>,
+        refused: Refused,
+    ) {
+        let (node, is_isolated) = (attempt.node, storage.is_some_and(is_isolated));
         match refused {
             _ if self.tracker.is_complete() => {}
             Refused::Items => {
@@ -749,11 +835,10 @@ impl Delivery {
                     // The nodes that were left no longer suggest that all are as bad.
                     self.lagging_count = 0;
                 }
-                return Ok(());
+                return;
             }
         }
         context.health.record_success();
-        Ok(())
     }
 
     /// Stops waiting at the node of `attempt`, unless no other is likely to be better.
@@ -798,6 +883,9 @@ impl Delivery {
             if let Some(storage) = storage {
                 context.health.record_success();
                 self.batch = storage.batch.or(self.batch);
+                if !storage.is_lagging {
+                    self.cancel_silence_queries(context, node);
+                }
                 self.is_quorum_lost = !storage.has_quorum && !storage.is_lagging;
                 self.is_replicated |=
                     storage.state == StorageState::Replicated && !storage.is_lagging;
@@ -824,7 +912,7 @@ impl Delivery {
         }
         if !storage.is_admitting {
             // A node that is cut off learns of no extension, so a wait there would miss it.
-            let is_cut_off = storage.is_lagging && !storage.has_quorum && self.holder.is_none();
+            let is_cut_off = is_isolated(storage) && self.holder.is_none();
             if !was_recovering && !is_cut_off {
                 self.polled.insert(node);
             }

@@ -44,6 +44,7 @@ pub(super) enum Pending {
 /// What the deliveries of a transfer share.
 #[derive(Debug)]
 pub(super) struct SharedState {
+    pub committee: Committee,
     pub requests: RequestTable<Pending>,
     pub uplink: Uplink,
     pub downlink: Downlink,
@@ -52,7 +53,9 @@ pub(super) struct SharedState {
     pub holder_check: HolderCheck,
     /// Whether the last node to say anything about it has stopped admitting the items.
     pub is_closing: bool,
-    created_at: Duration,
+    /// The silent nodes about which an earlier delivery has a pending query.
+    pub suspected_nodes: NodeSet,
+    pub created_at: Duration,
     pub deadline: Option<Duration>,
     clock_offset_ms: Option<i64>,
     next_wakeup: Option<Duration>,
@@ -131,7 +134,6 @@ impl Context<'_> {
 /// Gets a verdict on every item of several submissions of one carrier, round and kind.
 #[derive(Debug)]
 pub struct Transfer {
-    nodes: NodeSet,
     options: DeliveryOptions,
     deliveries: Vec<Delivery>,
     queued: VecDeque<usize>,
@@ -164,7 +166,6 @@ impl Transfer {
             delivery
         };
         Self {
-            nodes: committee.nodes(),
             options,
             queued: (0..submissions.len()).collect(),
             deliveries: submissions
@@ -177,12 +178,14 @@ impl Transfer {
             has_pipeline_failed: false,
             rate_probe: RateProbe::default(),
             state: SharedState {
+                committee: committee.clone(),
                 requests: RequestTable::new(),
                 uplink: Uplink::new(),
                 downlink: Downlink::default(),
                 measurement: None,
                 holder_check: HolderCheck::default(),
                 is_closing: false,
+                suspected_nodes: NodeSet::default(),
                 created_at: now,
                 deadline: options.deadline,
                 clock_offset_ms: options.clock_offset_ms,
@@ -215,7 +218,7 @@ impl Transfer {
     /// what a node lacks is then uploaded, and all nodes are asked before an item is reported as `late`.
     pub fn mark_resent(&mut self) {
         for delivery in &mut self.deliveries {
-            delivery.mark_resent(self.nodes);
+            delivery.mark_resent(self.state.committee.nodes());
         }
     }
 
@@ -325,6 +328,7 @@ impl Operation for Transfer {
         let health = &mut *health.lock();
         self.update_deadline(health);
         self.state.next_wakeup = Some(Duration::MAX);
+        self.state.suspected_nodes = NodeSet::default();
         let sizes = (self.list_unsent().into_iter())
             .map(|index| self.deliveries[index].submission().bytes().len());
         self.state.uplink.queued_size = sizes.sum();
@@ -379,6 +383,8 @@ impl Operation for Transfer {
             let may_ask =
                 may_ask && (rank == 0 || is_final || !delivery.was_delivered_earlier(context));
             if !has_timed_out && delivery.send_requests(context, may_ask) {
+                let suspects = (delivery.attempts.iter()).filter_map(|attempt| attempt.entry_node);
+                suspects.for_each(|node| _ = context.state.suspected_nodes.insert(node));
                 position += 1;
                 rank += usize::from(!delivery.tracker.is_complete());
             } else {
@@ -460,10 +466,13 @@ impl Operation for Transfer {
         let items = delivery.tracker.items().iter().enumerate();
         let unknown =
             Vec::from_iter(items.filter_map(|(i, item)| item.latency.is_none().then_some(i)));
-        let health = &mut *health.lock();
         let body_time = state.downlink.end_body(now, id);
-        let was_resuming = delivery.is_resuming;
-        delivery.handle_response(&mut Context { now, health, state }, id, response);
+        let (was_resuming, had_target) = (delivery.is_resuming, delivery.target.is_some());
+        let Some((attempt, reply)) = delivery.verify_response(now, state, id, response) else {
+            return;
+        };
+        let health = &mut *health.lock();
+        delivery.handle_reply(&mut Context { now, health, state }, attempt, reply);
         if delivery.tracker.get_unknown_ids().len() < unknown.len() {
             (state.downlink).handle_verdict(now, body_time, health.upload_delay);
         }
@@ -475,8 +484,16 @@ impl Operation for Transfer {
                 _ => self.new_verdicts.push((index, item_index)),
             }
         }
+        let Some(target) = delivery.target else {
+            return;
+        };
+        if let Some(silent_node) = attempt.entry_node.filter(|_| !had_target) {
+            for delivery in &mut self.deliveries[index + 1..] {
+                delivery.redirect_upload(silent_node, target);
+            }
+        }
         // The earlier transfer went in order, so it is unlikely to have sent those after a missing one.
-        if was_resuming && delivery.target.is_some() {
+        if was_resuming {
             (self.deliveries[index..].iter_mut()).for_each(Delivery::skip_resume_query);
         }
     }

@@ -285,15 +285,7 @@ impl Client {
                 .send_request(request.node, builder, target, request.timeout())
                 .await?;
             let http_status = response.status();
-            if let Some(Ok(header)) = response
-                .headers()
-                .get(RETRY_AFTER)
-                .map(|value| value.to_str())
-            {
-                self.0
-                    .health
-                    .handle_retry_after(self.now(), request, header);
-            }
+            let retry_after = response.headers().get(RETRY_AFTER).cloned();
             let report_progress = |received_size| {
                 if http_status.is_success() {
                     self.0
@@ -309,7 +301,14 @@ impl Client {
                     .map_err(|_| format!("the response did not end within {timeout:?}"))??,
                 None => body.await?,
             };
-            Ok(request.parse_response(http_status.as_u16(), &body))
+            let response = request.parse_response(http_status.as_u16(), &body);
+            // A quota is one carrier's, and the health is that of all who share the client.
+            if let Some(Ok(header)) = retry_after.as_ref().map(|value| value.to_str())
+                && !matches!(&response, Response::Error(error) if error.code == ErrorCode::QuotaExceeded)
+            {
+                (self.0.health).handle_retry_after(self.now(), request, header);
+            }
+            Ok(response)
         };
         let response = exchange
             .await

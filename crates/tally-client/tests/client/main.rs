@@ -3,6 +3,7 @@
 #[cfg(feature = "http")]
 mod archive;
 mod book;
+mod burst;
 mod calendar;
 mod ending;
 mod evidence;

@@ -32,6 +32,8 @@ pub const fn ms(milliseconds: u64) -> Duration {
 
 /// The time from the download of the round to time 0 of a [`Scenario`].
 const EPOCH: Duration = ms(10_000);
+/// How long a node is silent before its peers no longer count it as live.
+const PEER_TIMEOUT: Duration = ms(500);
 /// The time from the close to the closed set.
 const SEAL_DELAY: Duration = ms(4_000);
 
@@ -60,6 +62,8 @@ pub enum Fault {
     Unacknowledging,
     /// The path to it carries this many kbit/s.
     SlowPath(u32),
+    /// It leaves each request unread for this long, while its peers hear it.
+    Busy(Duration),
     /// It declines every submission with this code.
     Declining(ErrorCode),
     /// It signs that every item is late.
@@ -218,6 +222,8 @@ pub struct Run {
     /// One per submission, in order.
     pub reports: Vec<Report>,
     pub query_count: usize,
+    /// Those of the queries that ask a further node.
+    pub first_query_count: usize,
     pub connection_count: usize,
     pub sent_size: usize,
 }
@@ -405,6 +411,10 @@ impl Model {
                 Command::Send(id, request) => {
                     self.run.query_count +=
                         usize::from(matches!(request.call, Call::Outcomes { .. }));
+                    self.run.first_query_count += usize::from(matches!(
+                        request.call,
+                        Call::Outcomes { is_first: true, .. }
+                    ));
                     self.pending.insert((index, id), request.clone());
                     self.send_part(now, (index, id), request, 0);
                 }
@@ -447,6 +457,10 @@ impl Model {
                 .1
                 .delay_connection(node, ms(8 * size as u64) / kbit_per_second);
         }
+        let read_delay = match self.get_fault(now, node) {
+            Some(Fault::Busy(delay)) => delay,
+            _ => self.scenario.read_delay,
+        };
         if self.scenario.proxy == Some(Proxy::FlowControlled) {
             let delay = get_one_way_delay(node) + self.scenario.added_delay;
             arrival_time = arrival_time.max(now + delay + 2 * delay * size as u32 / 65_536);
@@ -467,7 +481,7 @@ impl Model {
         if let (Call::Submit { preceding, .. }, None, true) = (&request.call, part, is_buffering) {
             for submission in preceding {
                 let event = Event::Preceding(request.clone(), submission.header().item_ids[0]);
-                self.schedule(arrival_time + self.scenario.read_delay, key, event);
+                self.schedule(arrival_time + read_delay, key, event);
             }
         }
         let event = match part.map(|submission| submission.header().item_ids[0]) {
@@ -479,7 +493,7 @@ impl Model {
             }
             None => Event::Arrival(request),
         };
-        self.schedule(arrival_time + self.scenario.read_delay, key, event);
+        self.schedule(arrival_time + read_delay, key, event);
     }
 
     fn send_heartbeat(&mut self, now: Duration, key: RequestKey, request: Request, number: usize) {
@@ -515,6 +529,14 @@ impl Model {
             ..
         } = self.scenario;
         (node.0 <= faulty_count && now >= fault_at).then_some(fault)
+    }
+
+    /// Returns whether the healthy nodes count `node` as live.
+    fn is_heard(&self, now: Duration, node: NodeId) -> bool {
+        !matches!(
+            self.get_fault(now - PEER_TIMEOUT, node),
+            Some(Fault::Killed | Fault::Paused | Fault::Isolated | Fault::Partitioned)
+        )
     }
 
     fn serve_request(&mut self, now: Duration, key: RequestKey, request: Request, is_new: bool) {
@@ -649,7 +671,9 @@ impl Model {
         } = self.scenario;
         if matches!(
             fault,
-            None | Some(Fault::Lagging(_) | Fault::Partitioned | Fault::SlowPath(_))
+            None | Some(
+                Fault::Lagging(_) | Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_)
+            )
         ) && now < close
         {
             let delay = commit_delay + self.scenario.pacing_interval * self.decided_at.len() as u32;
@@ -677,14 +701,20 @@ impl Model {
         let (committee, decided_at) = (&self.committee, self.decided_at.get(&ids[0]));
         let is_closed = now >= self.scenario.close + SEAL_DELAY;
         let storage = self.get_storage(now, request.node, ids[0]);
-        let needs_upload = storage.state == StorageState::Missing && storage.is_admitting;
+        let entry_node = match &request.call {
+            Call::Outcomes { query, .. } => query.entry_node,
+            _ => None,
+        };
+        let needs_upload = storage.state == StorageState::Missing
+            && storage.is_admitting
+            && !entry_node.is_some_and(|node| self.is_heard(now, node));
         let arrived_at = *self.arrival_times.entry(key).or_insert(now);
         let answers = match self.get_fault(now, request.node) {
             Some(Fault::RefusingItems) => refuse_items(committee, request.node, ids, Reason::Late),
             Some(Fault::ForgingReceipts) => {
                 accept_items(&create_committee(15, vec![String::new(); 21]), ids)
             }
-            None | Some(Fault::Partitioned | Fault::SlowPath(_))
+            None | Some(Fault::Partitioned | Fault::SlowPath(_) | Fault::Busy(_))
                 if decided_at.is_some_and(|time| now >= *time) =>
             {
                 accept_items(committee, ids)

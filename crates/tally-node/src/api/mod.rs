@@ -35,6 +35,7 @@ use self::cache::Cache;
 pub use self::openapi::get_openapi_document;
 use self::sources::Caches;
 use self::status::StatusCache;
+use crate::authenticator::Authenticator;
 use crate::backfill::Inventory;
 use crate::config::ApiConfig;
 use crate::http::{HttpError, refuse_unknown_route};
@@ -52,6 +53,7 @@ pub(crate) struct Api {
     pub inventory: Arc<Inventory>,
     pub metrics: Metrics,
     pub timings: TimingStore,
+    authenticator: Arc<Authenticator>,
     is_behind_proxy: bool,
     disk_readers: Arc<Semaphore>,
     status: StatusCache,
@@ -64,7 +66,7 @@ impl Api {
     pub fn new(
         config: &ApiConfig,
         (committee, identity): (Committee, SigningKey),
-        inbox: Arc<Inbox>,
+        (inbox, authenticator): (Arc<Inbox>, Arc<Authenticator>),
         storage: Arc<Storage>,
         inventory: Arc<Inventory>,
         metrics: Metrics,
@@ -74,6 +76,7 @@ impl Api {
             identity,
             timings: TimingStore::new(storage.get_data_directory()),
             inbox,
+            authenticator,
             storage,
             inventory,
             metrics,
@@ -108,12 +111,12 @@ impl Api {
             .route(
                 "/v1/submissions",
                 post(requests::post_submission)
-                    .layer(middleware::from_fn(progress::acknowledge_body)),
+                    .layer(middleware::from_fn(progress::acknowledge_request)),
             )
             .route(
                 "/v1/rounds/{round}/outcomes",
                 post(requests::query_outcomes)
-                    .layer(middleware::from_fn(progress::acknowledge_body)),
+                    .layer(middleware::from_fn(progress::acknowledge_request)),
             )
             .route("/v1/rounds/{round}", get(documents::get_round))
             .route("/v1/rounds/{round}/result", get(documents::get_result))

@@ -8,22 +8,21 @@ use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::extract::{Query, Request};
+use axum::extract::{FromRequestParts, Query, Request};
+use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, StreamExt, stream};
-use http_body_util::BodyExt;
 use tally_protocol::api::{HEARTBEAT_DURATION, HEARTBEAT_INTERVAL};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use crate::http::Connection;
+use crate::responder::Acknowledgement;
 
-/// An answer that is ready within this time, such as an error, replaces the acknowledgement.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
 /// A response that has started gets a byte at this interval, so that no idle timeout ends it.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// JSON may start with whitespace.
@@ -41,35 +40,41 @@ fn create_streaming_headers(content_type: &'static str) -> [(HeaderName, &'stati
 #[derive(serde::Deserialize, utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct AcknowledgeParameters {
-    /// Answer with status 202 as soon as the body has arrived.
+    /// Answer with status 202 as soon as the node has admitted the submission, or taken the query.
     acknowledge: Option<bool>,
 }
 
-/// With `acknowledge=true`, answers 202 once the handler has read the request's body. The handler's
-/// answer or error follows as the body of that response.
-pub(super) async fn acknowledge_body(
+impl<S: Sync> FromRequestParts<S> for Acknowledgement {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        Ok(parts.extensions.remove().unwrap_or_default())
+    }
+}
+
+/// Gives the handler an [`Acknowledgement`]. With `acknowledge=true`, answers 202 once that is dropped.
+/// The handler's answer or error follows as the body of that response.
+pub(super) async fn acknowledge_request(
     Extension(connection): Extension<Arc<Connection>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let parameters = Query::<AcknowledgeParameters>::try_from_uri(request.uri());
     if !parameters.is_ok_and(|parameters| parameters.acknowledge == Some(true)) {
         return next.run(request).await;
     }
-    // The handler drops the body when it has read it, and that closes the channel. `map_frame` would
-    // hide the body's length, from which the handler sizes its buffer.
     let (sender, receiver) = oneshot::channel::<()>();
-    let request = request.map(|body| {
-        Body::new(body.map_err(move |error| {
-            let _sender = &sender;
-            error
-        }))
-    });
+    let _sender = Some(Arc::new(sender));
+    request.extensions_mut().insert(Acknowledgement { _sender });
     let mut response = next.run(request).boxed();
     tokio::select! {
         biased;
         response = &mut response => response,
-        () = receiver.then(|_| sleep(ACKNOWLEDGEMENT_DELAY)) => {
+        _ = receiver => {
+            // The replica's thread can respond and acknowledge between the two polls above.
+            if let Some(response) = response.as_mut().now_or_never() {
+                return response;
+            }
             let wait_for_answer = async |pending: Option<(BoxFuture<'static, Response>, Arc<Connection>)>| {
                 let (mut response, connection) = pending?;
                 // The socket ignores writes as small as a line feed.

@@ -26,9 +26,9 @@ use super::progress::AcknowledgeParameters;
 use super::{Api, ApiPath};
 use crate::clock::get_now;
 use crate::http::{BodyReader, Connection, HttpError, HttpResult, Reservation};
-use crate::inbox::{Input, Priority};
+use crate::inbox::{ClientRequest, Input, Priority};
 use crate::network::run_sized_work;
-use crate::responder::Responder;
+use crate::responder::{Acknowledgement, Responder};
 
 const DEFAULT_WAIT_MS: u64 = 5_000;
 const MAX_WAIT_MS: u64 = 30_000;
@@ -131,21 +131,26 @@ impl Api {
         request: Request,
         (max_wait, reports_lag): (Duration, bool),
         read_at: Duration,
-        reservation: Reservation,
+        (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> oneshot::Receiver<Result<Answers, ApiError>> {
         let (sender, receiver) = oneshot::channel();
         let responder = Responder {
             sender,
             reservation,
+            acknowledgement,
         };
-        let input = Input::Request {
+        let request = ClientRequest {
             request,
             max_wait,
             reports_lag,
             read_at,
+            authentication: None,
             responder,
         };
-        self.inbox.push(Priority::Client, input);
+        match request.request {
+            Request::Submit(_) => self.authenticator.queue_request(request),
+            Request::Query { .. } => self.inbox.push(Priority::Client, Input::Request(request)),
+        }
         receiver
     }
 
@@ -155,15 +160,17 @@ impl Api {
         request: Request,
         wait: (Duration, bool),
         read_at: Duration,
-        reservation: Reservation,
+        (reservation, acknowledgement): (Reservation, Acknowledgement),
     ) -> HttpResult<Response> {
         // The replica can answer all waiting requests at once, before any response is charged.
         let _answers_reservation = connection.reserve(get_answers_size(&request))?;
         let had_ended = self.has_ended(request.get_subject().0);
+        // Loading an ended round can take long.
+        let acknowledgement = (Some(acknowledgement).filter(|_| !had_ended)).unwrap_or_default();
         if let Some(answers) = self.answer_for_ended_round(&request).await? {
             return Ok(encode_answers(&answers));
         }
-        let receiver = self.queue_request(request, wait, read_at, reservation);
+        let receiver = self.queue_request(request, wait, read_at, (reservation, acknowledgement));
         // If the round has ended while the request was queued, a retry gets the stored answers.
         let is_final = |result: &_| had_ended || !is_round_ended(result);
         let answers = receiver.await.ok().filter(is_final).ok_or_else(|| {
@@ -192,6 +199,7 @@ pub(super) async fn post_submission(
     State(api): State<Arc<Api>>,
     Extension(connection): Extension<Arc<Connection>>,
     (wait, lag, pipeline): (WaitQuery, LagQuery, PipelineQuery),
+    acknowledgement: Acknowledgement,
     body: Body,
 ) -> HttpResult<Response> {
     let wait = parse_wait(wait, lag)?;
@@ -202,7 +210,8 @@ pub(super) async fn post_submission(
         let (bytes, reservation) = reader.read_part(size).await?;
         let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
         overhead.grow(get_answers_size(&request))?;
-        let receiver = api.queue_request(request, (Duration::ZERO, false), read_at, reservation);
+        let guards = (reservation, Acknowledgement::default());
+        let receiver = api.queue_request(request, (Duration::ZERO, false), read_at, guards);
         parts.push((receiver, overhead));
         // The next read does not wait for the replica. An error that is known saves the rest of the upload.
         for (receiver, _) in &mut parts {
@@ -216,8 +225,14 @@ pub(super) async fn post_submission(
     }
     let (bytes, reservation) = reader.read_to_end(Submission::MAX_SIZE).await?;
     let (read_at, request) = (get_now().monotonic, parse_submission(bytes).await?);
-    api.answer_request(&connection, request, wait, read_at, reservation)
-        .await
+    api.answer_request(
+        &connection,
+        request,
+        wait,
+        read_at,
+        (reservation, acknowledgement),
+    )
+    .await
 }
 
 /// Get the outcomes of bids or claims by their ids.
@@ -235,6 +250,7 @@ pub(super) async fn query_outcomes(
     Extension(connection): Extension<Arc<Connection>>,
     ApiPath(round): ApiPath<RoundId>,
     (wait, lag): (WaitQuery, LagQuery),
+    acknowledgement: Acknowledgement,
     body: Body,
 ) -> HttpResult<Response> {
     let wait = parse_wait(wait, lag)?;
@@ -256,7 +272,7 @@ pub(super) async fn query_outcomes(
         Request::Query { round, query },
         wait,
         get_now().monotonic,
-        reservation,
+        (reservation, acknowledgement),
     )
     .await
 }

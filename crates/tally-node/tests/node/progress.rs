@@ -2,10 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use reqwest::StatusCode;
 use serde_json::{Value, json};
 use tally_protocol::api::ErrorCode;
-use tally_protocol::{Item, ItemKind, LaneIndex, Submission};
+use tally_protocol::{Item, ItemKind, LaneIndex, RoundId, Submission};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::committee::{create_http_client, create_key, wait_until};
@@ -43,6 +44,25 @@ async fn heartbeats_arrive_while_an_unfinished_upload_is_not_acknowledged() {
         reply.contains(&serde_json::to_string(&ErrorCode::Malformed).unwrap()),
         "{reply}"
     );
+}
+
+/// A client takes an acknowledgement as proof that its upload was in time.
+#[tokio::test]
+async fn declined_submission_is_never_acknowledged() {
+    let nodes = start_first_node(|_| {});
+    let items = [Item {
+        lane: LaneIndex(0),
+        bytes: vec![0; 100].into(),
+    }];
+    let key = create_key(CARRIERS.start);
+    let submission = Submission::sign(&nodes.committee, &key, ItemKind::Bid, RoundId(1), &items);
+    let body = submission.unwrap().bytes().clone();
+    let http = (create_http_client().http2_prior_knowledge().build()).unwrap();
+    let url = nodes.get_api_url(0, "/v1/submissions?acknowledge=true");
+    let requests = (0..2_000).map(|_| http.post(&url).body(body.clone()).send());
+    for response in join_all(requests).await {
+        assert_eq!(response.unwrap().status(), StatusCode::SERVICE_UNAVAILABLE);
+    }
 }
 
 /// The wait is longer than `client_timeout_ms`, which ends a response that sends nothing.

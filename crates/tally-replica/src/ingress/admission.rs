@@ -1,6 +1,6 @@
 //! Records what this node has admitted, so that it broadcasts a submission once and keeps to quotas.
 
-use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use tally_protocol::api::{ApiError, ErrorCode};
 use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind};
@@ -26,10 +26,10 @@ struct Usage {
 #[derive(Default)]
 pub(super) struct Admission {
     /// The submissions and items that this node has taken responsibility for.
-    admitted_submissions: BTreeSet<Digest>,
-    admitted_items: BTreeSet<ItemId>,
+    admitted_submissions: HashSet<Digest>,
+    admitted_items: HashSet<ItemId>,
     /// The submissions that are no longer admitted, and still count against the quotas.
-    lost_submissions: BTreeSet<Digest>,
+    lost_submissions: HashSet<Digest>,
     usages: HashMap<CarrierIndex, Usage>,
 }
 

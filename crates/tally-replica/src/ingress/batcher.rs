@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode};
-use tally_protocol::{Digest, ItemId, ItemKind};
+use tally_protocol::{CarrierIndex, Digest, ItemId, ItemKind};
 
 use super::Environment;
 use super::duplicates::Duplicates;
@@ -23,10 +23,11 @@ use crate::{Batch, BatchId};
 
 /// Submissions that arrive within this time of the last group share the next one.
 const GROUP_INTERVAL: Duration = Duration::from_millis(50);
-/// A group whose screening takes longer is published unscreened, as are those behind it.
+/// A group whose screening takes longer is published unscreened, as are those behind it. So is one
+/// that still waits for a worker this long after its virtual time.
 const SCREENING_TIMEOUT: Duration = Duration::from_millis(400);
-/// A queue of this many bytes is full. What waits when admission ends has to be synced within the
-/// grace period.
+/// A queue of this many bytes overflows into unscreened batches, or declines if it is the penalized
+/// one. What waits when admission ends has to be synced within the grace period.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// The most items of penalized carriers that wait for screening.
 const MAX_PENALIZED_ITEMS: usize = 512;
@@ -124,17 +125,18 @@ impl Batcher {
         (mempool.contains(id) || mempool.availability.is_settled(id)).then_some(*id)
     }
 
-    /// Checks that the queue has room for `admitted`, `time_left` before admission ends.
-    pub fn check_capacity(&self, admitted: &Admitted, time_left: Duration) -> Result<(), ApiError> {
-        let is_penalized = self.queue.is_penalized(admitted.carrier);
-        if self.queue.get_size(is_penalized).byte_count >= MAX_QUEUED_BYTES {
-            let message = "too many submissions wait for this node's workers";
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
+    /// Checks that the queue has room for a submission of `carrier`, `time_left` before admission ends.
+    /// It always has unless the carrier is penalized.
+    pub fn check_penalty(
+        &self,
+        carrier: CarrierIndex,
+        time_left: Duration,
+    ) -> Result<(), ApiError> {
         let item_count = self.count_penalized_items();
-        if !is_penalized
+        if !self.queue.is_penalized(carrier)
             || item_count < MAX_PENALIZED_ITEMS
                 && PENALIZED_ITEM_TIME * item_count as u32 <= time_left
+                && self.queue.get_size(true).byte_count < MAX_QUEUED_BYTES
         {
             return Ok(());
         }
@@ -250,7 +252,12 @@ impl Batcher {
             let is_same_class =
                 |job: &&RunningJob| job.position.is_penalized == position.is_penalized;
             let jobs = self.jobs.values().filter(is_same_class);
-            let may_screen = !context.poll_deadline(Timer::ScreeningTimeout, admission_end)
+            let screening_end = match position.is_penalized {
+                true => admission_end,
+                false if self.queue.get_size(false).byte_count >= MAX_QUEUED_BYTES => now,
+                false => admission_end.min(position.virtual_time + SCREENING_TIMEOUT),
+            };
+            let may_screen = !context.poll_deadline(Timer::ScreeningTimeout, screening_end)
                 && jobs.clone().all(|job| job.group.is_some());
             let max_job_count = match position.is_penalized {
                 true => context.worker_count().div_ceil(2),

@@ -21,8 +21,8 @@ use std::time::Duration;
 
 use tally_protocol::api::{ApiError, ErrorCode, Storage, StorageState};
 use tally_protocol::{
-    Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeSet, Reason, Refusal,
-    RefusalScope, RoundId, Submission, VerifiedRound,
+    Answer, Answers, Certificate, Checkpoint, Digest, ItemId, ItemKind, NodeId, NodeSet, Reason,
+    Refusal, RefusalScope, RoundId, Submission, VerifiedRound,
 };
 
 use self::admission::Admission;
@@ -41,7 +41,7 @@ use crate::mempool::Mempool;
 use crate::peers::Peers;
 use crate::shard::ShardLedger;
 use crate::timer::Timer;
-use crate::{Action, Batch, BatchId, Request, RequestId};
+use crate::{Action, Authentication, Batch, BatchId, Request, RequestId};
 
 /// The parts of the replica that a request involves.
 pub(crate) struct Environment<'a> {
@@ -77,6 +77,8 @@ struct Waiter {
     submission_id: Option<Digest>,
     /// The batch that is fetched for it.
     batch: Option<BatchId>,
+    /// See [`OutcomesRequest::entry_node`](tally_protocol::api::OutcomesRequest::entry_node).
+    entry_node: Option<NodeId>,
 }
 
 #[derive(Default)]
@@ -110,18 +112,17 @@ impl Ingress {
         self.batcher.handle_screened(environment, screened);
     }
 
-    /// Without an `id`, a submission is admitted and nothing is answered.
-    pub fn handle_request(
-        &mut self,
-        environment: &mut Environment,
-        id: Option<RequestId>,
-        request: Request,
-        max_wait: Duration,
-    ) {
+    /// Without an id, a submission is admitted and nothing is answered.
+    pub fn handle_request(&mut self, environment: &mut Environment, request: ClientRequest) {
+        let max_wait = match request.reports_lag && environment.is_lagging() {
+            true => Duration::ZERO,
+            false => request.max_wait,
+        };
+        let (id, authentication, request) = (request.id, request.authentication, request.request);
         let (round, kind, ids) = request.get_subject();
-        let (submission_id, batch) = match &request {
-            Request::Submit(submission) => (Some(submission.id()), None),
-            Request::Query { query, .. } => (query.submission, query.batch),
+        let (submission_id, batch, entry_node) = match &request {
+            Request::Submit(submission) => (Some(submission.id()), None, None),
+            Request::Query { query, .. } => (query.submission, query.batch, query.entry_node),
         };
         if let Some(id) = submission_id.filter(|id| self.batcher.take_lost(environment.mempool, id))
         {
@@ -137,8 +138,9 @@ impl Ingress {
                 kind: Some(kind),
                 digest,
             }),
+            entry_node,
         };
-        let response = self.start_request(environment, request, round, kind, &waiter.ids);
+        let response = self.start_request(environment, request, authentication, round, &waiter);
         let Some(id) = id else { return };
         let response = match response {
             Ok(None) => self.start_wait(environment, id, waiter),
@@ -161,7 +163,10 @@ impl Ingress {
             (environment.mempool).expedite_batch(environment.context, batch)
                 && !(environment.mempool).is_stranded(&batch, environment.peers.live())
         });
-        if is_resolved || !is_fetching && self.needs_upload(environment, &waiter) {
+        let is_entry_live =
+            (waiter.entry_node).is_some_and(|node| environment.peers.live().contains(node));
+        if is_resolved || !is_fetching && !is_entry_live && self.needs_upload(environment, &waiter)
+        {
             return Ok(Some(self.get_answers(environment, &waiter)));
         }
         if self.waiters.len() < environment.context.limits().max_waiting_requests {
@@ -220,11 +225,11 @@ impl Ingress {
         &mut self,
         environment: &mut Environment,
         request: Request,
+        authentication: Option<Authentication>,
         round: RoundId,
-        kind: ItemKind,
-        ids: &[ItemId],
+        waiter: &Waiter,
     ) -> Result<Option<Answers>, ApiError> {
-        let context = &environment.context;
+        let (context, kind, ids) = (&environment.context, waiter.kind, &waiter.ids);
         if ids.len() > Submission::MAX_ITEMS {
             let message = format!(
                 "the request names {} items; the limit is {}",
@@ -273,7 +278,7 @@ impl Ingress {
         }
         match request {
             Request::Submit(submission) if !environment.ledger.is_cancelled() => {
-                self.submit(environment, submission)
+                self.submit(environment, submission, authentication)
             }
             _ => Ok(None),
         }
@@ -283,6 +288,7 @@ impl Ingress {
         &mut self,
         environment: &mut Environment,
         submission: Submission,
+        authentication: Option<Authentication>,
     ) -> Result<Option<Answers>, ApiError> {
         let Environment {
             context,
@@ -301,7 +307,7 @@ impl Ingress {
             )
         };
         let round = round.ok_or_else(|| not_open("bids"))?;
-        let carrier = match round.authenticate(&submission) {
+        let carrier = match authentication.unwrap_or_else(|| round.authenticate(&submission)) {
             Ok(carrier) => carrier,
             Err(_) if !*is_ready => return Err(create_recovering_error()),
             Err(reason) => {
@@ -398,8 +404,7 @@ impl Ingress {
                     "too many submissions wait for this node's disk",
                 ));
             }
-            self.batcher
-                .check_capacity(&admitted, close.admission_time_left())?;
+            (self.batcher).check_penalty(carrier, close.admission_time_left())?;
         }
         let claim_size = round.layout().bid_size() + round.layout().claim_proof_size();
         if self.admission.admit(&admitted, claim_size) {
@@ -427,8 +432,8 @@ impl Ingress {
                 waiter.resolve(environment, &self.uncounted, &self.batcher)
             }));
         }
-        // A client that waits should upload after an extension, and once every holder of its batch is silent.
-        // It should use another node once this one is isolated.
+        // A client that waits should upload after an extension, and once its entry node or every holder
+        // of its batch is silent. It should use another node once this one is isolated.
         let (is_admitting, live) = (
             environment.close.admission.is_some(),
             environment.peers.live(),
@@ -443,7 +448,9 @@ impl Ingress {
             let waiters = std::mem::take(&mut self.waiters).into_iter();
             let (uploading, others): (BTreeMap<_, _>, _) = waiters.partition(|(_, waiter)| {
                 has_become_isolated && waiter.submission_id.is_some()
-                    || (is_reopened || waiter.batch.is_some_and(is_stranded))
+                    || (is_reopened
+                        || waiter.batch.is_some_and(is_stranded)
+                        || (waiter.entry_node).is_some_and(|node| lost_peers.contains(node)))
                         && self.needs_upload(environment, waiter)
             });
             self.waiters = others;

@@ -10,7 +10,7 @@ use super::uncounted::UncountedItems;
 use crate::close_view::CloseView;
 use crate::context::Context;
 use crate::timer::Timer;
-use crate::{Action, Request, RequestId};
+use crate::{Action, Authentication, Request, RequestId};
 
 /// A node whose clock is unconfirmed this long after its start declines submissions at once.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -23,6 +23,7 @@ pub(crate) struct ClientRequest {
     pub max_wait: Duration,
     pub reports_lag: bool,
     pub read_at: Duration,
+    pub authentication: Option<Authentication>,
     /// The items that its wait has added to the [`UncountedItems`].
     pub noted_ids: Vec<ItemId>,
 }
@@ -108,6 +109,7 @@ impl StartupQueue {
                 max_wait: Duration::ZERO,
                 reports_lag: false,
                 read_at: view.now,
+                authentication: None,
                 noted_ids: Vec::new(),
             }));
     }

@@ -168,6 +168,7 @@ impl EntryNode {
             max_wait: Duration::from_secs(5),
             reports_lag: false,
             age: Duration::from_millis(age_ms),
+            authentication: None,
         };
         self.node.replica.handle_event(self.node.now, event);
         self.node.poll();
@@ -178,11 +179,21 @@ impl EntryNode {
     }
 
     fn query_submission(&mut self, submission: &Submission, batch: Option<BatchId>) {
+        self.query_upload(submission, batch, None);
+    }
+
+    fn query_upload(
+        &mut self,
+        submission: &Submission,
+        batch: Option<BatchId>,
+        entry_node: Option<NodeId>,
+    ) {
         let query = OutcomesRequest {
             kind: ItemKind::Bid,
             ids: submission.header().item_ids.clone(),
             submission: Some(submission.id()),
             batch: batch.map(|id| id.digest),
+            entry_node,
         };
         self.send_request(
             Request::Query {
@@ -411,6 +422,56 @@ fn query_gets_missing_at_once_if_the_holders_of_its_batch_are_already_silent() {
     entry.disconnect_peers(2..=2);
     entry.query_submission(&submission, Some(id));
     assert_eq!(entry.take_states(), [StorageState::Missing]);
+}
+
+#[test]
+fn query_gets_missing_only_once_its_entry_node_is_silent() {
+    let mut entry = EntryNode::start();
+    entry.receive_heartbeats(2..=9, entry.node.now.wall);
+    let submission = entry.sign_items(0, &[entry.create_bid(0, 0, true)]);
+    entry.query_upload(&submission, None, Some(NodeId(9)));
+    assert_eq!(entry.take_states(), []);
+    entry.disconnect_peers(9..=9);
+    assert_eq!(entry.take_states(), [StorageState::Missing]);
+    entry.query_upload(&submission, None, Some(NodeId(9)));
+    assert_eq!(entry.take_states(), [StorageState::Missing]);
+}
+
+#[test]
+fn bids_that_wait_too_long_for_a_worker_leave_unscreened() {
+    let mut entry = EntryNode::start();
+    for index in 0..6 {
+        let item = Item {
+            lane: LaneIndex(index.into()),
+            bytes: vec![index; Batch::FULL_SIZE].into(),
+        };
+        entry.submit_items(index % 3, &[item]);
+    }
+    // Each job ends within its timeout. Two are done, and two more run.
+    entry.node.advance_time(390);
+    entry.finish_jobs();
+    assert_eq!(entry.take_batch_sizes(), []);
+    entry.node.advance_time(30);
+    assert_eq!(entry.take_batch_sizes(), [(1, 0), (1, 0)]);
+}
+
+#[test]
+fn own_batch_keeps_no_buffer_of_a_request() {
+    let mut entry = EntryNode::start();
+    entry.submit_valid_bids(0, 0..3);
+    entry.finish_jobs();
+    let batch = entry.take_batches().remove(0);
+    let range = batch.bytes().as_ptr_range();
+    assert!(
+        batch
+            .items()
+            .all(|(_, item)| range.contains(&item.bytes.as_ptr()))
+    );
+    let parsed = Batch::parse(batch.bytes().clone()).unwrap();
+    assert_eq!(
+        (parsed.id(), parsed.submissions()),
+        (batch.id(), batch.submissions())
+    );
 }
 
 #[test]

@@ -284,6 +284,7 @@ fn recovering_node_that_knows_the_deadline_only_from_peers_answers_recovering() 
         max_wait: Duration::ZERO,
         reports_lag: false,
         age: Duration::ZERO,
+        authentication: None,
     };
     node.replica.handle_event(node.now, event);
     node.poll();

@@ -46,11 +46,7 @@ impl Shard {
         let close = self.close.get_past_view(context, age);
         self.serve_clients(context, log, |ingress, environment| {
             environment.close = close;
-            let max_wait = match request.reports_lag && environment.is_lagging() {
-                true => Duration::ZERO,
-                false => request.max_wait,
-            };
-            ingress.handle_request(environment, request.id, request.request, max_wait)
+            ingress.handle_request(environment, request)
         });
     }
 

@@ -233,6 +233,7 @@ impl Simulation<'_> {
             max_wait,
             reports_lag: is_acknowledged,
             age: Duration::ZERO,
+            authentication: None,
         };
         self.queue_event(node, event);
         Ok(())

@@ -1,0 +1,95 @@
+//! What clients add to a last-second burst, in the committee model. All times are simulated.
+
+use std::time::Duration;
+
+use tally_client::{
+    Call, Command, DeliveryOptions, NodeHealth, Operation, Profile, Response, Transfer,
+};
+use tally_protocol::NodeId;
+use tally_protocol::api::{ApiError, ErrorCode};
+
+use crate::fixture::{create_offline_committee, create_submission};
+use crate::model::{Fault, Scenario, ms};
+
+const CARRIER_COUNT: usize = 100;
+const BID_COUNT: usize = 20;
+
+/// Returns carriers that each send two submissions, from `start_time` on, 2 to 2.5 s before the close.
+fn create_burst(start_time: Duration) -> Scenario {
+    let mut scenario = Scenario::new(CARRIER_COUNT as u32, ms(500));
+    (scenario.start_times.iter_mut()).for_each(|time| *time += start_time);
+    (scenario.is_client_shared, scenario.bid_count) = (false, BID_COUNT);
+    scenario.close = start_time + ms(2_500);
+    scenario.options.deadline = Some(scenario.close);
+    scenario
+}
+
+#[test]
+fn acknowledged_client_asks_no_other_node_in_a_proven_overload() {
+    let mut scenario = create_burst(ms(2_000));
+    // This carrier's wait is the backlog that the nodes certify.
+    scenario.start_times.insert(0, ms(0));
+    scenario.commit_delay = ms(4_500);
+    let run = scenario.run();
+    assert_eq!(run.count_items(None), (CARRIER_COUNT + 1) * BID_COUNT);
+    assert_eq!(run.get_upload_count(), run.reports.len());
+    // The first carrier asks once for each submission, since its delay is not yet certified.
+    assert!(run.first_query_count <= 2, "{}", run.first_query_count);
+}
+
+#[test]
+fn busy_node_that_its_peers_hear_causes_one_query_at_two_nodes_and_no_copy() {
+    let mut scenario = create_burst(ms(0)).with_fault(Fault::Busy(ms(600)), 1, ms(0));
+    scenario.options.first_node = Some(NodeId(1));
+    let run = scenario.run();
+    assert_eq!(run.count_items(None), CARRIER_COUNT * BID_COUNT);
+    assert_eq!(run.get_upload_count(), run.reports.len());
+    assert!(
+        run.first_query_count <= 2 * CARRIER_COUNT,
+        "{}",
+        run.first_query_count
+    );
+}
+
+#[test]
+fn committee_of_busy_nodes_gets_few_queries() {
+    let run = (create_burst(ms(0)).with_fault(Fault::Busy(ms(500)), 21, ms(0))).run();
+    assert_eq!(run.count_items(None), CARRIER_COUNT * BID_COUNT);
+    assert_eq!(run.get_upload_count(), run.reports.len());
+    assert!(
+        run.first_query_count <= 2 * CARRIER_COUNT,
+        "{}",
+        run.first_query_count
+    );
+}
+
+#[test]
+fn quota_of_one_carrier_does_not_delay_another_in_a_shared_client() {
+    let committee = create_offline_committee();
+    let health = NodeHealth::with_profile(&committee, 1, Profile::Pooled);
+    let create_transfer = |index, first_node| {
+        let options = DeliveryOptions {
+            first_node,
+            ..DeliveryOptions::default()
+        };
+        Transfer::new(
+            &committee,
+            vec![create_submission(&committee, index)],
+            ms(0),
+            options,
+        )
+    };
+    let find_upload = |transfer: &mut Transfer| {
+        (transfer.poll_commands(ms(0), &health).into_iter()).find_map(|command| match command {
+            Command::Send(id, request) => matches!(request.call, Call::Submit { .. }).then_some(id),
+            Command::Cancel(_) => None,
+        })
+    };
+    for node in committee.nodes().iter() {
+        let mut transfer = create_transfer(0, Some(node));
+        let id = find_upload(&mut transfer).expect("the first node gets the upload");
+        let error = ApiError::new(ErrorCode::QuotaExceeded, "quota");
+        transfer.handle_response(ms(0), &health, id, Response::Error(error));
+    }
+    assert!(find_upload(&mut create_transfer(1, None)).is_some());
+}
