@@ -74,6 +74,11 @@ def main(command_line: list[str] | None = None) -> ExitCode:
             print(f"  Withdrawn  {withdrawn_count}")
         print(f"  Bids       {sum(lane.bids.bid_count for lane in tally.result.lanes)}")
         print(f"  Claims     {tally.certified_claim_count or len(tally.claims)}")
+        if not tally.has_lane_shares:
+            print(
+                "A plaintext check proves the result. "
+                "The archive has no decryption shares of single lanes."
+            )
         if tally.is_public:
             print(
                 "This is the public archive. The audit trusts the committee that a lane's "

@@ -43,6 +43,10 @@ def hash_manifest(manifest: Manifest) -> bytes:
     return compute_hash("tally v2 manifest", manifest.PREFIX, terms, omitted_roster)
 
 
+def hash_plaintext(plaintext: bytes) -> bytes:
+    return compute_hash("tally v5 chunk plaintext", encode(plaintext))
+
+
 def derive_dkg_context(
     committee_id: bytes, round_id: int, manifest: Manifest, transport_keys: list[bytes | None]
 ) -> bytes:

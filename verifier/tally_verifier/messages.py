@@ -140,8 +140,13 @@ class ManifestV4(ManifestV3):
     PREFIX: ClassVar[bytes] = b"TLM\x04"
 
 
+@dataclass(frozen=True)
+class ManifestV5(ManifestV4):
+    PREFIX: ClassVar[bytes] = b"TLM\x05"
+
+
 Lane = LaneV2 | LaneV1
-Manifest = ManifestV4 | ManifestV3 | ManifestV2 | ManifestV1
+Manifest = ManifestV5 | ManifestV4 | ManifestV3 | ManifestV2 | ManifestV1
 
 
 @dataclass(frozen=True)
@@ -495,6 +500,33 @@ class HoldsShare:
     pass
 
 
+@dataclass(frozen=True)
+class ApproveSuccessor:
+    """No archive has this record, so its candidate is not decoded."""
+
+
+@dataclass(frozen=True)
+class SignSuccessor:
+    signature: Signature
+
+
+@dataclass(frozen=True)
+class HoldExpired:
+    close_time: U64
+
+
+@dataclass(frozen=True)
+class Plaintext:
+    chunk: U32
+    plaintext: bytes
+
+
+@dataclass(frozen=True)
+class CheckShares:
+    plaintexts: list[Digest]
+    shares: bytes
+
+
 RecordBody = (
     TransportKey
     | Propose
@@ -516,6 +548,11 @@ RecordBody = (
     | DatedSeal
     | Hold
     | HoldsShare
+    | ApproveSuccessor
+    | SignSuccessor
+    | HoldExpired
+    | Plaintext
+    | CheckShares
 )
 
 

@@ -20,6 +20,7 @@ class Tally:
     bids: list[AcceptedItem]
     result: PublishedResult
     claims: list[Claim]
+    has_lane_shares: bool
     certified_claim_count: int | None = None
 
     @property

@@ -15,7 +15,7 @@ from .checks.events import check_events, hash_events
 from .checks.key_generation import check_key_generation, check_round_keys
 from .checks.proposals import check_close, check_proposals
 from .checks.records import check_setup_bodies, check_signatures, unwrap_attempt
-from .checks.result import check_result
+from .checks.result import check_result, has_lane_shares
 from .checks.structure import Archive, group_entries, read_entries
 from .checks.voiding import check_cancellation
 from .committee import Committee
@@ -73,7 +73,8 @@ def verify_archive(committee: Committee, stream: BinaryIO) -> Report:
             summary = summarize_declarations(manifest, counted, result, answers)
             claims = rank_declarers(manifest, result.certificate.statement.seed, answers)
             conclusion = Declared(result.certificate.statement, summary)
-        tally = Tally(manifest, list(counted.bids.values()), result, claims)
+        bids = list(counted.bids.values())
+        tally = Tally(manifest, bids, result, claims, has_lane_shares(archive.shares))
     if archive.checkpoint is not None:
         check_checkpoint(committee, archive.checkpoint, Checkpoint(round_id, conclusion))
     return Report(round_id, archive.checkpoint is not None, tally, cancellation, events)
@@ -97,5 +98,7 @@ def _verify_public_sections(
         claim_count = check_public_checkpoint(
             round_.committee, archive.checkpoint, summary, archive.declared_totals
         )
-    tally = Tally(round_.manifest, [], archive.result, [], certified_claim_count=claim_count)
+    tally = Tally(
+        round_.manifest, [], archive.result, [], has_lane_shares(archive.shares), claim_count
+    )
     return Report(round_.id, archive.checkpoint is not None, tally, None, events)

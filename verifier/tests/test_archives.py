@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from archive_cases import CASES
+from check_cases import CHECK_CASES
 from public_cases import PUBLIC_CASES
 from sample import COMMITTEE, COMMITTEE_PATH, Sample
 from tally_verifier.__main__ import main
@@ -22,7 +23,7 @@ from vectors import SAMPLE_DIRECTORY
 COMPLETED_PATH = SAMPLE_DIRECTORY / "completed.archive"
 COMPLETED = COMPLETED_PATH.read_bytes()
 for_each_case = pytest.mark.parametrize(
-    "case", CASES + PUBLIC_CASES, ids=lambda case: case.edit.__name__
+    "case", CASES + PUBLIC_CASES + CHECK_CASES, ids=lambda case: case.edit.__name__
 )
 
 
@@ -54,13 +55,13 @@ def test_cancelled_archive_of_version_2_passes(name):
 
 
 @pytest.mark.parametrize("name", ["public", "withdrawn", "cancelled", "voided", "voided-late"])
-@pytest.mark.parametrize("directory_name", ["archive", "archive-v3"])
+@pytest.mark.parametrize("directory_name", ["archive", "archive-v4", "archive-v3"])
 def test_only_version_3_is_reported_without_certified_holds(directory_name, name, capsys):
     assert run_verifier(SAMPLE_DIRECTORY.with_name(directory_name) / f"{name}.archive") == 0
     assert ("No certificate shows" in capsys.readouterr().out) == (directory_name == "archive-v3")
 
 
-@pytest.mark.parametrize("directory_name", ["archive", "archive-v3", "archive-v2", "archive-v1"])
+@pytest.mark.parametrize("directory_name", ["archive", *(f"archive-v{n}" for n in range(1, 5))])
 def test_tables_equal_the_committed_files(directory_name, tmp_path):
     directory = SAMPLE_DIRECTORY.with_name(directory_name)
     assert run_verifier(directory / "completed.archive", "--output", tmp_path) == 0
@@ -68,6 +69,13 @@ def test_tables_equal_the_committed_files(directory_name, tmp_path):
     assert names == {path.name for path in directory.glob("*.csv")}
     for name in names:
         assert (tmp_path / name).read_bytes() == (directory / name).read_bytes()
+
+
+@pytest.mark.parametrize("name", ["completed", "checked"])
+def test_either_proof_gives_the_same_curves(name, tmp_path, capsys):
+    assert run_verifier(SAMPLE_DIRECTORY / f"{name}.archive", "--output", tmp_path) == 0
+    assert ("A plaintext check proves" in capsys.readouterr().out) == (name == "checked")
+    assert (tmp_path / "curves.csv").read_bytes() == (SAMPLE_DIRECTORY / "curves.csv").read_bytes()
 
 
 def test_withdrawn_lanes_have_no_curve(tmp_path):
@@ -130,7 +138,7 @@ def test_truncation_fails_except_at_a_frame_boundary_after_the_result():
     ("data", "check", "pattern"),
     [
         (b"", "1.1", "header"),
-        (b"TALLYAR\x05", "1.1", "header"),
+        (b"TALLYAR\x06", "1.1", "header"),
         (MAGIC + b"\xff" * 4, "1.2", "exceeds"),
         (MAGIC + encode(b"\x09"), "1.2", "variant 9"),
         (MAGIC + encode(b"\x00" + encode(b"\xff")), "1.2", "not UTF-8"),

@@ -213,7 +213,7 @@ def test_result():
 
 def test_awards():
     claims = decode(bytes.fromhex(VECTORS["awards"]["claims"]), list[messages.Claim])
-    winners = Tally(ROUND.manifest, [], RESULT, claims).draw_winners()
+    winners = Tally(ROUND.manifest, [], RESULT, claims, has_lane_shares=True).draw_winners()
     assert sorted(claim.carrier for claim in winners) == VECTORS["awards"]["winners"]
     assert [claim.carrier for claim in claims if claim not in winners] == VECTORS["awards"][
         "unsuccessful"

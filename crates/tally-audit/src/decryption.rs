@@ -7,31 +7,46 @@ use rayon::ThreadPool;
 use tally_crypto::bid::Decoder;
 use tally_crypto::threshold::{Decryption, PublicKeySet, ThresholdError, decrypt_totals};
 use tally_protocol::{
-    Digest, Lane, LaneIndex, LaneResult, LaneSet, NodeId, PublishedResult, Record, RecordBody,
-    Signed, VerifiedRound,
+    Digest, Lane, LaneIndex, LaneResult, LaneSet, MAX_CHUNKS, NodeId, PublishedResult, Record,
+    RecordBody, Signed, VerifiedRound,
 };
 
 use crate::bids::SummedSet;
 use crate::error::describe_lane;
 use crate::pipeline::run_pipeline;
+use crate::plaintext_check::verify_check;
 use crate::reader::EntryReader;
 use crate::records::authenticate_record;
-use crate::{AuditError, Finding};
+use crate::{AuditError, Finding, Report};
 
-/// Takes the shares and the result, and checks that the result follows from `set`.
+/// Takes the shares and the result into `report`, and checks that the result follows from `set`.
 pub(crate) fn check_result(
     pool: &ThreadPool,
     round: &VerifiedRound,
     keys: &PublicKeySet,
     set: &SummedSet,
     reader: &mut EntryReader<impl Read>,
+    report: &mut Report,
 ) -> Result<Arc<PublishedResult>, AuditError> {
+    let plaintext_records: Vec<_> =
+        std::iter::from_fn(|| reader.take_plaintext_record().transpose())
+            .take(MAX_CHUNKS + 1)
+            .collect::<Result<_, _>>()?;
+    report.has_lane_shares = plaintext_records.is_empty();
     // One missing bid invalidates the shares of every node. Their verdict is therefore held back
     // until the result has been read, which shows on which lane the set differs.
-    let decrypted = decrypt_chunks(pool, round, keys, set, reader)?;
+    let decrypted = if report.has_lane_shares {
+        decrypt_chunks(pool, round, keys, set, reader)?
+    } else {
+        let check_records: Vec<_> = std::iter::from_fn(|| reader.take_check_record().transpose())
+            .take(round.committee().threshold())
+            .collect::<Result<_, _>>()?;
+        pool.install(|| verify_check(round, keys, set, &plaintext_records, &check_records))
+    };
     let result = reader
         .take_result()?
         .ok_or_else(|| reader.report_unexpected("the result"))?;
+    report.result = Some(result.clone());
 
     let report = |cause| Finding::Result { cause };
     let (manifest, closed_set) = (round.manifest(), &set.closed_set);

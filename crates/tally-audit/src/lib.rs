@@ -12,6 +12,7 @@ mod decryption;
 mod error;
 mod export;
 mod pipeline;
+mod plaintext_check;
 mod public;
 mod reader;
 mod records;
@@ -66,6 +67,7 @@ pub fn audit_archive(
         seal_time: transcript.seal_time,
         holds: transcript.holds.clone(),
         has_certified_events: false,
+        has_lane_shares: false,
         disqualified_dealers: transcript.disqualified_dealers,
         cancellation: None,
         bids: CountedBids::default(),
@@ -88,8 +90,8 @@ pub fn audit_archive(
             if let Some(id_digests) = reader.take_id_digests()? {
                 let (set, ciphertexts) =
                     public::check_ciphertexts(&pool, round, id_digests, withdrawn_lanes, reader)?;
-                let result = decryption::check_result(&pool, round, &keys, &set, reader)?;
-                (report.ciphertexts, report.result) = (Some(ciphertexts), Some(result));
+                decryption::check_result(&pool, round, &keys, &set, reader, report)?;
+                report.ciphertexts = Some(ciphertexts);
                 report.declared_totals = reader.take_declared_totals()?;
                 None
             } else {
@@ -138,7 +140,7 @@ fn check_full_set(
 ) -> Result<Conclusion, AuditError> {
     let (mut set, bids, folded_bids) = bids::check_bids(pool, round, reader)?;
     set.closed_set = set.closed_set.with_withdrawn_lanes(round, withdrawn_lanes);
-    let result = decryption::check_result(pool, round, keys, &set, reader)?;
+    let result = decryption::check_result(pool, round, keys, &set, reader, report)?;
     let summary = result.certificate.statement;
     folded_bids.check_steps(round, &result)?;
     let conclusion = if round.has_public_claims() {
@@ -159,7 +161,7 @@ fn check_full_set(
             declarations,
         }
     };
-    (report.bids, report.result) = (bids, Some(result));
+    report.bids = bids;
     Ok(conclusion)
 }
 

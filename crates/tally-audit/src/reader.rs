@@ -55,8 +55,10 @@ impl<R: Read> EntryReader<R> {
     }
 
     define_take!(take_round() -> CertifiedRound, Round(round));
-    define_take!(take_setup_record() -> Arc<Signed<Record>>, Record(record) if !has_shares(&record));
-    define_take!(take_share_record() -> Arc<Signed<Record>>, Record(record) if has_shares(&record));
+    define_take!(take_setup_record() -> Arc<Signed<Record>>, Record(record) if !record.statement.body.is_result_proof());
+    define_take!(take_share_record() -> Arc<Signed<Record>>, Record(record) if matches!(record.statement.body, RecordBody::Shares { .. }));
+    define_take!(take_plaintext_record() -> Arc<Signed<Record>>, Record(record) if matches!(record.statement.body, RecordBody::Plaintext { .. }));
+    define_take!(take_check_record() -> Arc<Signed<Record>>, Record(record) if matches!(record.statement.body, RecordBody::CheckShares { .. }));
     define_take!(take_submission(kind: ItemKind) -> ArchivedSubmission, Submission(submission) if submission.header.kind == kind);
     define_take!(take_clearing_steps() -> Vec<Option<u16>>, ClearingSteps(steps));
     define_take!(take_id_digests() -> Vec<Digest>, IdDigests(digests));
@@ -115,10 +117,6 @@ impl<R: Read> EntryReader<R> {
         let entry = decode(&frame).map_err(|error| self.report_format(error.to_string()))?;
         Ok(Some((entry, (size_of::<u32>() + frame.len()) as u64)))
     }
-}
-
-fn has_shares(record: &Signed<Record>) -> bool {
-    matches!(record.statement.body, RecordBody::Shares { .. })
 }
 
 fn classify_error(error: io::Error, entry: u64, offset: u64) -> AuditError {

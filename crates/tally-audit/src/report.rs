@@ -45,6 +45,9 @@ pub struct Report {
     /// Whether a certificate shows that the archive omits no hold and no adopted proposal. That takes
     /// a manifest of version 4, and a result or a checkpoint.
     pub has_certified_events: bool,
+    /// Whether decryption shares of each lane's total prove the result. Otherwise those of a plaintext
+    /// check prove it, or there is no result.
+    pub has_lane_shares: bool,
     /// The nodes that a valid complaint shows to have dealt a wrong share.
     pub disqualified_dealers: NodeSet,
     /// How and why the round was cancelled or voided, if it was.

@@ -149,6 +149,8 @@ pub struct Summary<'a> {
     holds: &'a [OutageHold],
     /// Whether `holds` and `extension_count` are certified to be complete.
     has_certified_events: bool,
+    /// Whether the archive has decryption shares of each lane's total.
+    has_lane_shares: bool,
     /// Whether the manifest's `outage_hold_ms` is 0.
     #[serde(skip)]
     is_hold_disabled: bool,
@@ -186,6 +188,7 @@ impl<'a> Summary<'a> {
             seal_time: report.seal_time,
             holds: &report.holds,
             has_certified_events: report.has_certified_events,
+            has_lane_shares: report.has_lane_shares,
             is_hold_disabled: (report.round.iter())
                 .any(|round| round.manifest().outage_hold_ms == 0),
             cancellation,
@@ -262,6 +265,9 @@ impl<'a> Summary<'a> {
             text += "\nNo certificate shows that the archive has every outage hold and extension of this round.";
         } else if self.is_hold_disabled {
             text += "\nThe round was created without an outage hold, so an outage at its close would have left no record.";
+        }
+        if !self.has_lane_shares && self.lanes.is_some() {
+            text += "\nA plaintext check proves the result. The archive has no decryption shares of single lanes.";
         }
         if self.is_public {
             text += "\nThis is the public archive. The audit trusts the committee that:";

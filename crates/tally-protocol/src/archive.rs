@@ -8,7 +8,7 @@
 //! | `ClearingSteps` | if there are declarations | full |
 //! | `Submission` of bids, in log order | unless cancelled | full |
 //! | `IdDigests`, then `Ciphertexts` lane by lane | unless cancelled | public |
-//! | `Record` with shares: `threshold` per chunk, chunk by chunk | unless cancelled | both |
+//! | `Record` with shares: `threshold` per chunk, chunk by chunk. Or one with each chunk's plaintext, and `threshold` with the shares of their check. | unless cancelled | both |
 //! | `Result` | unless cancelled | both |
 //! | `Submission` of claims, in log order | once the claim period is over | full |
 //! | `DeclaredTotals` | once the claim period is over | public |

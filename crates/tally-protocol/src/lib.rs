@@ -69,11 +69,13 @@ pub use overview::{LaneCurve, LaneSummaries, LaneSummary, ResultOverview, build_
 pub use price::{Price, PriceError};
 pub use read_token::{ReadRequest, ReadToken};
 pub use receipt_delay::{DelayCertificate, ReceiptDelay};
-pub use record::{Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase};
+pub use record::{
+    Motion, Proposal, Record, RecordBody, SignedProposal, TimeoutPhase, hash_plaintext,
+};
 pub use record_query::RecordQuery;
 pub use result::{
-    ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneStatus, PublishedResult,
-    ResultError, ResultSummary,
+    ClosedSet, ClosedSetBuilder, LANES_PER_CHUNK, LaneResult, LaneStatus, MAX_CHUNKS,
+    PublishedResult, ResultError, ResultSummary,
 };
 pub use round::{CertifiedRound, RoundError, RoundKeys, VerifiedRound, get_dkg_parameters};
 pub use round_status::{RoundStatus, StatusCertificate};

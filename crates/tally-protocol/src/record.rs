@@ -8,10 +8,10 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tally_crypto::PointBytes;
 
-use crate::encoding::{PROTOCOL_VERSION, deserialize_bounded, hash_encoded};
+use crate::encoding::{PROTOCOL_VERSION, deserialize_bounded, hash, hash_encoded};
 use crate::{
-    Candidate, Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, Manifest, NodeId,
-    NodeSet, ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
+    Candidate, Checkpoint, Committee, Digest, Format, ItemKind, LaneIndex, MAX_CHUNKS, Manifest,
+    NodeId, NodeSet, ResultSummary, RoundId, Signature, SigningKey, Statement, Timestamp,
 };
 
 /// What the exchange asks the committee to do.
@@ -252,9 +252,38 @@ pub enum RecordBody {
         /// The close of bidding that is held.
         close_time: Timestamp,
     },
+    /// What this node decrypted one chunk to. Only a quorum's [`Self::CheckShares`] prove it.
+    Plaintext {
+        /// The chunk's index.
+        chunk: u32,
+        /// An encoded [`ReportedPlaintext`](tally_crypto::bid::ReportedPlaintext).
+        plaintext: Vec<u8>,
+    },
+    /// This node's decryption shares for the check of one plaintext of each chunk.
+    CheckShares {
+        /// The [`hash_plaintext`] of each chunk's plaintext.
+        #[borsh(deserialize_with = "deserialize_bounded::<MAX_CHUNKS, _>")]
+        plaintexts: Vec<Digest>,
+        /// The shares and their proof.
+        shares: Vec<u8>,
+    },
+}
+
+/// Returns the digest by which [`RecordBody::CheckShares`] names the `plaintext` of a
+/// [`RecordBody::Plaintext`].
+pub fn hash_plaintext(plaintext: &[u8]) -> Digest {
+    hash("tally v5 chunk plaintext", &plaintext)
 }
 
 impl RecordBody {
+    /// Returns whether this record can be part of the proof of a result. The log ignores those.
+    pub fn is_result_proof(&self) -> bool {
+        matches!(
+            self,
+            Self::Shares { .. } | Self::Plaintext { .. } | Self::CheckShares { .. }
+        )
+    }
+
     /// Returns the kind and deadline of a seal that counts in a round of `format`.
     pub fn get_sealed_deadline(&self, format: Format) -> Option<(ItemKind, Timestamp)> {
         match *self {

@@ -17,6 +17,8 @@ use crate::{
 
 /// The number of lanes that one record of decryption shares covers.
 pub const LANES_PER_CHUNK: usize = 128;
+/// The most chunks of a closed set.
+pub const MAX_CHUNKS: usize = Manifest::MAX_LANES.div_ceil(LANES_PER_CHUNK);
 
 /// Hashes accepted bids as they come.
 #[derive(Clone, Debug)]

@@ -5,10 +5,20 @@ import itertools
 from ..crypto.decryption import ShareSet, Total, decrypt_totals, derive_seed, verify_share_set
 from ..crypto.dkg import KeySet
 from ..crypto.histogram import verify_histogram
-from ..crypto.ristretto import Point
-from ..digests import derive_chunk_context, hash_closed_set, hash_lane_results
+from ..crypto.plaintext_check import build_check, fold_chunk
+from ..crypto.ristretto import IDENTITY, Point
+from ..digests import derive_chunk_context, hash_closed_set, hash_lane_results, hash_plaintext
 from ..errors import attribute_errors, require
-from ..messages import LaneResult, LaneSet, PublishedResult, Shares, SignedRecord
+from ..messages import (
+    CheckShares,
+    LaneResult,
+    LaneSet,
+    ManifestV5,
+    Plaintext,
+    PublishedResult,
+    Shares,
+    SignedRecord,
+)
 from ..round import VerifiedRound
 from .bids import CountedBids
 from .records import select_records
@@ -33,29 +43,25 @@ def check_result(
                 "the result and the proposals differ on whether it is withdrawn",
             )
     closed_set = hash_closed_set(round_.digest, counted.lane_sets, sorted(withdrawn_lanes))
-    min_bids, threshold = round_.manifest.min_bids, round_.committee.threshold
+    min_bids = round_.manifest.min_bids
     lanes = sorted(lane for lane, total in counted.totals.items() if total.bid_count >= min_bids)
     lanes = [lane for lane in lanes if lane not in withdrawn_lanes]
-    chunks = [lanes[i : i + CHUNK_SIZE] for i in range(0, max(len(lanes), 1), CHUNK_SIZE)]
-    with attribute_errors("5.1", "share records"):
-        actual_count, expected_count = len(share_records), threshold * len(chunks)
-        require(actual_count == expected_count, f"found {actual_count}, expected {expected_count}")
-
-    plaintexts: dict[int, list[Point]] = {}
-    for chunk, chunk_lanes in enumerate(chunks):
-        totals = [counted.totals[lane] for lane in chunk_lanes]
-        records = share_records[chunk * threshold : (chunk + 1) * threshold]
-        share_sets = _check_share_sets(key_set, closed_set, chunk, totals, records)
-        plaintexts.update(zip(chunk_lanes, decrypt_totals(totals, share_sets), strict=True))
-        with attribute_errors("5.5", f"chunk {chunk}"):
-            seed = derive_seed(key_set.parameters.context, share_sets)
-            require(seed == result.certificate.statement.seed, "its shares give another seed")
+    totals = [counted.totals[lane] for lane in lanes]
+    chunks = [totals[i : i + CHUNK_SIZE] for i in range(0, max(len(lanes), 1), CHUNK_SIZE)]
+    decrypt = _decrypt_chunks if has_lane_shares(share_records) else _verify_plaintext_check
+    seed = result.certificate.statement.seed
+    elements = decrypt(round_, key_set, closed_set, chunks, share_records, seed)
+    plaintexts = dict(zip(lanes, elements, strict=True))
 
     for lane, lane_result in enumerate(result.lanes):
         with attribute_errors("5.4", round_.describe_lane(lane)):
             _verify_lane_result(round_, lane, lane_result, plaintexts.get(lane))
     with attribute_errors("5.6", "result"):
         verify_published_result(round_, result)
+
+
+def has_lane_shares(share_records: list[SignedRecord]) -> bool:
+    return not isinstance(share_records[0].statement.body, Plaintext)
 
 
 def verify_published_result(round_: VerifiedRound, result: PublishedResult) -> None:
@@ -84,6 +90,31 @@ def _check_lane_sets(round_: VerifiedRound, sets: list[LaneSet], results: list[L
             require(actual == result.bids, "the result counts other bids, or another order")
 
 
+def _decrypt_chunks(
+    round_: VerifiedRound,
+    key_set: KeySet,
+    closed_set: bytes,
+    chunks: list[list[Total]],
+    share_records: list[SignedRecord],
+    seed: bytes,
+) -> list[list[Point]]:
+    threshold = round_.committee.threshold
+    with attribute_errors("5.1", "share records"):
+        actual_count, expected_count = len(share_records), threshold * len(chunks)
+        require(actual_count == expected_count, f"found {actual_count}, expected {expected_count}")
+        bodies = (record.statement.body for record in share_records)
+        require(all(isinstance(body, Shares) for body in bodies), "one has another body")
+    plaintexts = []
+    for chunk, totals in enumerate(chunks):
+        records = share_records[chunk * threshold : (chunk + 1) * threshold]
+        share_sets = _check_share_sets(key_set, closed_set, chunk, totals, records)
+        plaintexts += decrypt_totals(totals, share_sets)
+        with attribute_errors("5.5", f"chunk {chunk}"):
+            actual_seed = derive_seed(key_set.parameters.context, share_sets)
+            require(actual_seed == seed, "its shares give another seed")
+    return plaintexts
+
+
 def _check_share_sets(
     key_set: KeySet, closed_set: bytes, chunk: int, totals: list[Total], records: list[SignedRecord]
 ) -> list[ShareSet]:
@@ -97,6 +128,47 @@ def _check_share_sets(
         with attribute_errors("5.2", subject):
             share_sets[node] = verify_share_set(key_set, context, totals, node, body.shares)
     return list(share_sets.values())
+
+
+def _verify_plaintext_check(
+    round_: VerifiedRound,
+    key_set: KeySet,
+    closed_set: bytes,
+    chunks: list[list[Total]],
+    records: list[SignedRecord],
+    seed: bytes,
+) -> list[list[Point]]:
+    """archive.md 5.7."""
+    element_count, threshold = key_set.parameters.element_count, round_.committee.threshold
+    with attribute_errors("5.7", "plaintext check"):
+        require(isinstance(round_.manifest, ManifestV5), "it proves no result before version 5")
+        require(
+            [type(record.statement.body) for record in records]
+            == [Plaintext] * len(chunks) + [CheckShares] * threshold,
+            f"expected {len(chunks)} Plaintext records, then {threshold} CheckShares records",
+        )
+    digests, folded_chunks = [], []
+    for chunk, node, report in select_records(records, Plaintext):
+        with attribute_errors("5.7", f"plaintext of node {node} for chunk {report.chunk}"):
+            require(report.chunk == chunk, f"expected chunk {chunk}")
+            context, totals = derive_chunk_context(closed_set, chunk), chunks[chunk]
+            folded_chunks.append(fold_chunk(element_count, context, totals, report.plaintext))
+        digests.append(hash_plaintext(report.plaintext))
+    context, total = build_check(element_count, folded_chunks)
+    by_node: dict[int, ShareSet] = {}
+    for _, node, body in select_records(records, CheckShares):
+        with attribute_errors("5.7", f"check shares of node {node}"):
+            require(node not in by_node, "they appear twice")
+            require(body.plaintexts == digests, "they name other plaintexts")
+            by_node[node] = verify_share_set(key_set, context, [total], node, body.shares)
+    share_sets = list(by_node.values())
+    with attribute_errors("5.7", "plaintext check"):
+        (elements,) = decrypt_totals([total], share_sets)
+        require(all(element == IDENTITY for element in elements), "a plaintext is wrong")
+    with attribute_errors("5.5", "plaintext check"):
+        actual_seed = derive_seed(key_set.parameters.context, share_sets)
+        require(actual_seed == seed, "its shares give another seed")
+    return [lane for chunk in folded_chunks for lane in chunk.lanes]
 
 
 def _verify_lane_result(

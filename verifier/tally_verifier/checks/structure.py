@@ -13,6 +13,7 @@ from ..messages import (
     Certificate,
     CertifiedRound,
     Checkpoint,
+    CheckShares,
     Ciphertexts,
     ClearingSteps,
     DeclaredTotals,
@@ -20,6 +21,7 @@ from ..messages import (
     IdDigests,
     ItemKind,
     LateVoid,
+    Plaintext,
     Proposal,
     Propose,
     PublishedResult,
@@ -29,8 +31,8 @@ from ..messages import (
     Void,
 )
 
-MAGIC = b"TALLYAR\x04"
-OLDER_MAGICS = (b"TALLYAR\x01", b"TALLYAR\x02", b"TALLYAR\x03")
+MAGIC = b"TALLYAR\x05"
+OLDER_MAGICS = (b"TALLYAR\x01", b"TALLYAR\x02", b"TALLYAR\x03", b"TALLYAR\x04")
 MAX_FRAME_SIZE = 64 * 2**20
 
 
@@ -129,7 +131,7 @@ def _add_entry(archive: Archive, entry: Entry) -> _Section:
         case CertifiedRound():
             archive.round = entry
             return _Section.ROUND
-        case SignedRecord(Record(body=Shares())):
+        case SignedRecord(Record(body=Shares() | Plaintext() | CheckShares())):
             archive.shares.append(entry)
             return _Section.SHARES
         case SignedRecord():

@@ -70,7 +70,7 @@ fn entry_after_the_checkpoint_fails() {
 fn other_files_are_refused_with_the_cause() {
     for (bytes, expected) in [
         (&b""[..], "not a tally archive"),
-        (b"TALLYAR\x05", "has version 5; this build reads 1 to 4"),
+        (b"TALLYAR\x06", "has version 6; this build reads 1 to 5"),
         (b"TALLYAR\x01", "expected a record, found the end"),
         (b"TALLYAR\x01\xff\xff\xff\xff", "the limit is"),
         (b"TALLYAR\x01\x01\x00\x00\x00\x7f", "invalid encoding"),

@@ -5,6 +5,7 @@ mod claims;
 mod fixture;
 mod format;
 mod holds;
+mod plaintext_check;
 mod public;
 mod records;
 #[allow(dead_code, clippy::unwrap_used)]

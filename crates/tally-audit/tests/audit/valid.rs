@@ -153,6 +153,27 @@ fn archives_of_released_versions_pass() {
     }
 }
 
+#[test]
+fn archives_of_version_4_pass() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/spec/vectors/archive-v4");
+    let text = fs::read_to_string(path.join("committee.toml")).unwrap();
+    let committee = Committee::from_toml(&text).unwrap();
+    for (name, expected) in [
+        ("completed", ArchiveState::Completed),
+        ("public", ArchiveState::Completed),
+        ("withdrawn", ArchiveState::ResultPublished),
+        ("held", ArchiveState::ResultPublished),
+        ("cancelled", ArchiveState::Cancelled),
+        ("voided", ArchiveState::Cancelled),
+        ("voided-late", ArchiveState::Cancelled),
+    ] {
+        let archive = fs::read(path.join(format!("{name}.archive"))).unwrap();
+        let report = audit_bytes(&committee, &archive).unwrap();
+        assert_eq!(report.state(), expected, "{name}");
+        assert!(report.has_certified_events, "{name}");
+    }
+}
+
 /// `UPDATE_VECTORS=1` rewrites these files.
 #[test]
 fn committed_archives_pass() {
@@ -203,6 +224,11 @@ fn committed_archives_pass() {
     let held = Fixture::close_round(Fixture::open_round(4).hold_closes(), &BIDS, &[]);
     let archive = load_file("held.archive", &held.encode_archive());
     assert_eq!(audit_bytes(&committee, &archive).unwrap().holds.len(), 2);
+
+    let mut checked = Fixture::complete_round();
+    crate::plaintext_check::replace_shares(&mut checked, |_, _| {});
+    let archive = load_file("checked.archive", &checked.encode_archive());
+    assert!(!audit_bytes(&committee, &archive).unwrap().has_lane_shares);
 
     let public = crate::public::convert_to_public(Fixture::complete_round());
     let archive = load_file("public.archive", &public.encode_archive());

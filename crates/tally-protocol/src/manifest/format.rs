@@ -23,13 +23,16 @@ pub enum Format {
     /// Rounds of release 0.3.0, whose public record need not say who bid where. They can be proposed
     /// until a round of version 4 has ended.
     V3 = 3,
-    /// Rounds whose holds and adopted proposals are certified, and whose awards have proofs.
+    /// Rounds of release 0.4.0, whose holds and adopted proposals are certified, and whose awards have
+    /// proofs.
     V4 = 4,
+    /// Rounds whose result a plaintext check can prove.
+    V5 = 5,
 }
 
 impl Format {
     /// The version of new rounds.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 impl Manifest {
@@ -190,6 +193,7 @@ fn parse_format(start: [u8; 4]) -> io::Result<Option<Format>> {
         Some([2]) => Ok(Some(Format::V2)),
         Some([3]) => Ok(Some(Format::V3)),
         Some([4]) => Ok(Some(Format::V4)),
+        Some([5]) => Ok(Some(Format::V5)),
         Some(_) => {
             let (version, newest) = (start[3], Format::CURRENT as u8);
             let message =

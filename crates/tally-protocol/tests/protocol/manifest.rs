@@ -112,13 +112,13 @@ fn manifest_keeps_its_version_and_older_ones_have_a_public_bidder_list() {
     let private_digest = manifest.get_digest();
     manifest.bidder_list = BidderList::Public;
     assert_ne!(manifest.get_digest(), private_digest);
-    for format in [Format::V2, Format::V3] {
+    for format in [Format::V2, Format::V3, Format::V4] {
         manifest.format = format;
         assert_eq!(decode(&encoding::encode(&manifest)).as_ref(), Ok(&manifest));
     }
 
-    bytes[3] = 5;
-    assert_error(decode(&bytes), "has version 5; this build reads 1 to 4");
+    bytes[3] = 6;
+    assert_error(decode(&bytes), "has version 6; this build reads 1 to 5");
 }
 
 #[test]

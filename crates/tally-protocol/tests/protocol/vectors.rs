@@ -83,7 +83,7 @@ fn list_records(
     signed_proposal: SignedProposal,
     checkpoint: Checkpoint,
     summary: ResultSummary,
-) -> [(&'static str, RecordBody); 20] {
+) -> [(&'static str, RecordBody); 22] {
     let (digest, signature, time) = (SAMPLE_DIGEST, Signature([0x55; 64]), SAMPLE_TIME);
     [
         (
@@ -159,6 +159,20 @@ fn list_records(
         ),
         ("Hold", RecordBody::Hold { close_time: time }),
         ("HoldsShare", RecordBody::HoldsShare),
+        (
+            "Plaintext",
+            RecordBody::Plaintext {
+                chunk: 1,
+                plaintext: vec![1, 2, 3],
+            },
+        ),
+        (
+            "CheckShares",
+            RecordBody::CheckShares {
+                plaintexts: vec![hash_plaintext(&[1, 2, 3])],
+                shares: vec![4, 5],
+            },
+        ),
     ]
 }
 
